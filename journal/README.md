@@ -389,6 +389,8 @@ What was decided.
 - [1091 `XREAD $` after a move, and drafts in `DBSIZE`](1091-a-dollar-after-a-move.md). A gateway turns `$` into an id before it waits, a node goes on answering `MOVED` as Redis does, and a lane's header counts its drafts.
 - [1092 A gateway divides only what caches send](1092-a-gateway-divides-only-what-caches-send.md). A transaction on several slots is refused unless it only reads, or only sets, expires and deletes keys.
 - [1093 Two million members](1093-two-million-members.md). Searches of lists, reads of streams and payloads of up to 200 MiB now run in slices, while `SORT`, and pops or samples of very many members at once, are still refused. *Open.*
+- [1151 A refused EXEC stayed open](1151-a-refused-exec-stayed-open.md). Each path of a request cleaned up for itself and some forgot to, so every answered request now leaves through one exit that drops all that it holds.
+- [1152 An EXEC that waited for a lock stayed open at a stopping node](1152-an-exec-that-waited-for-a-lock-stayed-open-at-a-stopping-node.md). A stopping node refused a waiting `EXEC` and kept its queue, and a gateway then queued other clients' writes behind it and lost them.
 
 ## Credentials and hostile input
 
@@ -408,6 +410,9 @@ What was decided.
 - [361 A huge object was read whole](361-a-huge-object-was-read-whole.md). Manifests, parts and headers have a bound, and logs are read in pieces.
 - [467 A dry run with no rights](467-a-dry-run-with-no-rights.md). A forbidden write only has its keys looked up.
 - [752 Typed files are read as they were meant, or refused](752-typed-files-are-read-as-meant.md). One reader decodes every typed file, a secret is never tidied, and an ambiguous line is refused by its number.
+- [1150 A long string switched a user's rights off](1150-a-long-string-switched-a-users-rights-off.md). A request that had saved its progress ran its scripts with every right, so now only the request's own first check is skipped, and no progress outlives its request.
+- [1166 Controllers never reloaded their credentials for etcd](1166-controllers-never-reloaded-their-credentials-for-etcd.md). The files of the `--etcd-` flags are now watched by the same code as all other credentials.
+- [1171 A reload took up a certificate that everyone refuses](1171-a-reload-took-up-a-certificate-that-everyone-refuses.md). A process now keeps its certificate if the new one fails the check that its peers will make.
 
 ## Backups, and moving in
 
@@ -461,12 +466,23 @@ What was decided.
 - [1000 A fence that outlasts a restart](1000-a-fence-that-outlasts-a-restart.md). Each server of the source saves its fence, `cut-over` refuses a server that cannot, and a write that gets through all the same is reported and kept.
 - [1001 A beacon in the bucket](1001-a-beacon-in-the-bucket.md). One owner rewrites an object that all read, so a swapped bucket is noticed in half a minute, and each survey lists only one lane.
 - [1090 The source is usable at any moment](1090-the-source-is-usable-at-any-moment.md). The fence also takes away the commands that name no key, and a long list, stream or string is locked while it is read for the way back.
+- [1154 A cancelled restore said that empty slots had their keys](1154-a-cancelled-restore-said-that-empty-slots-had-their-keys.md). A lane that was given up for `restore --lost` is now named as empty when the restore is cancelled.
+- [1155 Lost lanes were given up for a restore that could not finish](1155-lost-lanes-were-given-up-for-a-restore-that-could-not-finish.md). `restore --lost` now checks, in the map that it is about to propose, that every emptied lane can be written, and its dry run asks the same.
+- [1157 A flag for retention was ignored, and its absence was not](1157-a-flag-for-retention-was-ignored-and-its-absence-was-not.md). Each of the backup's three settings now changes if it is given, and stays as it is stored otherwise.
+- [1158 A missing mount was taken for a damaged backup](1158-a-missing-mount-was-taken-for-a-damaged-backup.md). With `--skip-damaged`, a node now skips a missing object only in slots where the operator's command missed it too.
+- [1159 A restore loaded an older moment than it announced](1159-a-restore-loaded-an-older-moment-than-it-announced.md). A reader now loads a lane only if its log reaches the moment that the operator was told.
+- [1164 backup verify counted retired lanes](1164-backup-verify-counted-retired-lanes.md). `backup verify` now counts only the keys that a restore to the latest moment would take from each checkpoint.
+- [1165 An append-only directory was loaded in part](1165-an-append-only-directory-was-loaded-in-part.md). `restore --from` now refuses an input of which the RDB files that it would read are only a part.
+- [1167 One unanswered read made a whole backup look incomplete](1167-one-unanswered-read-made-a-whole-backup-look-incomplete.md). The beacon in a bucket now counts as standing still only by probes that were answered.
+- [1172 A cancelled restore did not name the slots that it had replaced](1172-a-cancelled-restore-did-not-name-the-slots-that-it-had-replaced.md). `restore --cancel` now names the slots that had been restored already.
 
 ## Stored formats and upgrades
 
 - [740 The upgrade from the first release](740-the-upgrade-from-the-first-release.md). The protocol breaks once, and each process converts the map that release 0.1.0 stored as it reads it, so the upgrade is to stop everything and start the new build on the same directories.
 - [741 Everything stored has a version](741-everything-stored-has-a-version.md). Bytes whose checksum is right and which cannot be read are another build's, so a process says that and stops before it changes anything.
 - [890 The versions of RDB](890-the-versions-of-rdb.md). Read every version of RDB that is current, and refuse an unknown type by its name rather than a file by its number.
+- [1162 An exported stream crashed the server that loaded it](1162-an-exported-stream-crashed-the-server-that-loaded-it.md). Servers disagree on how to store an item of exactly 16,383 bytes, so `export` refuses such a stream by name until the operator says which layout to write.
+- [1174 The documented way back to 0.1.0 did not work](1174-the-documented-way-back-to-0-1-0-did-not-work.md). The way back to 0.1.0 goes by an export, since that release cannot read lanes that have newer records.
 
 ## Operating
 
@@ -505,6 +521,14 @@ What was decided.
 - [912 A build with no protoc, and a Helm chart](912-a-newcomer-and-kubernetes.md). The controller speaks etcd's few messages itself, leaves compaction to etcd, and has a chart that was run on a real control plane.
 - [1100 A manual by task](1100-a-manual-by-task.md). The guides were rewritten with one job for each page, plain sentences, and no budget of words.
 - [1101 A reader follows the manual](1101-a-reader-follows-the-manual.md). A cluster was deployed, broken, upgraded and given another code from the guides alone; no write was lost, one step of the upgrade was harmful, and several steps were missing.
+- [1153 A flush reached another cluster than it named](1153-a-flush-reached-another-cluster-than-it-named.md). `--at` and `--controller` now count as one setting, which the strongest source gives, and a command that destroys says which cluster it is about to change.
+- [1156 A scrub vouched for pages that it had skipped](1156-a-scrub-vouched-for-pages-that-it-had-skipped.md). `scrub` now begins again if any node took its lanes back during the round.
+- [1160 accept-loss found no loss when there was no map](1160-accept-loss-found-no-loss-when-there-was-no-map.md). `accept-loss` now fails while no controller has the map.
+- [1161 A restarted controller forgot which loss had been listed](1161-a-restarted-controller-forgot-which-loss-had-been-listed.md). A controller that has not seen a loss begin now assumes that a shorter list was shown, so a command with no `--list` shows the new list and refuses.
+- [1163 An interrupted flush held up every later reshape](1163-an-interrupted-flush-held-up-every-later-reshape.md). A finished flush or restore whose command has gone now leaves the map when a reshape has waited 5 s for it.
+- [1168 A server with a wrong name was given keys](1168-a-server-with-a-wrong-name-was-given-keys.md). A new node now joins only if the controller can look its name up, and no member that is heard has its address for clients.
+- [1169 A server ignored its advertised name for the peers' port](1169-a-server-ignored-its-advertised-name-for-the-peers-port.md). Peers now dial `--advertise-host` unless that name stands for another address, and a node refuses a certificate that lacks what its peers dial.
+- [1170 A server's defaults overrode its nodes' settings](1170-a-servers-defaults-overrode-its-nodes-settings.md). `stripewell server` now reads what its nodes have been given, and passes them a default only where they have nothing.
 
 ## Testing and measuring
 
@@ -554,6 +578,7 @@ What was decided.
 - [1095 A user's round of moves, libraries and Kubernetes](1095-a-users-round-of-moves-and-libraries.md). The newest Redis and Valkey move in and back, the 17 uses of libraries that we set out to gain all work, and the container image has still not been built.
 - [1110 Tests that starve each other](1110-tests-that-starve-each-other.md). The suite now runs one test for every four cores, because with one a core the tests' clusters gave each other failures that no test had planned.
 - [1121 Seeds of the last sweeps](1121-seeds-of-the-last-sweeps.md). The seeds that failed in the last sweeps were faults of the product, and most were in reshapes, whose seeds had been swept least.
+- [1173 The page's test failed on the browser's own complaints](1173-the-pages-test-failed-on-the-browsers-own-complaints.md). The test of the controller's page now ignores console lines whose source is a page of the browser itself.
 
 ## Runs on separate machines
 

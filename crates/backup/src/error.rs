@@ -27,6 +27,15 @@ pub enum BackupError {
     /// No checkpoint is old enough, or there is none at all.
     #[error("the backup has no checkpoint from before that moment")]
     NoCheckpoint,
+    /// The log ends before the moment that the operator was told.
+    #[error("their log ends before the moment that was announced")]
+    Behind,
+    /// The reader lacks what the operator's command has just found, so the two do not see the same objects.
+    #[error(
+        "{STORE_FAILED}: it does not show what the command found in it, since {0}. Check that the \
+         same store is mounted everywhere"
+    )]
+    OtherView(Box<BackupError>),
     /// The moment lies between two that are kept, which have these Unix times.
     #[error("the log of that moment is no longer kept")]
     #[allow(missing_docs, reason = "the variant explains them")]
@@ -73,7 +82,7 @@ pub struct SlotsError {
 impl BackupError {
     /// Whether the fault is in the backup itself, so that trying again will not help.
     pub fn is_damage(&self) -> bool {
-        matches!(self, Self::Object(..) | Self::NoCheckpoint)
+        matches!(self, Self::Object(..) | Self::NoCheckpoint | Self::Behind)
     }
 
     /// Names the slots that this error affects.

@@ -77,6 +77,7 @@ fn no_number_in_a_name_a_manifest_or_a_segment_is_trusted() {
             cluster: CLUSTER,
             is_import: false,
             announced_us: None,
+            damaged_slots: None,
             until_us,
             skips_damage,
         };
@@ -101,9 +102,8 @@ fn a_node_reads_no_lane_that_is_longer_than_its_objects_and_its_own_limit_allow(
     put(NewObject::part(CLUSTER, name, 0, span.into()));
     put(NewObject::segment(CLUSTER, SegmentName { log, number: 0, closed_at_us: 1 }, []));
 
-    let (url, until_us, announced_us) = Default::default();
-    let (cluster, is_import, skips_damage) = (CLUSTER, false, true);
-    let source = RestoreSource { url, cluster, is_import, until_us, announced_us, skips_damage };
+    let source = RestoreSource::backup(String::new(), CLUSTER, None);
+    let source = RestoreSource { skips_damage: true, ..source };
     let keys = BackupKeys::new(source, Geometry::REAL);
     // A source skips only a lane that it has refused before putting it together.
     let skipped = |spare_bytes| {
@@ -175,9 +175,7 @@ fn assert_not_read_whole(swollen: Swollen) {
         _ => NewObject::new(segment, &header.0, vec![filler(Swollen::Log)]),
     });
 
-    let (url, until_us, announced_us, is_import, skips_damage) = Default::default();
-    let source =
-        RestoreSource { url, cluster: CLUSTER, is_import, until_us, announced_us, skips_damage };
+    let source = RestoreSource::backup(String::new(), CLUSTER, None);
     let keys = BackupKeys::new(source, Geometry::REAL);
     let outcome = keys.read_within(&store, slots, 1 << 20, &mut |_| Ok(()));
     assert!(store.longest_bytes.get() < 40 << 20, "a huge {swollen:?} is read whole");

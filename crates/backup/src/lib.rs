@@ -17,6 +17,7 @@
 //! 4. `format`, `doubts`, `marks`, `moments`, `segment_index`, `pieces`, `object`, `names` and `error`: the format.
 //! 5. `store` and `spare_buffer`: the interface to a directory or a bucket, and the memory of uploads.
 
+mod announced;
 mod builder;
 mod catalog;
 mod doubts;

@@ -14,7 +14,7 @@
 
 use std::time::Duration;
 
-use cluster::ClusterId;
+use cluster::{BackupSettings, ClusterId};
 
 use crate::{BackupError, ObjectStore, StoreError, names};
 
@@ -36,8 +36,10 @@ pub struct Retention {
 
 impl Retention {
     /// What a cluster has unless it is given another.
-    pub const DEFAULT: Self =
-        Self { whole: Duration::from_hours(24), log: Duration::from_hours(1) };
+    pub const DEFAULT: Self = Self {
+        whole: BackupSettings::DEFAULT_RETENTION,
+        log: BackupSettings::DEFAULT_LOG_RETENTION,
+    };
 
     /// How long before a restore point its checkpoints are begun.
     pub fn lead(self) -> Duration {

@@ -1,7 +1,7 @@
 //! What a restore would reach, worked out beforehand from listings and headers alone.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cluster::ClusterId;
 
@@ -39,7 +39,7 @@ pub struct RestorePlan {
 }
 
 /// The entries of the segments that have been opened, by segment.
-type EntryCache = BTreeMap<SegmentName, Result<Vec<ChainEntry>, BackupError>>;
+pub(crate) type EntryCache = BTreeMap<SegmentName, Result<Vec<ChainEntry>, BackupError>>;
 
 impl<'a> BackupSurvey<'a> {
     /// Lists a cluster's backup. The logs are listed after the manifests, since a manifest is
@@ -93,6 +93,7 @@ impl<'a> BackupSurvey<'a> {
         let all = self.catalog.choose_for_restore(until_us)?;
         let chosen: Vec<_> = slots.iter().flat_map(|&it| catalog::overlapping(&all, it)).collect();
         let (mut plan, mut cache) = (RestorePlan::default(), EntryCache::new());
+        let mut counted = BTreeSet::new();
         let mut errors = self.lost_manifests(&chosen, until_us)?;
         for batch in chosen.chunks(REQUESTS_AT_ONCE) {
             let names: Vec<_> = batch.iter().filter_map(|it| it.checkpoint).collect();
@@ -100,13 +101,17 @@ impl<'a> BackupSurvey<'a> {
             for &ChosenCheckpoint { slots, checkpoint } in batch {
                 let entry = checkpoint.ok_or(BackupError::NoCheckpoint).and_then(|checkpoint| {
                     let manifest = manifests.next().expect("each checkpoint has an answer")?;
-                    self.last_entry(checkpoint, manifest, until_us, &mut cache)
+                    let listed = self.logs.get(&checkpoint.0.log).map_or(&[][..], Vec::as_slice);
+                    self.reader.last_entry(checkpoint, manifest, listed, until_us, &mut cache)
                 });
                 match entry {
                     Ok(entry) => {
                         let moment_us = entry.complete_at_us.min(until_us.unwrap_or(u64::MAX));
                         plan.moments.push((slots, moment_us));
-                        plan.keys = plan.keys.saturating_add(entry.keys);
+                        // In the midst of a reshape, one checkpoint may be chosen for several runs of slots.
+                        if counted.insert(checkpoint) {
+                            plan.keys = plan.keys.saturating_add(entry.keys);
+                        }
                     }
                     Err(error) if error.is_damage() => errors.push(error.in_slots(slots)),
                     Err(error) => return Err(error),
@@ -137,22 +142,24 @@ impl<'a> BackupSurvey<'a> {
         }
         Ok(errors)
     }
+}
 
+impl BackupReader<'_> {
     /// A chain's entry in the last segment that a restore would read from. Most chains go on to the
     /// end of their logs. The end of any other is found by bisection.
-    fn last_entry(
-        &self,
+    pub fn last_entry(
+        self,
         checkpoint @ (name, _): (CheckpointName, u64),
         manifest: Manifest,
+        listed: &[(SegmentName, u64)],
         until_us: Option<u64>,
         cache: &mut EntryCache,
     ) -> Result<ChainEntry, BackupError> {
-        let listed = self.logs.get(&name.log).map_or(&[][..], Vec::as_slice);
-        let run = self.reader.segment_run(name, manifest, listed, until_us)?;
+        let run = self.segment_run(name, manifest, listed, until_us)?;
         let mut entry_at = |index: usize| {
             let segment = run.segments[index];
             if let Entry::Vacant(vacant) = cache.entry(segment.0) {
-                let opened = self.reader.open_segments(&[segment])?.remove(0);
+                let opened = self.open_segments(&[segment])?.remove(0);
                 vacant.insert(opened.map(|it| it.header.description));
             }
             let entries = cache[&segment.0].as_ref().map_err(Clone::clone)?;
@@ -166,7 +173,7 @@ impl<'a> BackupSurvey<'a> {
             let middle = within.midpoint(beyond);
             *(if entry_at(middle)?.is_some() { &mut within } else { &mut beyond }) = middle;
         }
-        entry_at(within)?.ok_or_else(|| self.reader.invalid_lane(checkpoint))
+        entry_at(within)?.ok_or_else(|| self.invalid_lane(checkpoint))
     }
 }
 

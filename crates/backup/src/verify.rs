@@ -1,20 +1,24 @@
 //! Reads a backup through, in steps that can run side by side.
 
+use std::collections::BTreeMap;
+
 use cluster::ClusterId;
-use keyspace::KeyspaceUsage;
 use stripe::{Geometry, LaneImage};
 
 use crate::load::visit_keys;
 use crate::reader::BackupReader;
 use crate::segment_index::SegmentIndexCache;
-use crate::{Catalog, CheckpointName, ObjectStore, SlotsError};
+use crate::{Catalog, CheckpointName, KeyPiece, ObjectStore, SlotSpan, SlotsError};
 
 /// One checkpoint, with its log as far as its last restore point, or else the next checkpoint of its slots.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct VerifyStep {
     cluster: ClusterId,
     checkpoint: (CheckpointName, u64),
     until_us: Option<u64>,
+    /// The slots that a restore to the latest moment takes from this checkpoint. After a reshape, the last checkpoint
+    /// of a lane may have only some, or none.
+    current_slots: Vec<SlotSpan>,
 }
 
 /// What some steps have found. All but `read_bytes` is of the latest checkpoints alone.
@@ -48,10 +52,15 @@ pub fn verify_steps(catalog: &Catalog) -> Vec<VerifyStep> {
     let mut checkpoints = catalog.checkpoints.clone();
     checkpoints.sort_unstable();
     let for_points = catalog.kept_for_points();
+    let mut current = BTreeMap::<_, Vec<_>>::new();
+    for chosen in catalog.choose(None) {
+        current.entry(chosen.checkpoint).or_default().push(chosen.slots);
+    }
     let step = |(index, &checkpoint): (usize, &(CheckpointName, u64))| {
         let next = checkpoints.get(index + 1).filter(|next| next.0.slots == checkpoint.0.slots);
         let until_us = for_points.get(&checkpoint.0).copied().or(next.map(|next| next.1));
-        VerifyStep { cluster: catalog.cluster, checkpoint, until_us }
+        let current_slots = current.remove(&Some(checkpoint)).unwrap_or_default();
+        VerifyStep { cluster: catalog.cluster, checkpoint, until_us, current_slots }
     };
     checkpoints.iter().enumerate().map(step).collect()
 }
@@ -63,7 +72,7 @@ impl VerifyStep {
         store: &dyn ObjectStore,
         geometry: Geometry,
     ) -> Result<VerifiedLanes, SlotsError> {
-        let Self { cluster, checkpoint: checkpoint @ (name, taken_at_us), until_us } = self;
+        let Self { cluster, checkpoint: checkpoint @ (name, taken_at_us), until_us, .. } = self;
         let reader = BackupReader { store, cluster };
         let outcome = reader.with_lane(
             checkpoint,
@@ -72,15 +81,22 @@ impl VerifyStep {
             &SegmentIndexCache::default(),
             |lane| {
                 let invalid = || reader.invalid_lane(checkpoint);
-                let usage = visit_keys(lane, name.slots, &mut |_| Ok(()), invalid)?;
-                let usage = if until_us.is_none() { usage } else { KeyspaceUsage::default() };
-                let restored_bytes = usage.record_bytes + usage.index_bytes;
+                let (mut keys, mut current_keys) = (0, 0);
+                let count = &mut |piece: KeyPiece<'_>| {
+                    keys += u64::from(piece.is_first);
+                    current_keys += u64::from(piece.is_first && self.is_current(piece.key));
+                    Ok(())
+                };
+                let usage = visit_keys(lane, name.slots, count, invalid)?;
+                // A lane's bytes are not kept by slot, so those of some of its slots are estimated by their keys.
+                let share = |bytes: u64| (bytes * current_keys).checked_div(keys).unwrap_or(0);
+                let restored_bytes = share(usage.record_bytes + usage.index_bytes);
                 Ok(VerifiedLanes {
                     read_bytes: lane.len() as u64,
-                    keys: usage.keys,
+                    keys: current_keys,
                     restored_bytes,
                     largest_lane_bytes: restored_bytes,
-                    saved_bytes: usage.saved_bytes,
+                    saved_bytes: share(usage.saved_bytes),
                 })
             },
         );
@@ -97,8 +113,13 @@ impl VerifyStep {
         }
     }
 
+    fn is_current(&self, key: &[u8]) -> bool {
+        let slot = commands::slot_of(key).0.into();
+        self.current_slots.iter().any(|span| span.indexes().contains(&slot))
+    }
+
     /// The restore point that a running cluster has cut this checkpoint's log down to meanwhile.
-    fn new_point_us(self, store: &dyn ObjectStore) -> Option<u64> {
+    fn new_point_us(&self, store: &dyn ObjectStore) -> Option<u64> {
         let for_points = Catalog::read(store, self.cluster).ok()?.kept_for_points();
         for_points.get(&self.checkpoint.0).copied().filter(|&it| Some(it) != self.until_us)
     }

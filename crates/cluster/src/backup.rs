@@ -1,10 +1,11 @@
 //! What the map says of backups and restores, and what nodes report of them.
 
 use std::fmt;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, LaneId, MapVersion, NodeId, SlotRange};
+use crate::{ClusterId, HashSlot, LaneId, MapVersion, NodeId, SlotRange};
 
 /// Where a cluster is backed up to. Credentials are never in the map: each node has its own.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +22,13 @@ pub struct BackupSettings {
     pub round: u64,
 }
 
+impl BackupSettings {
+    /// The retention of a cluster that has never been given one.
+    pub const DEFAULT_RETENTION: Duration = Duration::from_hours(24);
+    /// The same for its log.
+    pub const DEFAULT_LOG_RETENTION: Duration = Duration::from_hours(1);
+}
+
 /// Where a restore gets its keys.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestoreSource {
@@ -32,10 +40,15 @@ pub struct RestoreSource {
     pub is_import: bool,
     /// Writes that were saved after this Unix time are left out.
     pub until_us: Option<u64>,
-    /// The moment that the operator was told, which a second run may name in place of `until_us`.
+    /// The moment that the operator was told, which every slot must reach. A second run may name it in place of
+    /// `until_us`.
     pub announced_us: Option<u64>,
     /// Whether slots with a damaged backup are left empty. Otherwise their lanes stay closed.
     pub skips_damage: bool,
+    /// If damage is skipped, the first and last slots of each run in which the operator's command has found some.
+    /// Elsewhere, a node that misses an object has another view of the store, and skips nothing.
+    #[serde(with = "wire::AddedField::<3>")]
+    pub damaged_slots: Option<Vec<(HashSlot, HashSlot)>>,
 }
 
 /// A restore or a flush. It stays in the map until the operator has seen its end, and has all that it takes
@@ -71,10 +84,16 @@ pub struct RestoreJob {
 }
 
 impl RestoreSource {
+    /// The backup of `cluster` as of `until_us`, with no moment announced and no damage skipped.
+    pub fn backup(url: String, cluster: ClusterId, until_us: Option<u64>) -> Self {
+        let (is_import, announced_us, skips_damage, damaged_slots) = Default::default();
+        Self { url, cluster, is_import, until_us, announced_us, skips_damage, damaged_slots }
+    }
+
     /// Whether both are the same keys as of the same moment.
     pub fn has_same_keys(&self, other: &Self) -> bool {
-        let Self { announced_us, skips_damage, .. } = *self;
-        *self == Self { announced_us, skips_damage, ..other.clone() }
+        (&self.url, self.cluster, self.is_import, self.until_us)
+            == (&other.url, other.cluster, other.is_import, other.until_us)
     }
 }
 

@@ -16,12 +16,13 @@ pub struct BackupArgs {
     /// remembers it until this is `off`
     #[arg(long, value_name = "URL", value_parser = parse_target)]
     backup: Option<BackupTarget>,
-    /// How far back `restore --until` can go, such as 6h or 7d. Four restore points are kept in that time
-    #[arg(long, value_name = "TIME", default_value = "24h", value_parser = parse_retention)]
-    backup_retention: Duration,
-    /// How far back it can go to any moment. Every write of that time is kept
-    #[arg(long, value_name = "TIME", default_value = "1h", value_parser = parse_retention)]
-    backup_log_retention: Duration,
+    /// How far back `restore --until` can go, such as 6h or 7d. Four restore points are kept in that time.
+    /// The cluster remembers it [default: as it is, and 24h at first]
+    #[arg(long, value_name = "TIME", value_parser = parse_retention)]
+    backup_retention: Option<Duration>,
+    /// How far back it can go to any moment. Every write of that time is kept [default: as it is, and 1h at first]
+    #[arg(long, value_name = "TIME", value_parser = parse_retention)]
+    backup_log_retention: Option<Duration>,
 }
 
 #[derive(Clone, Debug)]
@@ -31,9 +32,9 @@ enum BackupTarget {
 }
 
 impl BackupArgs {
-    /// What to put in the map, if anything. A directory is created here, and never by a node, where
+    /// What to put in the map. A directory is created here, and never by a node, where
     /// its absence may mean that a shared file system is not mounted.
-    pub(crate) fn config(&self) -> Option<BackupConfig> {
+    pub(crate) fn config(&self) -> BackupConfig {
         if let Some(BackupTarget::Url(StoreUrl::Directory(path))) = self.backup.clone() {
             // Failovers must not wait for a mount that hangs.
             std::thread::spawn(move || {
@@ -42,14 +43,15 @@ impl BackupArgs {
                 }
             });
         }
-        self.backup.as_ref().map(|target| match target {
-            BackupTarget::Off => BackupConfig::Off,
-            BackupTarget::Url(url) => BackupConfig::To {
-                url: url.to_string(),
-                retention_s: self.backup_retention.as_secs(),
-                log_retention_s: self.backup_log_retention.as_secs(),
-            },
-        })
+        let target = self.backup.as_ref().map(|target| match target {
+            BackupTarget::Off => controller::BackupTarget::Off,
+            BackupTarget::Url(url) => controller::BackupTarget::Url(url.to_string()),
+        });
+        BackupConfig {
+            target,
+            retention_s: self.backup_retention.map(|it| it.as_secs()),
+            log_retention_s: self.backup_log_retention.map(|it| it.as_secs()),
+        }
     }
 
     /// The same flags, for a controller's command line.
@@ -58,7 +60,7 @@ impl BackupArgs {
             BackupTarget::Off => "off".to_owned(),
             BackupTarget::Url(url) => url.to_string(),
         });
-        let seconds = |span: Duration| Some(format!("{}s", span.as_secs()));
+        let seconds = |span: Option<Duration>| span.map(|it| format!("{}s", it.as_secs()));
         [
             ("--backup", target),
             ("--backup-retention", seconds(self.backup_retention)),

@@ -15,6 +15,8 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
+use crate::newcomers::{NewcomerCheck, UnknownName};
+
 /// A node is disconnected if this many messages wait for it, or one waits for [`WRITE_TIMEOUT`]. It
 /// reconnects when it can, and is then sent only the changes that it lacks.
 const MAX_QUEUED: usize = 1024;
@@ -31,6 +33,8 @@ pub enum SessionEvent {
     Message(SessionId, FromNode),
     /// The node at this address has sent something that is no message. Its session then closes.
     Malformed(SocketAddr),
+    /// The session of this node then closes too, and the node calls again.
+    UnknownName(UnknownName),
     Closed(SessionId),
     AdminRequest(AdminRequest, oneshot::Sender<AdminReply>),
 }
@@ -89,8 +93,17 @@ async fn read_messages(
     mut input: FramedStream<impl AsyncRead + Unpin>,
     events: &mpsc::Sender<SessionEvent>,
 ) -> io::Result<()> {
-    while events.send(SessionEvent::Message(session, input.receive().await?)).await.is_ok() {}
-    Ok(())
+    let mut newcomer = NewcomerCheck::default();
+    loop {
+        let message = input.receive().await?;
+        if let Err(error) = newcomer.check(&message).await {
+            let _ = events.send(SessionEvent::UnknownName(error)).await;
+            return Ok(());
+        }
+        if events.send(SessionEvent::Message(session, message)).await.is_err() {
+            return Ok(());
+        }
+    }
 }
 
 async fn write_messages(

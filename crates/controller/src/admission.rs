@@ -45,7 +45,9 @@ impl Controller {
         for (node, record) in
             self.non_members().filter(|(_, it)| may_join(it) && self.check_versions(it).is_ok())
         {
-            if self.member_at_same_address(&record.profile).is_none() {
+            if self.member_at_same_address(&record.profile).is_none()
+                && self.rival_for_clients(record).is_none()
+            {
                 let rival =
                     by_address.entry(&record.profile.peer_address).or_insert((node, record));
                 // The node whose heartbeats began later is the newer process at that address.
@@ -72,6 +74,16 @@ impl Controller {
         let same = members.filter(|(_, it)| it.profile.peer_address == profile.peer_address);
         let mut same = same.map(|(&node, _)| node);
         same.find(|&node| !matches!(self.detector.liveness(node), Liveness::Dead { .. }))
+    }
+
+    /// A member that is heard, and gives clients the same address as this node. Clients can reach only one of them.
+    fn rival_for_clients(&self, record: &NodeRecord) -> Option<&NodeRecord> {
+        let (members, own) = (&self.map()?.members, &record.profile);
+        let mut heard = self.nodes.heard(self.now).filter(|(node, _)| members.contains_key(node));
+        let is_rival = |other: &NodeProfile| {
+            other.client_address == own.client_address && other.peer_address != own.peer_address
+        };
+        heard.find(|(_, it)| is_rival(&it.profile)).map(|(_, it)| it)
     }
 
     /// Forgets departed non-members, schedules joins, and rejects nodes that can never join.
@@ -113,14 +125,11 @@ impl Controller {
             );
             self.reject(session, reason);
         }
-        let duplicates = self.non_members().filter(|(_, record)| self.is_duplicate(record));
-        let duplicates = duplicates
-            .filter_map(|(_, it)| Some((it.session?.session, it.profile.peer_address.clone())));
-        for (session, address) in duplicates.collect::<Vec<_>>() {
-            self.reject(
-                session,
-                format!("another node has the address {address}: set --peer-advertise"),
-            );
+        let duplicates = self
+            .non_members()
+            .filter_map(|(_, it)| Some((it.session?.session, self.duplicate_address(it)?)));
+        for (session, reason) in duplicates.collect::<Vec<_>>() {
+            self.reject(session, reason);
         }
     }
 
@@ -138,16 +147,27 @@ impl Controller {
         stored::check_lane_format(map, record.profile.lane_format)
     }
 
-    /// Whether the node has just been started, and claims an address from which a member still sends
+    /// What is wrong, if the node has just been started, and claims an address from which a member still sends
     /// heartbeats.
-    fn is_duplicate(&self, record: &NodeRecord) -> bool {
+    fn duplicate_address(&self, record: &NodeRecord) -> Option<String> {
+        let NodeProfile { peer_address, client_address, .. } = &record.profile;
         let occupant =
             self.member_at_same_address(&record.profile).and_then(|it| self.nodes.records.get(&it));
         // A burst of heartbeats that the network has held back may be from a process that has ended since.
         let has_run_alongside = |it: &NodeRecord| {
             it.last_heard_at >= record.steady_since.max(it.steady_since) + NEW_NODE_GRACE_PERIOD
         };
-        (record.reported_map.is_none() || !record.kept.is_empty())
-            && occupant.is_some_and(has_run_alongside)
+        if record.reported_map.is_some() && record.kept.is_empty() {
+            None
+        } else if occupant.is_some_and(has_run_alongside) {
+            Some(format!("another node has the address {peer_address}: set --peer-advertise"))
+        } else if self.rival_for_clients(record).is_some_and(has_run_alongside) {
+            Some(format!(
+                "another node gives clients the address {client_address}: set --advertise, or a \
+                 server's --advertise-host"
+            ))
+        } else {
+            None
+        }
     }
 }

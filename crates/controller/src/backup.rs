@@ -13,20 +13,24 @@ use status::LaneBackupProgress;
 /// Nodes report about this often. A backup is taken to keep up for that long after a report.
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
-/// What a controller was told about backups when it was started.
+/// What a controller was told about backups when it was started. Whatever it was not told stays as the map has it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct BackupConfig {
+    /// Where to back up to.
+    pub target: Option<BackupTarget>,
+    /// How far back a restore must be able to go.
+    pub retention_s: Option<u64>,
+    /// How far back it must be able to go to any moment.
+    pub log_retention_s: Option<u64>,
+}
+
+/// Where a cluster is backed up to.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum BackupConfig {
-    /// Stop backing up.
+pub enum BackupTarget {
+    /// Nowhere.
     Off,
-    /// Back up to a directory or a bucket.
-    To {
-        /// The directory or the bucket.
-        url: String,
-        /// How far back a restore must be able to go.
-        retention_s: u64,
-        /// How far back it must be able to go to any moment.
-        log_retention_s: u64,
-    },
+    /// A directory or a bucket.
+    Url(String),
 }
 
 impl BackupConfig {
@@ -36,10 +40,19 @@ impl BackupConfig {
         current: Option<&BackupSettings>,
         version: MapVersion,
     ) -> Option<BackupSettings> {
-        let Self::To { url, retention_s, log_retention_s } = self.clone() else { return None };
+        let url = match &self.target {
+            Some(BackupTarget::Off) => return None,
+            Some(BackupTarget::Url(url)) => url.clone(),
+            None => current?.url.clone(),
+        };
         let began = current.filter(|it| it.url == url).map_or(version, |it| it.began);
-        let (log_retention_s, round) =
-            (log_retention_s.min(retention_s), current.map_or(0, |it| it.round));
+        let retention_s = self.retention_s.or(current.map(|it| it.retention_s));
+        let retention_s = retention_s.unwrap_or(BackupSettings::DEFAULT_RETENTION.as_secs());
+        let log_retention_s = self.log_retention_s.or(current.map(|it| it.log_retention_s));
+        let log_retention_s = log_retention_s
+            .unwrap_or(BackupSettings::DEFAULT_LOG_RETENTION.as_secs())
+            .min(retention_s);
+        let round = current.map_or(0, |it| it.round);
         Some(BackupSettings { url, began, retention_s, log_retention_s, round })
     }
 }

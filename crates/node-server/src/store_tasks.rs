@@ -308,6 +308,7 @@ mod tests {
             cluster,
             is_import: true,
             announced_us: None,
+            damaged_slots: None,
             until_us,
             skips_damage,
         };

@@ -153,7 +153,9 @@ pub fn parse_time(text: &str) -> Result<u64, String> {
         SystemTime::now().checked_sub(humantime::parse_duration(text.strip_suffix(" ago")?).ok()?)
     };
     let date = || Some(chrono::DateTime::parse_from_rfc3339(text).ok()?.into());
-    let unix = || UNIX_EPOCH.checked_add(Duration::try_from_secs_f64(text.parse().ok()?).ok()?);
+    // A larger number is in milliseconds. As seconds it would be far ahead, and so stand for the latest moment.
+    let seconds = text.parse().ok().filter(|&seconds: &f64| seconds < 1e11);
+    let unix = || UNIX_EPOCH.checked_add(Duration::try_from_secs_f64(seconds?).ok()?);
     let since_epoch =
         date().or_else(unix).or_else(ago).and_then(|it| it.duration_since(UNIX_EPOCH).ok());
     since_epoch.and_then(|it| it.as_micros().try_into().ok()).ok_or_else(|| {

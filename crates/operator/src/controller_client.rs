@@ -10,7 +10,7 @@ use status::ClusterStatus;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::{TargetArgs, node_client};
+use crate::{TargetArgs, node_client, print_line};
 
 const DEFAULT_NODE: &str = "127.0.0.1:7000";
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -44,7 +44,11 @@ impl TargetArgs {
             })?,
             None => self.controller.clone(),
         };
-        Ok(ControllerClient::new(controllers, credentials))
+        let mut client = ControllerClient::new(controllers, credentials);
+        if let Some(at) = self.at.as_deref().filter(|_| !self.controller.is_empty()) {
+            client.check_has_node(at).await?;
+        }
+        Ok(client)
     }
 }
 
@@ -73,6 +77,34 @@ impl ControllerClient {
         let (conn, status) = self.connect_to_best().await?;
         self.conn = Some(conn);
         Ok(status)
+    }
+
+    /// Fails if the node at `at` proves to be of another cluster. A node or a controller that does not answer proves
+    /// nothing, and must not stop a command in a disaster.
+    async fn check_has_node(&mut self, at: &str) -> anyhow::Result<()> {
+        let Ok(controllers) = node_client::controllers(at, &self.credentials).await else {
+            return Ok(());
+        };
+        if controllers.iter().any(|it| self.controllers.contains(it)) {
+            return Ok(());
+        }
+        let mut of_node = Self::new(controllers, self.credentials.clone());
+        let (named, other) = tokio::join!(self.status(), of_node.status());
+        let cluster_of = |status: anyhow::Result<ClusterStatus>| status.ok()?.cluster;
+        match cluster_of(named).zip(cluster_of(other)) {
+            Some((named, other)) if named != other => bail!(
+                "nothing was changed, because --controller names cluster {named}, and the node at \
+                 {at} is of cluster {other}: give only one of --at and --controller"
+            ),
+            _ => Ok(()),
+        }
+    }
+
+    /// Tells the operator which cluster is about to lose keys, and what will be done to it.
+    pub fn announce(&self, action: &str, status: &ClusterStatus) {
+        let cluster = status.cluster.as_deref().unwrap_or_default();
+        let controller = self.controller().unwrap_or_default();
+        print_line(format!("{action} cluster {cluster}, whose controller is at {controller}."));
     }
 
     /// Sends an admin request. A refusal is returned as an error.

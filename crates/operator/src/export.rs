@@ -8,9 +8,10 @@ use std::process::ExitCode;
 use anyhow::{Context, ensure};
 use backup::{BackupError, BackupKeys, KeyPiece, KeySource, ObjectStore, SlotSpan, StoreError};
 use backup_store::StoreUrl;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use cluster::{ClusterId, HashSlot, RestoreSource};
 use indicatif::ProgressBar;
-use rdb::{Dialect, FileWriter, Value};
+use rdb::{DISPUTED_TEXT_BYTES, Dialect, FileWriter, StreamLayout, Value};
 use status::format;
 use stripe::Geometry;
 use tempfile::NamedTempFile;
@@ -35,6 +36,10 @@ pub struct ExportArgs {
     /// With `--for any`, write the fields that expire as if they did not
     #[arg(long)]
     drop_field_expiries: bool,
+    /// How the servers store a stream's value of exactly 16,378 bytes: `old` as Redis 7.0 does, or `new` as Redis
+    /// 8.8 and Valkey 9.1 do. Needed only if there is such a value
+    #[arg(long, value_name = "LAYOUT", value_parser = stream_layout_parser())]
+    stream_layout: Option<StreamLayout>,
     /// Whose backup to export, if several clusters have written to that URL
     #[arg(long, value_name = "ID", value_parser = backup_source::parse_cluster)]
     cluster: Option<ClusterId>,
@@ -54,6 +59,11 @@ enum TargetServer {
     Redis,
     /// Valkey 9 or later
     Valkey,
+}
+
+fn stream_layout_parser() -> impl TypedValueParser<Value = StreamLayout> {
+    PossibleValuesParser::new(["old", "new"])
+        .map(|word| if word == "old" { StreamLayout::Old } else { StreamLayout::New })
 }
 
 pub async fn run(args: ExportArgs) -> anyhow::Result<ExitCode> {
@@ -82,14 +92,9 @@ fn export(source: &BackupSource, args: &ExportArgs) -> anyhow::Result<()> {
     }
     print_line(format!("Exporting cluster {cluster} from {}, as of {moments}.", args.from));
 
-    let (url, until_us) = (args.from.to_string(), args.until);
     let origin = RestoreSource {
-        url,
-        cluster,
-        is_import: false,
-        announced_us: None,
-        until_us,
-        skips_damage: false,
+        announced_us: plan.moment_range_us().map(|(earliest_us, _)| earliest_us),
+        ..RestoreSource::backup(args.from.to_string(), cluster, args.until)
     };
     let keys = BackupKeys::new(origin, Geometry::REAL);
     let bar = progress::bar("Exporting", "{human_pos}/{human_len} keys")?;
@@ -145,6 +150,7 @@ fn write_file(
     };
     let temporary = NamedTempFile::new_in(&args.to).with_context(unwritable)?;
     let mut file = FileWriter::new(BufWriter::with_capacity(1 << 20, temporary), dialect)?;
+    args.stream_layout.into_iter().for_each(|layout| file.set_stream_layout(layout));
     let now_ms = runtime::clock::now().unix_us / 1000;
     let mut write_key = |key: WholeKey| {
         let Some(WholeKey { name, value, expires_at_ms }) = key.without_expired(now_ms) else {
@@ -154,6 +160,13 @@ fn write_file(
             dialect != Dialect::Common || args.drop_field_expiries || !value.has_expiring_fields(),
             "the hash {} has fields that expire, which Redis and Valkey store differently: add \
              `--for redis`, `--for valkey` or --drop-field-expiries",
+            format::key(&name)
+        );
+        ensure!(
+            args.stream_layout.is_some() || !StreamLayout::matters_to(&value),
+            "the stream {} has a field or a value of exactly {DISPUTED_TEXT_BYTES} bytes. Servers store that \
+             in two ways, and crash on the other: add `--stream-layout old` for those that do as Redis \
+             7.0 does, or `--stream-layout new` for those that do as Redis 8.8 and Valkey 9.1 do",
             format::key(&name)
         );
         bar.inc(1);

@@ -46,6 +46,7 @@ pub async fn run(args: FlushArgs) -> anyhow::Result<ExitCode> {
         );
     }
 
+    client.announce("Flushing", &status);
     let (id, start) = (runtime::process::seed(), Instant::now());
     client.request(AdminRequest::Flush { id }).await?;
     complete(&mut client, id, args.wait).await?;
@@ -113,14 +114,19 @@ async fn follow(
 
 async fn cancel(client: &mut ControllerClient, status: &ClusterStatus) -> anyhow::Result<ExitCode> {
     let flush = status.restore.as_ref().filter(|job| job.phase == RestorePhase::Flushing);
-    let Some(job) = flush.filter(|job| !job.closed_slots.is_empty()) else {
+    let Some(job) = flush else {
         print_line("No flush is under way, so nothing was changed.");
         return Ok(ExitCode::SUCCESS);
     };
     client.request(AdminRequest::EndRestore { id: job.id }).await?;
-    print_line(format!(
-        "The flush has ended. These slots are open again, and may still have their keys: {}",
-        format::slots(&job.closed_slots, 24)
-    ));
+    let mut unflushed = [&job.closed_slots[..], &job.unflushed_slots].concat();
+    unflushed.sort_unstable_by_key(|range| range.first);
+    print_line(match &unflushed[..] {
+        [] => "No flush is under way. The last one had already emptied every slot.".to_owned(),
+        slots => format!(
+            "The flush has ended. These slots are open again, and may still have their keys: {}",
+            format::slots(slots, 24)
+        ),
+    });
     Ok(ExitCode::SUCCESS)
 }

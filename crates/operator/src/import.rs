@@ -4,11 +4,11 @@
 //! and then to stage their keys where the nodes can load them by slot.
 
 use std::collections::{BTreeMap, HashMap};
-use std::fs::{self, File};
+use std::fs::File;
 use std::hash::Hasher;
 use std::io::{BufReader, Seek};
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 use backup::{ObjectStore, StagedKeys};
@@ -19,7 +19,7 @@ use status::format;
 use twox_hash::{XxHash3_64, XxHash3_128};
 
 use crate::backup_source::BackupSource;
-use crate::{print_line, progress};
+use crate::{print_line, progress, rdb_paths};
 
 /// How much is sorted in memory at a time.
 const RUN_BYTES: usize = 128 << 20;
@@ -68,21 +68,7 @@ impl Gathered for RawBytes {
 impl RdbFiles {
     /// The file at `url`, or the `*.rdb` files of a directory, unless it has a backup too.
     pub fn find(url: &StoreUrl, target_cluster: Option<&str>) -> anyhow::Result<Option<Self>> {
-        let is_rdb = |path: &Path| path.extension().is_some_and(|it| it == "rdb");
-        let mut paths = match url {
-            StoreUrl::Bucket { prefix, .. } if is_rdb(prefix.as_ref()) => {
-                bail!("RDB files must be on this machine: download {url} first")
-            }
-            StoreUrl::Bucket { .. } => Vec::new(),
-            StoreUrl::Directory(path) if path.is_file() || is_rdb(path) => vec![path.clone()],
-            StoreUrl::Directory(path) => {
-                let entries = fs::read_dir(path).into_iter().flatten().flatten();
-                let paths: Vec<_> = entries.map(|entry| entry.path()).collect();
-                let has_backup = paths.iter().any(|path| path.join("checkpoints").is_dir());
-                paths.into_iter().filter(|path| is_rdb(path) && !has_backup).collect()
-            }
-        };
-        paths.sort();
+        let paths = rdb_paths::find(url)?;
         let (mut files, mut size_bytes, mut id) = (Vec::new(), 0, XxHash3_64::new());
         id.write(target_cluster.unwrap_or_default().as_bytes());
         for path in paths {
@@ -184,6 +170,7 @@ impl RdbFiles {
             cluster: id,
             is_import: true,
             announced_us: None,
+            damaged_slots: None,
             until_us: None,
             skips_damage: false,
         })

@@ -14,6 +14,7 @@ mod loss;
 mod memory_patience;
 mod node_client;
 mod progress;
+mod rdb_paths;
 mod report;
 mod reshape;
 mod restore;

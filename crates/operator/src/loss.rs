@@ -57,11 +57,17 @@ pub struct Loss {
     list: LossList,
     shown: Option<LossList>,
     closed_nodes: Vec<NodeId>,
+    restore_obstacle: Option<String>,
 }
 
 pub async fn run(args: AcceptLossArgs) -> anyhow::Result<ExitCode> {
     let mut client = args.target.controller_client().await?;
     let status = client.status().await?;
+    ensure!(
+        status.version.is_some(),
+        "nothing was changed, because no controller has the map, which tells what is lost. {}",
+        status.summary
+    );
     let loss = Loss::fetch(&mut client).await?;
     if loss.is_empty() {
         print_line(format!("No slot is lost, so nothing was changed. {}", status.summary));
@@ -77,11 +83,16 @@ pub async fn run(args: AcceptLossArgs) -> anyhow::Result<ExitCode> {
         bail!("nothing was changed: to accept the loss, run it again with --yes {flags}");
     }
     let list = loss.agree_or_show(&args.consent, &client, &status).await?;
-    accept(&mut client, list).await
+    accept(&mut client, list, &status).await
 }
 
 /// Gives up no more than `list`, and says which slots that has emptied.
-pub async fn accept(client: &mut ControllerClient, list: LossList) -> anyhow::Result<ExitCode> {
+pub async fn accept(
+    client: &mut ControllerClient,
+    list: LossList,
+    status: &ClusterStatus,
+) -> anyhow::Result<ExitCode> {
+    client.announce("Accepting the loss in", status);
     match client.request(AdminRequest::AcceptLoss(list)).await? {
         AdminReply::LossAccepted(slots) if slots.is_empty() => {
             print_line("No slot had to be emptied.")
@@ -97,8 +108,8 @@ pub async fn accept(client: &mut ControllerClient, list: LossList) -> anyhow::Re
 impl Loss {
     pub async fn fetch(client: &mut ControllerClient) -> anyhow::Result<Self> {
         match client.request(AdminRequest::ListLoss).await? {
-            AdminReply::LossListed { list, shown, closed_nodes } => {
-                Ok(Self { list, shown: shown.map(|it| *it), closed_nodes })
+            AdminReply::LossListed { list, shown, closed_nodes, restore_obstacle } => {
+                Ok(Self { list, shown: shown.map(|it| *it), closed_nodes, restore_obstacle })
             }
             other => Err(unexpected(&other)),
         }
@@ -111,6 +122,16 @@ impl Loss {
 
     pub fn list(&self) -> &LossList {
         &self.list
+    }
+
+    /// Fails if the controller would refuse to restore these slots now.
+    pub fn check_can_be_restored(&self) -> anyhow::Result<()> {
+        match &self.restore_obstacle {
+            Some(reason) => {
+                bail!("nothing was changed, and the restore would be refused: {reason}")
+            }
+            None => Ok(()),
+        }
     }
 
     /// Prints the list, and tells the controllers so. Returns the flags that agree to all of it.
@@ -327,7 +348,7 @@ mod tests {
     }
 
     fn loss(list: LossList, shown: Option<LossList>) -> Loss {
-        Loss { list, shown, closed_nodes: Vec::new() }
+        Loss { list, shown, closed_nodes: Vec::new(), restore_obstacle: None }
     }
 
     #[tokio::test]

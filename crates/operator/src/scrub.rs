@@ -5,14 +5,18 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use anyhow::{Context, ensure};
-use cluster::NodeStats;
+use cluster::{ClusterMap, NodeStats};
 use controller::{AdminReply, AdminRequest};
 use serde::Serialize;
 use status::{ClusterStatus, Health, format};
 
-use crate::controller_client::unexpected;
+use crate::controller_client::{ControllerClient, unexpected};
+use crate::import_job::read_map;
 use crate::progress::{self, WaitArgs, WorkProgress};
 use crate::{TargetArgs, print_line};
+
+/// A round begins again if a node was away in it.
+const MAX_ROUNDS: u32 = 3;
 
 #[derive(clap::Args)]
 pub struct ScrubArgs {
@@ -51,6 +55,27 @@ pub async fn run(args: ScrubArgs) -> anyhow::Result<ExitCode> {
     let mut client = args.target.controller_client().await?;
     let before = client.status().await?;
     can_finish(&before)?;
+    let mut rounds = 1;
+    let after = loop {
+        let map = read_map(&mut client).await?;
+        let after = run_round(&mut client, args.wait).await?;
+        if !has_returned_pages(&map, &*read_map(&mut client).await?) {
+            break after;
+        }
+        ensure!(
+            rounds < MAX_ROUNDS,
+            "some pages were not checked, because nodes were away for a moment in each of {MAX_ROUNDS} \
+             tries: see `stripewell status`, and scrub again once the cluster is calm"
+        );
+        rounds += 1;
+    };
+    let findings = ScrubFindings::between(&before, &after, start);
+    print_line(if args.json { serde_json::to_string(&findings)? } else { findings.to_string() });
+    Ok(if findings.undecodable_lanes.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Has every node check the lanes that it holds now, and returns the status that shows the end of that.
+async fn run_round(client: &mut ControllerClient, wait: WaitArgs) -> anyhow::Result<ClusterStatus> {
     let round = match client.request(AdminRequest::Scrub).await? {
         AdminReply::Scrubbing { round } => round,
         other => return Err(unexpected(&other)),
@@ -58,11 +83,15 @@ pub async fn run(args: ScrubArgs) -> anyhow::Result<ExitCode> {
     let measure_progress =
         |status: &ClusterStatus| can_finish(status).map(|()| progress(status, round));
     let title_and_units = ("Scrubbing", "{binary_bytes}/{binary_total_bytes}");
-    let after = progress::wait(&mut client, args.wait, title_and_units, measure_progress).await;
-    let findings =
-        ScrubFindings::between(&before, &after.context("the scrub did not finish")?, start);
-    print_line(if args.json { serde_json::to_string(&findings)? } else { findings.to_string() });
-    Ok(if findings.undecodable_lanes.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    let after = progress::wait(client, wait, title_and_units, measure_progress).await;
+    after.context("the scrub did not finish")
+}
+
+/// Whether a node has taken a lane back between two maps, after a pause or a restart. Those are its old pages, and
+/// no node has checked them while they were out of service. A lane that was rebuilt has new ones.
+fn has_returned_pages(before: &ClusterMap, after: &ClusterMap) -> bool {
+    let mut holders = after.stripes.iter().flat_map(|stripe| stripe.placed());
+    holders.any(|(_, it)| it.origin != it.incarnation && it.incarnation > before.version())
 }
 
 fn can_finish(status: &ClusterStatus) -> anyhow::Result<()> {

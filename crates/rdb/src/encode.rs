@@ -6,7 +6,7 @@ use keyspace::{HashField, Member, Value};
 
 use crate::format::{self, Dialect};
 use crate::output::{write_length, write_string};
-use crate::stream_encode::{revision_for, write_stream};
+use crate::stream_encode::{StreamLayout, revision_for, write_stream};
 
 pub fn stream_type_code(revision: u8) -> u8 {
     format::STREAMS[usize::from(revision) - 1]
@@ -29,11 +29,16 @@ pub fn type_code(value: &Value, dialect: Dialect) -> u8 {
     }
 }
 
-pub fn write_value(out: &mut impl Write, value: &Value, dialect: Dialect) -> io::Result<()> {
+pub fn write_value(
+    out: &mut impl Write,
+    value: &Value,
+    dialect: Dialect,
+    layout: StreamLayout,
+) -> io::Result<()> {
     match value {
         Value::String(bytes) => write_string(out, bytes),
         Value::Hash(fields) => write_hash(out, fields, type_code(value, dialect)),
-        Value::Stream(stream) => write_stream(out, stream, dialect),
+        Value::Stream(stream) => write_stream(out, stream, (dialect, layout)),
         Value::Set(members) | Value::List(members) => {
             write_length(out, members.len() as u64)?;
             members.iter().try_for_each(|member| write_string(out, member))

@@ -18,6 +18,7 @@ use crate::format::{Dialect, Encoding};
 use crate::input::Input;
 use crate::output::write_string;
 use crate::skip::{skip_module_data, skip_value};
+use crate::stream_encode::StreamLayout;
 
 const NO_EVICTION: u8 = 241;
 const SLOT_IMPORT: u8 = 243;
@@ -164,6 +165,7 @@ impl<R: BufRead> FileReader<R> {
 pub struct FileWriter<W> {
     out: Checksummed<W>,
     dialect: Dialect,
+    stream_layout: StreamLayout,
 }
 
 impl<W: Write> FileWriter<W> {
@@ -175,7 +177,12 @@ impl<W: Write> FileWriter<W> {
             Dialect::Common | Dialect::Redis => write!(out, "REDIS{version:04}")?,
         }
         out.write_all(&[SELECT_DATABASE, 0])?;
-        Ok(Self { out, dialect })
+        Ok(Self { out, dialect, stream_layout: StreamLayout::usual_in(dialect) })
+    }
+
+    /// Writes streams in this layout, whatever the dialect.
+    pub fn set_stream_layout(&mut self, layout: StreamLayout) {
+        self.stream_layout = layout;
     }
 
     /// Writes a whole key. In [`Dialect::Common`], a hash's fields lose their expiries.
@@ -191,7 +198,7 @@ impl<W: Write> FileWriter<W> {
         }
         self.out.write_all(&[type_code(value, self.dialect)])?;
         write_string(&mut self.out, name)?;
-        write_value(&mut self.out, value, self.dialect)
+        write_value(&mut self.out, value, self.dialect, self.stream_layout)
     }
 
     /// What the file is being written to.

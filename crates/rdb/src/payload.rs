@@ -13,6 +13,7 @@ use crate::error::{RdbError, RdbResult};
 use crate::format::{self, Dialect, Encoding};
 use crate::input::Input;
 use crate::output::write_length;
+use crate::stream_encode::StreamLayout;
 use crate::stream_encode::revision_for;
 
 /// A payload that any Redis since 5.0 and any Valkey accepts, unless the value is a hash with fields
@@ -23,13 +24,18 @@ pub fn dump(value: &Value) -> Vec<u8> {
 
 /// The same, but fields that expire are written in `dialect`. In [`Dialect::Common`] they lose their expiries.
 pub fn dump_for(value: &Value, dialect: Dialect) -> Vec<u8> {
+    dump_in_layout(value, dialect, StreamLayout::usual_in(dialect))
+}
+
+/// The same, for a server whose layout of streams is known.
+pub fn dump_in_layout(value: &Value, dialect: Dialect, layout: StreamLayout) -> Vec<u8> {
     let version = match value {
         Value::Stream(stream) => version_of_stream(revision_for(stream, dialect)),
         _ if value.has_expiring_fields() => dialect.version(),
         _ => Dialect::Common.version(),
     };
     let mut payload = vec![type_code(value, dialect)];
-    write_value(&mut payload, value, dialect).expect("writing to a vector cannot fail");
+    write_value(&mut payload, value, dialect, layout).expect("writing to a vector cannot fail");
     let mut checksum = RunningChecksum::default();
     checksum.add(&payload);
     seal(&mut payload, checksum, version);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 
-use keyspace::{GroupValue, StreamEntry, StreamId, StreamValue};
+use keyspace::{GroupValue, StreamEntry, StreamId, StreamValue, Value};
 
 use crate::format::{Dialect, ENTRY_WITH_SHARED_FIELDS};
 use crate::output::{write_length, write_string};
@@ -12,6 +12,35 @@ use crate::payload::PayloadWriter;
 /// A listpack takes no further entry once it has as many, or as many bytes, as Redis allows by default.
 const NODE_ENTRIES: usize = 100;
 const NODE_BYTES: usize = 4096;
+
+/// The one size of an item, with its five bytes of tag, that servers lay out in two ways.
+const DISPUTED_ITEM_BYTES: usize = 0x3fff;
+/// The length of the field or value that makes such an item.
+pub const DISPUTED_TEXT_BYTES: usize = DISPUTED_ITEM_BYTES - 5;
+
+/// How a server writes the length behind an item of 16,383 bytes. Redis and Valkey both changed that without a new
+/// version of the format, and a server crashes when it reads the other form. No bytes are valid in both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StreamLayout {
+    /// Three bytes, as in Redis 7.0.
+    Old,
+    /// Two bytes, as in Redis 8.8 and Valkey 9.1.
+    New,
+}
+
+impl StreamLayout {
+    /// What most servers of a dialect expect.
+    pub(crate) fn usual_in(dialect: Dialect) -> Self {
+        if dialect == Dialect::Valkey { Self::New } else { Self::Old }
+    }
+
+    /// Whether the layout makes any difference to `value`.
+    pub fn matters_to(value: &Value) -> bool {
+        let Value::Stream(stream) = value else { return false };
+        let mut fields = stream.entries.iter().flat_map(|entry| &entry.fields);
+        fields.any(|(name, value)| [name.len(), value.len()].contains(&DISPUTED_TEXT_BYTES))
+    }
+}
 
 /// The oldest revision that holds all of the stream, so that as many servers as possible read it. Revision 2
 /// needs Redis 7.0, and revision 3, which only adds when each consumer was last active, needs 7.2.
@@ -34,11 +63,11 @@ fn revision_with(stream: &StreamValue, entry_count: usize, dialect: Dialect) -> 
 pub fn write_stream(
     out: &mut impl Write,
     stream: &StreamValue,
-    dialect: Dialect,
+    (dialect, layout): (Dialect, StreamLayout),
 ) -> io::Result<()> {
     let nodes = divide_into_nodes(&stream.entries);
     write_length(out, nodes.len() as u64)?;
-    write_nodes(out, &nodes, dialect)?;
+    write_nodes(out, &nodes, layout)?;
     let first_id = stream.entries.first().map(|entry| entry.id);
     write_tail(out, stream, (stream.entries.len(), first_id), revision_for(stream, dialect))
 }
@@ -60,7 +89,7 @@ impl StreamWriter {
         self.entry_count += entries.len();
         self.first_id = self.first_id.or(entries.first().map(|entry| entry.id));
         let nodes = divide_into_nodes(&entries);
-        write_nodes(out, &nodes, Dialect::Valkey).expect("writing to a vector cannot fail");
+        write_nodes(out, &nodes, StreamLayout::New).expect("writing to a vector cannot fail");
         nodes.len()
     }
 
@@ -88,10 +117,14 @@ fn divide_into_nodes(mut rest: &[StreamEntry]) -> Vec<&[StreamEntry]> {
     nodes
 }
 
-fn write_nodes(out: &mut impl Write, nodes: &[&[StreamEntry]], dialect: Dialect) -> io::Result<()> {
+fn write_nodes(
+    out: &mut impl Write,
+    nodes: &[&[StreamEntry]],
+    layout: StreamLayout,
+) -> io::Result<()> {
     for entries in nodes {
         write_string(out, &raw_id(entries[0].id))?;
-        write_string(out, &node_of(entries, dialect))?;
+        write_string(out, &node_of(entries, layout))?;
     }
     Ok(())
 }
@@ -146,8 +179,8 @@ fn write_group(out: &mut impl Write, group: &GroupValue, revision: u8) -> io::Re
 }
 
 /// The listpack of some entries, which share the fields of the first where they can.
-fn node_of(entries: &[StreamEntry], dialect: Dialect) -> Vec<u8> {
-    let (mut pack, first) = (Listpack { bytes: Vec::new(), items: 0, dialect }, &entries[0]);
+fn node_of(entries: &[StreamEntry], layout: StreamLayout) -> Vec<u8> {
+    let (mut pack, first) = (Listpack { bytes: Vec::new(), items: 0, layout }, &entries[0]);
     pack.numbers([entries.len() as u64, 0, first.fields.len() as u64]);
     first.fields.iter().for_each(|(name, _)| pack.text(name));
     pack.numbers([0]);
@@ -171,7 +204,7 @@ fn node_of(entries: &[StreamEntry], dialect: Dialect) -> Vec<u8> {
 }
 
 struct Listpack {
-    dialect: Dialect,
+    layout: StreamLayout,
     bytes: Vec<u8>,
     items: u64,
 }
@@ -198,8 +231,7 @@ impl Listpack {
 
     fn item(&mut self, tag: &[u8], data: &[u8]) {
         let size = tag.len() + data.len();
-        // Redis expects a needless zero before a size of exactly 16,383, and Valkey 9 expects none.
-        let has_zero = size == 0x3fff && self.dialect != Dialect::Valkey;
+        let has_zero = size == DISPUTED_ITEM_BYTES && self.layout == StreamLayout::Old;
         let digits = size.ilog2() / 7 + 1 + u32::from(has_zero);
         self.bytes.extend_from_slice(tag);
         self.bytes.extend_from_slice(data);

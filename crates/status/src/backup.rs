@@ -194,10 +194,16 @@ impl BackupStatus {
 impl RestoreStatus {
     pub(crate) fn of(map: &ClusterMap, status: &ClusterStatus) -> Option<Self> {
         let job = map.settings.restore.as_ref()?;
-        let reports = || {
-            let all = living(status).filter_map(|node| node.stats.as_ref()?.restore.as_ref());
-            all.filter(|it| it.job == job.id)
+        let reports_by_node = || {
+            let all = living(status)
+                .filter_map(|node| Some((node, node.stats.as_ref()?.restore.as_ref()?)));
+            all.filter(|(_, report)| report.job == job.id)
         };
+        let reports = || reports_by_node().map(|(_, report)| report);
+        // The fault may be one node's own, such as a missing mount.
+        let errors = Vec::from_iter(reports_by_node().flat_map(|(node, report)| {
+            report.errors.iter().map(|error| format!("{error} (at {})", node.address))
+        }));
         let sum =
             |figure: fn(&RestoreStats) -> u64| reports().map(figure).fold(0, u64::saturating_add);
         let slots_of = |lanes: &LaneSet| {
@@ -231,7 +237,7 @@ impl RestoreStatus {
             loaded_bytes: sum(|it| it.loaded_bytes),
             store_reads: sum(|it| it.store_reads),
             loaded_keys: sum(|it| it.loaded_keys),
-            errors: in_order_of_slots(reports().flat_map(|it| &it.errors).chain(&suspensions)),
+            errors: in_order_of_slots(errors.iter().chain(&suspensions)),
             skipped: in_order_of_slots(reports().flat_map(|it| &it.skipped)),
         })
     }

@@ -222,6 +222,9 @@ pub enum AdminReply {
         shown: Option<Box<LossList>>,
         /// The silent nodes whose ports have been found closed, or taken by another node.
         closed_nodes: Vec<NodeId>,
+        /// Why the lanes could not be restored now, once they were given up.
+        #[serde(with = "cluster::wire::AddedField::<3>")]
+        restore_obstacle: Option<String>,
     },
     /// The round has begun. It is over when no lane is [pending](status::BackupStatus).
     BackingUp {

@@ -1,13 +1,18 @@
 //! The steps of a restore or a flush in the map: lanes are closed, checked for keys, and opened one by one.
 
+use std::time::Duration;
+
 use cluster::{
-    ClusterMap, LaneId, LaneRestoreState, LaneSet, MapVersion, MemberState, RestoreJob,
+    ClusterMap, LaneId, LaneRestoreState, LaneSet, MapVersion, MemberState, MonoTime, RestoreJob,
     RestorePhase, RestoreSource, SlotRange,
 };
 use status::format;
 
-use super::{MapBuilder, Objection, PlanInput};
-use crate::RestoreScope;
+use super::{MapBuilder, Objection, PlanInput, ReplacementTimers};
+use crate::{LossList, RestoreScope, UnverifiedKeys};
+
+/// A command that follows its job sees the end many times over in this time.
+const FINISHED_JOB_WAIT: Duration = Duration::from_secs(5);
 
 /// Begins a restore of any `scope` but lost lanes, unless it could not finish.
 pub(crate) fn begin_restore(
@@ -38,8 +43,7 @@ pub(crate) fn begin_flush(builder: &mut MapBuilder, id: u64) -> Result<(), Objec
     Ok(())
 }
 
-/// Objects to closing the lanes of `scope` unless all of them can be written. They would otherwise stay
-/// out of service until their stripes had enough nodes again.
+/// Objects to a restore of `scope` that could not begin, or could not finish.
 pub(crate) fn check_restore(map: &ClusterMap, scope: RestoreScope) -> Result<(), Objection> {
     super::import::check_no_import(map)?;
     let is_writing =
@@ -49,6 +53,27 @@ pub(crate) fn check_restore(map: &ClusterMap, scope: RestoreScope) -> Result<(),
         let reason = "another restore or a flush is under way: see `stripewell status`";
         return Err(Objection::Refused(reason.to_owned()));
     }
+    check_writable(map, &lanes_in_scope(map, scope))
+}
+
+/// Why the lanes of `list` could not be restored if the operator agreed to give them all up.
+pub(crate) fn obstacle_to_restoring_lost(
+    mut builder: MapBuilder,
+    input: &PlanInput,
+    list: &LossList,
+) -> Option<String> {
+    let list = LossList { unverified_keys: Some(UnverifiedKeys::Keep), ..list.clone() };
+    // An objection to the loss itself depends on the operator's word, and on the moment at which it is given.
+    let slots = super::accept_loss(&mut builder, input, &list, MonoTime(0)).ok()?;
+    match check_writable(&builder.map, &slots.iter().map(|range| range.lane).collect()) {
+        Err(Objection::Refused(reason)) => Some(reason),
+        Err(Objection::NotYet(_)) | Ok(()) => None,
+    }
+}
+
+/// Objects to closing `lanes` unless all of them can be written. They would otherwise stay out of service until
+/// their stripes had enough nodes again.
+pub(crate) fn check_writable(map: &ClusterMap, lanes: &LaneSet) -> Result<(), Objection> {
     let takes_writes = |lane: LaneId| map.stripe(lane.stripe).takes_writes(lane.place);
     let waits_for_holder = |lane: LaneId| {
         let holders = map.stripe(lane.stripe).placed();
@@ -56,7 +81,7 @@ pub(crate) fn check_restore(map: &ClusterMap, scope: RestoreScope) -> Result<(),
             .filter(|&(place, _)| place == lane.place || place >= map.stripe(lane.stripe).code.k);
         writers.any(|(_, holder)| map.members[&holder.node].state != MemberState::Up)
     };
-    let (lanes, mut blocked) = (lanes_in_scope(map, scope), map.slots.clone());
+    let mut blocked = map.slots.clone();
     blocked.retain(|it| {
         lanes.contains(it.lane) && (!takes_writes(it.lane) || waits_for_holder(it.lane))
     });
@@ -207,6 +232,26 @@ pub(crate) fn advance_restore(builder: &mut MapBuilder, input: &PlanInput) {
         job.cancelled = job.cancelled.union(&unwritable);
     }
     builder.map.settings.restore = Some(job);
+}
+
+/// Takes a finished job out of the map if it holds a reshape up, and no command comes to see its end. It cannot stay
+/// beside the reshape, which gives the lanes that it names other slots.
+pub(crate) fn end_abandoned_restore(
+    builder: &mut MapBuilder,
+    timers: &mut ReplacementTimers,
+    now: MonoTime,
+) {
+    let settings = &mut builder.map.settings;
+    let finished = settings.restore.as_ref().filter(|job| job.closed.is_empty());
+    let Some(id) = finished.filter(|_| settings.reshape.is_some()).map(|job| job.id) else {
+        timers.finished_restore = None;
+        return;
+    };
+    timers.finished_restore.take_if(|(timed, _)| *timed != id);
+    let (_, since) = *timers.finished_restore.get_or_insert((id, now));
+    if timers.is_due(since + FINISHED_JOB_WAIT, now) {
+        settings.restore = None;
+    }
 }
 
 fn has_same_keys(one: &RestoreJob, other: &RestoreJob) -> bool {

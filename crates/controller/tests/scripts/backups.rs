@@ -7,7 +7,8 @@ use crate::rig::ProcessState::{Killed, Paused, Running};
 use crate::rig::*;
 
 fn to(url: &str) -> Option<BackupConfig> {
-    Some(BackupConfig::To { url: url.to_owned(), retention_s: 60, log_retention_s: 10 })
+    let target = Some(BackupTarget::Url(url.to_owned()));
+    Some(BackupConfig { target, retention_s: Some(60), log_retention_s: Some(10) })
 }
 
 fn url_in(cluster: &TestCluster) -> Option<String> {
@@ -30,6 +31,7 @@ fn restore_request(id: u64, replaces: Option<u64>, scope: RestoreScope) -> Admin
         skips_damage: false,
         is_import: false,
         announced_us: None,
+        damaged_slots: None,
     };
     AdminRequest::Restore { id, replaces, source, scope, loss: LossList::default() }
 }
@@ -57,7 +59,7 @@ fn the_controller_that_started_last_sets_the_backup_and_one_without_the_flag_lea
         (to("a"), Some("a")),
         (to("b"), Some("b")),
         (None, Some("b")),
-        (Some(BackupConfig::Off), None),
+        (Some(BackupConfig { target: Some(BackupTarget::Off), ..Default::default() }), None),
     ] {
         cluster.backup_config = config;
         cluster.add_controller();

@@ -302,6 +302,7 @@ pub fn requests(list: &LossList) -> [AdminRequest; 2] {
         cluster: ClusterId(1),
         is_import: false,
         announced_us: None,
+        damaged_slots: None,
         until_us: None,
         skips_damage: false,
     };
@@ -441,7 +442,7 @@ fn a_request_whose_swap_has_landed_unconfirmed_gets_the_reply_of_that_swap() {
 /// The most that a command which names no list may agree to.
 fn default_consent(cluster: &mut TestCluster) -> LossList {
     match cluster.admin_request(AdminRequest::ListLoss) {
-        AdminReply::LossListed { list, shown, closed_nodes } => {
+        AdminReply::LossListed { list, shown, closed_nodes, .. } => {
             list.by_default(shown.as_deref(), &closed_nodes)
         }
         other => panic!("{other:?}"),

@@ -12,6 +12,7 @@ mod lane_formats;
 mod log;
 mod loss;
 mod lost_racks;
+mod operators;
 mod partitions;
 mod placement;
 mod reshape;

@@ -313,7 +313,11 @@ impl RestoreScheduler {
         // A page that is absent has been requested, and a later turn will find it.
         let Ok(head) = read_head(lane) else { return RestoreStep::Inspecting };
         match OverwriteStage::of(&head) {
-            OverwriteStage::Intact => self.report(LaneRestoreState::Loaded, Vec::new()),
+            // A lane that was given up for this restore has no bytes, and the operator must not think that it has keys.
+            OverwriteStage::Intact => {
+                let empty = head.is_empty().then(|| lane.data().superblock().slots().into());
+                self.report(LaneRestoreState::Loaded, Vec::from_iter(empty))
+            }
             // An absent holder may have the first step, which takes effect if that holder returns. Once
             // the notice's withdrawal is saved, that cannot happen, and a later turn finds the lane intact.
             OverwriteStage::Announced => {

@@ -28,6 +28,7 @@ mod memory_bound;
 mod migration;
 mod monitoring;
 mod operator;
+mod operator_claims;
 mod overload;
 mod package;
 mod parity_nodes;

@@ -270,3 +270,26 @@ fn an_estimate_is_near_what_the_same_keys_really_take() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_stream_that_servers_store_in_two_ways_is_exported_only_in_the_layout_that_is_named()
+-> Result<()> {
+    let backup = TempDir::new()?;
+    let (mut redis, cluster) = (Server::start("redis-server", None)?, with_backup(&backup)?);
+    let value = "v".repeat(16_378);
+    redis.ask::<String>(&format!("XADD events 1-1 field {value} next 1"))?;
+    succeed(restore(&cluster, &redis.save()?, ""))?;
+    cluster.run(&["backup"])?;
+
+    for (layout, program) in
+        [("old", "redis-server".into()), ("new", redis_server::valkey_program())]
+    {
+        let exported = TempDir::new()?;
+        expect_failure(export(&backup, exported.path(), ""), "the stream \"events\" has")?;
+        succeed(export(&backup, exported.path(), &format!("--stream-layout {layout}")))?;
+        let mut returned = Server::start(&program, Some(&files_in(exported.path())?[0]))?;
+        let range = "XRANGE events - +";
+        assert_eq!(returned.ask::<redis::Value>(range)?, redis.ask(range)?);
+    }
+    Ok(())
+}

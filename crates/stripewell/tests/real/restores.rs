@@ -537,6 +537,7 @@ fn no_flaw_in_any_one_object_goes_unnoticed_and_changes_a_key() {
             skips_damage: false,
             is_import: false,
             announced_us: None,
+            damaged_slots: None,
         };
         let mut keys = Vec::new();
         let visit = &mut |KeyPiece { key, value, .. }: KeyPiece<'_>| {
@@ -631,4 +632,32 @@ fn a_lane_that_is_too_large_for_its_node_is_given_up_before_it_is_built() {
         expect_refusal(&cluster, &["restore", "--from", &url], "all that one lane has memory for")
     };
     scene().unwrap();
+}
+
+#[test]
+fn a_cancelled_restore_of_lost_slots_names_them_as_empty() -> Result<()> {
+    let (_dir, url) = backup_dir();
+    let (mut cluster, _) = spoilt_cluster(&url)?;
+    let lost = lose_first_lane(&mut cluster)?;
+    let printed = while_hidden(&url, "/pages/", || {
+        expect_refusal(&cluster, &["restore", "--lost"], "is missing")?;
+        cluster.run(&["restore", "--cancel"])
+    })?;
+    let slots = status::format::slots(&lost, usize::MAX);
+    ensure!(printed.contains(&format!("left empty:\n    slots {slots}")), "{printed}");
+    ensure!(!printed.contains("still have their keys"), "{printed}");
+    Ok(())
+}
+
+#[test]
+fn a_cancelled_restore_names_the_slots_that_it_had_replaced() -> Result<()> {
+    let (_dir, url) = backup_dir();
+    let (cluster, until) = spoilt_cluster(&url)?;
+    let printed = while_hidden(&url, "/pages/00000-", || {
+        expect_refusal(&cluster, &["restore", "--until", &until, "--replace"], "is missing")?;
+        cluster.run(&["restore", "--cancel"])
+    })?;
+    let named = printed.split_once("and stay so: ").and_then(|it| it.1.split_once("-16383"));
+    let first: u16 = named.with_context(|| printed.clone())?.0.parse()?;
+    expect_all(&cluster, |slot| Some(if slot >= first { "good" } else { "mistake" }))
 }

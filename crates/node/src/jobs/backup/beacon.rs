@@ -13,19 +13,22 @@ use cluster::MonoTime;
 const INTERVALS_PER_PROBE: u32 = 5;
 /// The keeper does so more often, so that the beacon changes between any two probes of another's.
 const INTERVALS_PER_KEEPERS_PROBE: u32 = 2;
-/// The beacon stands still once two probes in a row have found it unchanged.
-const STILL_INTERVALS: u32 = 2 * INTERVALS_PER_PROBE + 2;
+/// The beacon stands still once this many probes in a row have found it unchanged.
+const STILL_PROBES: u32 = 2;
+const STILL_INTERVALS: u32 = STILL_PROBES * INTERVALS_PER_PROBE + 2;
 
 pub struct BeaconWatcher {
     probes: u64,
     probed_at: MonoTime,
     last_seen: Option<Mark>,
     changed_at: MonoTime,
+    /// How many probes have been answered since then.
+    unchanged_probes: u32,
 }
 
 impl BeaconWatcher {
     pub fn new(now: MonoTime) -> Self {
-        Self { probes: 0, probed_at: now, last_seen: None, changed_at: now }
+        Self { probes: 0, probed_at: now, last_seen: None, changed_at: now, unchanged_probes: 0 }
     }
 
     pub fn is_probe_due(&self, is_keeper: bool, interval: Duration, now: MonoTime) -> bool {
@@ -42,12 +45,38 @@ impl BeaconWatcher {
 
     /// Returns whether the beacon has another writer than when it was last seen.
     pub fn record(&mut self, beacon: Option<Mark>, now: MonoTime) -> bool {
-        let Some(beacon) = beacon.filter(|it| Some(*it) != self.last_seen) else { return false };
+        let Some(beacon) = beacon.filter(|it| Some(*it) != self.last_seen) else {
+            self.unchanged_probes = self.unchanged_probes.saturating_add(1);
+            return false;
+        };
+        self.unchanged_probes = 0;
         self.changed_at = now;
         self.last_seen.replace(beacon).is_some_and(|former| former.log != beacon.log)
     }
 
-    pub fn stands_still(&self, interval: Duration, now: MonoTime) -> bool {
+    /// A probe that is not answered shows nothing, unless it is the keeper's, which then has not moved the beacon.
+    pub fn stands_still(&self, is_keeper: bool, interval: Duration, now: MonoTime) -> bool {
         now - self.changed_at > interval * STILL_INTERVALS
+            && (is_keeper || self.unchanged_probes >= STILL_PROBES)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cluster::{MapVersion, NodeId};
+
+    use super::*;
+
+    #[test]
+    fn only_probes_that_are_answered_show_that_the_beacon_stands_still() {
+        let (interval, start) = (Duration::from_secs(1), MonoTime(0));
+        let log = LogName { node: NodeId(1), began: MapVersion(1) };
+        let (mut watcher, beacon) = (BeaconWatcher::new(start), Mark { log, number: 1, round: 0 });
+        watcher.record(Some(beacon), start);
+        let later = start + interval * 30;
+        assert!(!watcher.stands_still(false, interval, later));
+        assert!(watcher.stands_still(true, interval, later));
+        (0..STILL_PROBES).for_each(|_| _ = watcher.record(Some(beacon), later));
+        assert!(watcher.stands_still(false, interval, later));
     }
 }

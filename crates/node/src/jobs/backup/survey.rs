@@ -173,7 +173,8 @@ impl StoreSurveyor {
             || lanes().any(|it| it.leased.is_some() && it.standing == RankStanding::Unknown);
         // Until the store is known to be shared, the others' checkpoints must be seen too.
         let is_thrifty = is_bucket && self.sharing == Sharing::Shared;
-        let intervals = if is_thrifty && !self.beacon.stands_still(interval, now) {
+        let is_keeper = self.marks.keeper() == Some(context.target.log.node);
+        let intervals = if is_thrifty && !self.beacon.stands_still(is_keeper, interval, now) {
             self.all_requests.min(MAX_PAID_LISTINGS) * INTERVALS_PER_PAID_LISTING
         } else {
             self.requests

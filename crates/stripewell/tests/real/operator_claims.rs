@@ -1,0 +1,131 @@
+//! An operator's command acts on the cluster that it names, and what it says of its work is true.
+
+use std::fs;
+
+use anyhow::{Result, ensure};
+use testkit::program::{CapturedRun, expect_failure, wait_to_print};
+use testkit::{ProcessId, ReservedPort, TestCluster};
+
+use crate::backups::{backup_dir, findings, plan};
+use crate::fixture::{await_status, with_cluster};
+use crate::key_oracle::{KEYS, KeyOracle, name};
+use crate::migration::succeed;
+use crate::program::{small_plan, stripewell};
+use crate::returns::{self, await_rest};
+
+const CONTROLLER: ProcessId = ProcessId::Controller(0);
+
+fn controller_of(cluster: &TestCluster) -> String {
+    cluster.supervised(CONTROLLER).advertised().to_string()
+}
+
+#[test]
+fn a_flush_reaches_only_the_cluster_that_its_strongest_setting_names() {
+    with_cluster(small_plan(), |live, live_keys| {
+        let trial = TestCluster::start(small_plan())?;
+        let file = tempfile::NamedTempFile::new()?;
+        let at_trial = format!("--at {}", trial.address(0));
+        let trial_id = trial.status()?["cluster"].as_str().unwrap_or("none").to_owned();
+        for (flags, variable, setting) in [
+            (at_trial.clone(), Some(("CONTROLLER", controller_of(live))), String::new()),
+            (at_trial.clone(), None, format!("[flush]\ncontroller = '{}'", controller_of(live))),
+            (
+                String::new(),
+                Some(("AT", trial.address(0))),
+                format!("[flush]\ncontroller = '{}'", controller_of(live)),
+            ),
+            (
+                format!("--controller {}", controller_of(&trial)),
+                Some(("AT", live.address(0))),
+                String::new(),
+            ),
+        ] {
+            let mut trial_keys = KeyOracle::fill(&trial)?;
+            fs::write(&file, setting)?;
+            let config = file.path().display();
+            let mut flush = stripewell(&format!("flush --yes --config {config} {flags}"));
+            flush.envs(variable.map(|(name, value)| (format!("STRIPEWELL_{name}"), value)));
+            ensure!(succeed(flush)?.contains(&format!("Flushing cluster {trial_id}")));
+            ensure!(trial_keys.call(&["EXISTS", &name(0)])? == "0");
+            live_keys.check()?;
+        }
+
+        let both = format!("flush --yes {at_trial} --controller {}", controller_of(live));
+        expect_failure(stripewell(&both), "give only one of --at and --controller")?;
+        live_keys.check()
+    });
+}
+
+#[test]
+fn accept_loss_fails_while_no_controller_has_the_map() -> Result<()> {
+    let (port, dir) = (ReservedPort::reserve()?, tempfile::tempdir()?);
+    let words = format!("controller --listen {port} --dir {}", dir.path().display());
+    let controller = CapturedRun::start(stripewell(&words))?;
+    controller.wait_for("listening")?;
+    let words = format!("accept-loss --yes --controller {port}");
+    expect_failure(stripewell(&words), "no controller has the map").map(drop)
+}
+
+#[test]
+fn a_scrub_begins_again_if_a_node_takes_its_lanes_back_meanwhile() {
+    with_cluster(returns::plan(), |cluster, _| {
+        cluster.run(&["set", "compress", "none"])?;
+        succeed(stripewell(&format!(
+            "bench --phases load --keys 50000 --at {}",
+            cluster.address(0)
+        )))?;
+        await_rest(cluster)?;
+        // At this rate the round cannot end before the restart, and the node cannot be rebuilt.
+        cluster.run(&["set", "repair-rate", "1"])?;
+        let mut scrub =
+            CapturedRun::start(stripewell(&format!("scrub --at {}", cluster.address(0))))?;
+        await_status(cluster, "the round to begin", |status| {
+            status.nodes.iter().flat_map(|it| &it.stats).any(|it| it.scrub_pending_bytes > 0)
+        })?;
+        cluster.restart(ProcessId::Node(1))?;
+        await_status(cluster, "the new process to join", |status| {
+            let mut there = status.nodes.iter().filter(|it| it.address == cluster.address(1));
+            cluster.lanes_taken_back() > 0 && there.any(|it| it.living && it.lanes() > 0)
+        })?;
+        cluster.run(&["set", "repair-rate", "1GiB"])?;
+        ensure!(scrub.finish()?.success(), "{}", scrub.process.log());
+        let rounds = await_rest(cluster)?.scrub.finished_round;
+        ensure!(rounds >= 2, "the returned lanes were in no round");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_verified_backup_counts_each_key_once_after_a_change_of_the_code() {
+    let (_dir, url) = backup_dir();
+    with_cluster(plan(5, (2, 1), &["--backup", &url]), |cluster, _| {
+        cluster.run(&["backup"])?;
+        cluster.run(&["set", "code", "3+1"])?;
+        cluster.run(&["backup"])?;
+        let keys = &findings(cluster, "verify", &url)?["keys"];
+        ensure!(*keys == KEYS, "the backup is said to hold {keys} keys");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_new_server_whose_name_is_unknown_is_given_no_keys() {
+    with_cluster(small_plan(), |cluster, keys| {
+        let members = await_rest(cluster)?.nodes.len();
+        let _server = CapturedRun::start(stripewell(&format!(
+            "node --listen 0 --peer-advertise newcomer.invalid:7100 --host new --controller {}",
+            controller_of(cluster)
+        )))?;
+        wait_to_print(
+            cluster.supervised(CONTROLLER).process(),
+            "until newcomer.invalid:7100 can be",
+        )?;
+        ensure!(await_rest(cluster)?.nodes.len() == members);
+        keys.check()
+    });
+}
+
+#[test]
+fn a_moment_in_milliseconds_is_not_taken_for_the_latest() -> Result<()> {
+    expect_failure(stripewell("restore --replace --until 1799402162040"), "Unix seconds").map(drop)
+}
