@@ -23,7 +23,7 @@ fn altered<'a>(root: &Path, list: &'a str) -> Vec<&'a str> {
 #[test]
 fn no_golden_file_of_a_release_has_changed_or_gone() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    assert!(RELEASED.lines().count() >= 105, "lines have been taken out of released.sha256");
+    assert!(RELEASED.lines().count() >= 123, "lines have been taken out of released.sha256");
     let altered = altered(&root, RELEASED);
     assert!(altered.is_empty(), "put these back, and see docs/testing.md: {altered:?}");
 }

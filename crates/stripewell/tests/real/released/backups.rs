@@ -11,7 +11,8 @@ use super::{await_rest, contents_of, kill_all, released_plan, start_with, stop_a
 use crate::backup_load::{RecordedLoad, TypedKeys};
 use crate::backups::{backup_dir, findings, plan, start};
 use crate::fixture::with_cluster;
-use crate::program::BINARY;
+use crate::migration::succeed;
+use crate::program::{BINARY, stripewell};
 
 fn with_backup(mut plan: ClusterPlan, url: &str) -> ClusterPlan {
     plan.controller_flags.extend(["--backup".to_owned(), url.to_owned()]);
@@ -137,6 +138,19 @@ fn a_backup_with_a_list_and_a_stream_is_restored_by_this_build_and_refused_by_th
         old.run(&["restore", "--from", &url]).err().context("the release has restored it")?;
     ensure!(format!("{error:#}").contains("valid lane"), "{error:#}");
     Ok(())
+}
+
+#[test]
+fn the_way_back_to_the_release_goes_by_an_export() -> Result<()> {
+    let Some(released) = released_plan() else { return Ok(()) };
+    let ((_dir, url), (_files_dir, files)) = (backup_dir(), backup_dir());
+    let cluster = start(with_backup(plan(3, (2, 1), &[]), &url));
+    let typed_keys = TypedKeys::write(&cluster)?;
+    cluster.run(&["backup"])?;
+    succeed(stripewell(&format!("export --from {url} --to {files} --for redis")))?;
+    let old = start(ClusterPlan { nodes: 3, k: 2, m: 1, ..released });
+    old.run(&["restore", "--from", &files])?;
+    typed_keys.check(&old)
 }
 
 fn move_store_aside(dir: &Path) -> Result<()> {

@@ -1,9 +1,10 @@
-//! The upgrade from release 0.1.0, against that release's own program, which `cargo xtask install` builds.
-//! A copy of the sources with no git history cannot build it, and runs only the tests of `saved_files`.
+//! The upgrades from earlier releases, against their own programs, which `cargo xtask install` builds. `rolling` is of
+//! 0.2.0, and the rest of 0.1.0. A copy of the sources with no git history runs only the tests of `saved_files`.
 
 mod backups;
 mod refusals;
 mod restarts;
+mod rolling;
 mod saved_files;
 
 use std::collections::BTreeMap;
@@ -20,15 +21,19 @@ use crate::returns;
 
 const CONTROLLER: ProcessId = ProcessId::Controller(0);
 
-/// Eight nodes of release 0.1.0 with state directories, unless that release is not in the git history.
 fn released_plan() -> Option<ClusterPlan> {
-    let home = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../target/released/0.1.0");
+    plan_of("0.1.0")
+}
+
+/// Eight nodes of a release with state directories, unless that release is not in the git history.
+fn plan_of(release: &str) -> Option<ClusterPlan> {
+    let home = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../target/released").join(release);
     if home.join("not-in-history").exists() {
-        eprintln!("skipped: release 0.1.0 is not in the git history");
+        eprintln!("skipped: release {release} is not in the git history");
         return None;
     }
     let binary = home.join("stripewell");
-    assert!(binary.is_file(), "run `cargo xtask install`, which builds release 0.1.0");
+    assert!(binary.is_file(), "run `cargo xtask install`, which builds release {release}");
     Some(ClusterPlan { binary, ..returns::plan() })
 }
 
