@@ -1,11 +1,11 @@
 //! Reads a backup through, in steps that can run side by side.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cluster::ClusterId;
 use stripe::{Geometry, LaneImage};
 
-use crate::load::visit_keys;
+use crate::load::{VisitedLane, visit_keys};
 use crate::reader::BackupReader;
 use crate::segment_index::SegmentIndexCache;
 use crate::{Catalog, CheckpointName, KeyPiece, ObjectStore, SlotSpan, SlotsError};
@@ -21,11 +21,13 @@ pub struct VerifyStep {
     current_slots: Vec<SlotSpan>,
 }
 
-/// What some steps have found. All but `read_bytes` is of the latest checkpoints alone.
-#[derive(Clone, Copy, Debug, Default)]
+/// What some steps have found. All but the first two are of the latest checkpoints alone.
+#[derive(Clone, Debug, Default)]
 pub struct VerifiedLanes {
     /// The size of all the lanes that were rebuilt and checked.
     pub read_bytes: u64,
+    /// The keys that have members twice or out of order. A restore keeps the first entry of each member.
+    pub damaged_keys: BTreeSet<Vec<u8>>,
     /// The number of keys.
     pub keys: u64,
     /// What the lanes take once they are restored, without their parity.
@@ -40,6 +42,7 @@ impl VerifiedLanes {
     /// Adds what another step has found.
     pub fn add(&mut self, other: Self) {
         self.read_bytes += other.read_bytes;
+        self.damaged_keys.extend(other.damaged_keys);
         self.keys += other.keys;
         self.restored_bytes += other.restored_bytes;
         self.largest_lane_bytes = self.largest_lane_bytes.max(other.largest_lane_bytes);
@@ -87,12 +90,14 @@ impl VerifyStep {
                     current_keys += u64::from(piece.is_first && self.is_current(piece.key));
                     Ok(())
                 };
-                let usage = visit_keys(lane, name.slots, count, invalid)?;
+                let VisitedLane { usage, damaged_keys } =
+                    visit_keys(lane, name.slots, count, invalid)?;
                 // A lane's bytes are not kept by slot, so those of some of its slots are estimated by their keys.
                 let share = |bytes: u64| (bytes * current_keys).checked_div(keys).unwrap_or(0);
                 let restored_bytes = share(usage.record_bytes + usage.index_bytes);
                 Ok(VerifiedLanes {
                     read_bytes: lane.len() as u64,
+                    damaged_keys: damaged_keys.into_iter().collect(),
                     keys: current_keys,
                     restored_bytes,
                     largest_lane_bytes: restored_bytes,

@@ -86,10 +86,9 @@ impl<'m> Keyspace<'m> {
         };
         let mut sequence =
             Sequence { space: self, meter, key, kind, record, anchor, len: 0, has_changed: false };
-        sequence.len = match (&sequence.anchor, record.and_then(|it| it.meta.list_length())) {
-            (Some((anchor, _)), _) => anchor.by_name.len(),
-            (None, Some(length)) => length,
-            (None, None) => elements(sequence.packed_run()?).count(),
+        sequence.len = match &sequence.anchor {
+            Some((anchor, _)) => anchor.by_name.len(),
+            None => elements(sequence.packed_run()?).count(),
         };
         Ok(sequence)
     }

@@ -31,6 +31,7 @@ mod operator;
 mod operator_claims;
 mod overload;
 mod package;
+mod panics;
 mod parity_nodes;
 mod planned_operations;
 mod planned_stops;
