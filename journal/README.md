@@ -388,9 +388,36 @@ What was decided.
 - [1031 A write that comes again after a timeout](1031-a-write-that-comes-again-after-a-timeout.md). A node remembers the writes that it has applied for a client which then hung up, and answers their repeats with `UNCERTAIN`, because no deadline holds on a node that is short of CPU. *Open.*
 - [1072 Opening the mesh slowly](1072-opening-the-mesh-slowly.md). A census still links a home to every member, but those links open eight at a time, and cost less while idle. *Open.*
 - [1091 `XREAD $` after a move, and drafts in `DBSIZE`](1091-a-dollar-after-a-move.md). A gateway turns `$` into an id before it waits, a node goes on answering `MOVED` as Redis does, and a lane's header counts its drafts.
-- [1092 A gateway divides only what caches send](1092-a-gateway-divides-only-what-caches-send.md). A transaction on several slots is refused unless it only reads, or only sets, expires and deletes keys.
+- [1092 A gateway divides only what caches send](1092-a-gateway-divides-only-what-caches-send.md). A transaction on several slots is refused unless it only reads, or only sets, expires and deletes keys. *Replaced by [1307](1307-a-gateway-divides-no-transaction-by-default.md).*
 - [1093 Two million members](1093-two-million-members.md). Searches of lists, reads of streams and payloads of up to 200 MiB now run in slices, while `SORT`, and pops or samples of very many members at once, are still refused. *Open.*
+- [1151 A refused EXEC stayed open](1151-a-refused-exec-stayed-open.md). Each path of a request cleaned up for itself and some forgot to, so every answered request now leaves through one exit that drops all that it holds.
+- [1152 An EXEC that waited for a lock stayed open at a stopping node](1152-an-exec-that-waited-for-a-lock-stayed-open-at-a-stopping-node.md). A stopping node refused a waiting `EXEC` and kept its queue, and a gateway then queued other clients' writes behind it and lost them.
 - [1200 A cursor that survives packing](1200-a-cursor-that-survives-packing.md). A cursor means "the members whose names hash to at least this" in both forms of a collection, and a draft refuses members that come out of order.
+- [1300 A node tells a gateway what has run](1300-a-node-tells-a-gateway-what-has-run.md). A gateway declares its links, and a node then says what has run in words that no script can forge.
+- [1301 A refused MULTI let its commands run](1301-a-refused-multi-let-its-commands-run.md). On a gateway's link a refused `MULTI` still queues, and a polled pop needs no `MULTI`.
+- [1302 A write that timed out at a gateway undid a later one](1302-a-write-that-timed-out-at-a-gateway-undid-a-later-one.md). A gateway resets the link of a write whose client has waited and closed.
+- [1303 A gateway dropped a half-closed client's last writes](1303-a-gateway-dropped-a-half-closed-clients-last-writes.md). A session looks for a hangup only when its input holds no request.
+- [1304 Libraries applied pipelines again through a gateway](1304-libraries-applied-pipelines-again-through-a-gateway.md). A gateway words its refusals as a node does, and refuses the repeats of abandoned writes.
+- [1305 EVALSHA in a pipeline never ran](1305-evalsha-in-a-pipeline-never-ran.md). A node skips what follows a missing script in its slot, and all of it is sent again with the body.
+- [1306 A script's own error was taken for a refusal](1306-a-scripts-own-error-was-taken-for-a-refusal.md). A node marks the errors of scripts for a gateway.
+- [1307 A gateway divides no transaction by default](1307-a-gateway-divides-no-transaction-by-default.md). A transaction on several slots gets `CROSSSLOT` unless `--divide` says otherwise.
+- [1308 One connection's messages overtook each other](1308-one-connections-messages-overtook-each-other.md). A client's messages keep to one node until that node has stopped.
+- [1309 A gateway popped a job for a half-closed client and threw it away](1309-a-gateway-popped-a-job-for-a-half-closed-client-and-threw-it-away.md). A hangup is passed on to the node, which alone knows whether it has popped.
+- [1310 A gateway answered QUEUED outside a transaction](1310-a-gateway-answered-queued-outside-a-transaction.md). A link that may be inside a transaction is given up, and its writes are uncertain.
+- [1312 UNCERTAIN made an idle worker exit](1312-uncertain-made-an-idle-worker-exit.md). A lone blocking command whose fate is unknown closes its connection.
+- [1313 Users needed rights to the gateway's own commands](1313-users-needed-rights-to-the-gateways-own-commands.md). On a gateway's link, every user may read the map and send the gateway's pings.
+- [1314 A forbidden WATCH was answered with OK](1314-a-forbidden-watch-was-answered-with-ok.md). Only a refusal of the slot breaks a watch in silence.
+- [1315 A flush was not repeated after a move](1315-a-flush-was-not-repeated-after-a-move.md). A flush is repeated unless some node has yet to answer.
+- [1316 A stopping gateway left writes unanswered](1316-a-stopping-gateway-left-writes-unanswered.md). A session looks at the stop before each wave, and closes without a reset.
+- [1317 A blocked command was retried only at its first failover](1317-a-blocked-command-was-retried-only-at-its-first-failover.md). A try that has waited renews the time for retries.
+- [1318 Slow subscribers took a gateway to nine times its buffers](1318-slow-subscribers-took-a-gateway-to-nine-times-its-buffers.md). A subscriber's queue is charged to its account, and holds one long message.
+- [1319 A short pipeline took a gateway to 1.3 GiB](1319-a-short-pipeline-took-a-gateway-to-1-3-gib.md). A gateway keeps only scripts that a node has accepted, and sends a body once.
+- [1320 Requests waited behind another client's long command](1320-requests-waited-behind-another-clients-long-command.md). A node sends a long request off a shared link.
+- [1321 A gateway's subscriber stayed with a frozen node](1321-a-gateways-subscriber-stayed-with-a-frozen-node.md). A subscriber's link is pinged every second.
+- [1326 A gateway's cursor did not fit in a double](1326-a-gateways-cursor-did-not-fit-in-a-double.md). The cursor of a reshaped cluster takes 53 bits.
+- [1327 A former owner's events came behind later ones](1327-a-former-owners-events-came-behind-later-ones.md). Each event carries the version of its writer's map, and a subscriber that would get one out of order is closed.
+- [1328 A subscription that a home had not heard of](1328-a-subscription-that-a-home-had-not-heard-of.md). A subscription is refused at a node that takes no messages, and closed later if a living home could not be told of it.
+- [1329 An answered message ended with its node](1329-an-answered-message-ended-with-its-node.md). A node that owes another node messages says so to three witnesses, which tell of the gap if it ends.
 
 ## Credentials and hostile input
 
@@ -410,7 +437,15 @@ What was decided.
 - [361 A huge object was read whole](361-a-huge-object-was-read-whole.md). Manifests, parts and headers have a bound, and logs are read in pieces.
 - [467 A dry run with no rights](467-a-dry-run-with-no-rights.md). A forbidden write only has its keys looked up.
 - [752 Typed files are read as they were meant, or refused](752-typed-files-are-read-as-meant.md). One reader decodes every typed file, a secret is never tidied, and an ambiguous line is refused by its number.
+- [1150 A long string switched a user's rights off](1150-a-long-string-switched-a-users-rights-off.md). A request that had saved its progress ran its scripts with every right, so now only the request's own first check is skipped, and no progress outlives its request.
+- [1166 Controllers never reloaded their credentials for etcd](1166-controllers-never-reloaded-their-credentials-for-etcd.md). The files of the `--etcd-` flags are now watched by the same code as all other credentials.
+- [1171 A reload took up a certificate that everyone refuses](1171-a-reload-took-up-a-certificate-that-everyone-refuses.md). A process now keeps its certificate if the new one fails the check that its peers will make.
 - [1254 No rewrite of a configuration with secrets](1254-no-rewrite-of-a-configuration-with-secrets.md). `cut-over` put the source's password into a file that everybody could read, so it now refuses such a rewrite unless the operator allows it.
+- [1311 A connection kept its former user's rights](1311-a-connection-kept-its-former-users-rights.md). A new login is carried to the subscriber's link, and breaks the watch.
+- [1322 A gateway opened a user with no password to the network](1322-a-gateway-opened-a-user-with-no-password-to-the-network.md). An exposed gateway asks a node whether each login's user takes any password.
+- [1323 Anyone could log in as the import's user](1323-anyone-could-log-in-as-the-imports-user.md). With no secret, that user exists only on loopback.
+- [1324 Invisible characters and settings' names passed as secrets](1324-invisible-characters-and-settings-names-passed-as-secrets.md). Unicode's own tables decide what is invisible.
+- [1325 Names of keys leaked to users who may not list them](1325-names-of-keys-leaked-to-users-who-may-not-list-them.md). Events follow the rules on keys, and a forbidden scan cannot be got round.
 
 ## Backups, and moving in
 
@@ -464,6 +499,15 @@ What was decided.
 - [1000 A fence that outlasts a restart](1000-a-fence-that-outlasts-a-restart.md). Each server of the source saves its fence, `cut-over` refuses a server that cannot, and a write that gets through all the same is reported and kept.
 - [1001 A beacon in the bucket](1001-a-beacon-in-the-bucket.md). One owner rewrites an object that all read, so a swapped bucket is noticed in half a minute, and each survey lists only one lane.
 - [1090 The source is usable at any moment](1090-the-source-is-usable-at-any-moment.md). The fence also takes away the commands that name no key, and a long list, stream or string is locked while it is read for the way back.
+- [1154 A cancelled restore said that empty slots had their keys](1154-a-cancelled-restore-said-that-empty-slots-had-their-keys.md). A lane that was given up for `restore --lost` is now named as empty when the restore is cancelled.
+- [1155 Lost lanes were given up for a restore that could not finish](1155-lost-lanes-were-given-up-for-a-restore-that-could-not-finish.md). `restore --lost` now checks, in the map that it is about to propose, that every emptied lane can be written, and its dry run asks the same.
+- [1157 A flag for retention was ignored, and its absence was not](1157-a-flag-for-retention-was-ignored-and-its-absence-was-not.md). Each of the backup's three settings now changes if it is given, and stays as it is stored otherwise.
+- [1158 A missing mount was taken for a damaged backup](1158-a-missing-mount-was-taken-for-a-damaged-backup.md). With `--skip-damaged`, a node now skips a missing object only in slots where the operator's command missed it too.
+- [1159 A restore loaded an older moment than it announced](1159-a-restore-loaded-an-older-moment-than-it-announced.md). A reader now loads a lane only if its log reaches the moment that the operator was told.
+- [1164 backup verify counted retired lanes](1164-backup-verify-counted-retired-lanes.md). `backup verify` now counts only the keys that a restore to the latest moment would take from each checkpoint.
+- [1165 An append-only directory was loaded in part](1165-an-append-only-directory-was-loaded-in-part.md). `restore --from` now refuses an input of which the RDB files that it would read are only a part.
+- [1167 One unanswered read made a whole backup look incomplete](1167-one-unanswered-read-made-a-whole-backup-look-incomplete.md). The beacon in a bucket now counts as standing still only by probes that were answered.
+- [1172 A cancelled restore did not name the slots that it had replaced](1172-a-cancelled-restore-did-not-name-the-slots-that-it-had-replaced.md). `restore --cancel` now names the slots that had been restored already.
 - [1202 Sets that were saved out of order](1202-sets-that-were-saved-out-of-order.md). A collection that release 0.2.0 saved with members twice is found by an audit, refused by name, reported by `backup verify`, and repaired by a restore.
 - [1250 No server of a source is believed alone](1250-no-server-of-a-source-is-believed-alone.md). Both switches ran against a master that Sentinel had replaced, so they now ask every server that the map remembers, and refuse unless all agree.
 - [1251 A saved fence and the append-only file](1251-a-saved-fence-and-the-append-only-file.md). A fenced source dropped the transactions of its append-only file at a restart, so the file is now rewritten before the fence is saved.
@@ -489,6 +533,8 @@ What was decided.
 - [740 The upgrade from the first release](740-the-upgrade-from-the-first-release.md). The protocol breaks once, and each process converts the map that release 0.1.0 stored as it reads it, so the upgrade is to stop everything and start the new build on the same directories.
 - [741 Everything stored has a version](741-everything-stored-has-a-version.md). Bytes whose checksum is right and which cannot be read are another build's, so a process says that and stops before it changes anything.
 - [890 The versions of RDB](890-the-versions-of-rdb.md). Read every version of RDB that is current, and refuse an unknown type by its name rather than a file by its number.
+- [1162 An exported stream crashed the server that loaded it](1162-an-exported-stream-crashed-the-server-that-loaded-it.md). Servers disagree on how to store an item of exactly 16,383 bytes, so `export` refuses such a stream by name until the operator says which layout to write.
+- [1174 The documented way back to 0.1.0 did not work](1174-the-documented-way-back-to-0-1-0-did-not-work.md). The way back to 0.1.0 goes by an export, since that release cannot read lanes that have newer records.
 - [1203 A list counts its elements](1203-a-list-counts-its-elements.md). A packed list's length is counted from its elements, and no longer worked out from a statistic that a far expiry drops.
 
 ## Operating
@@ -528,6 +574,14 @@ What was decided.
 - [912 A build with no protoc, and a Helm chart](912-a-newcomer-and-kubernetes.md). The controller speaks etcd's few messages itself, leaves compaction to etcd, and has a chart that was run on a real control plane.
 - [1100 A manual by task](1100-a-manual-by-task.md). The guides were rewritten with one job for each page, plain sentences, and no budget of words.
 - [1101 A reader follows the manual](1101-a-reader-follows-the-manual.md). A cluster was deployed, broken, upgraded and given another code from the guides alone; no write was lost, one step of the upgrade was harmful, and several steps were missing.
+- [1153 A flush reached another cluster than it named](1153-a-flush-reached-another-cluster-than-it-named.md). `--at` and `--controller` now count as one setting, which the strongest source gives, and a command that destroys says which cluster it is about to change.
+- [1156 A scrub vouched for pages that it had skipped](1156-a-scrub-vouched-for-pages-that-it-had-skipped.md). `scrub` now begins again if any node took its lanes back during the round.
+- [1160 accept-loss found no loss when there was no map](1160-accept-loss-found-no-loss-when-there-was-no-map.md). `accept-loss` now fails while no controller has the map.
+- [1161 A restarted controller forgot which loss had been listed](1161-a-restarted-controller-forgot-which-loss-had-been-listed.md). A controller that has not seen a loss begin now assumes that a shorter list was shown, so a command with no `--list` shows the new list and refuses.
+- [1163 An interrupted flush held up every later reshape](1163-an-interrupted-flush-held-up-every-later-reshape.md). A finished flush or restore whose command has gone now leaves the map when a reshape has waited 5 s for it.
+- [1168 A server with a wrong name was given keys](1168-a-server-with-a-wrong-name-was-given-keys.md). A new node now joins only if the controller can look its name up, and no member that is heard has its address for clients.
+- [1169 A server ignored its advertised name for the peers' port](1169-a-server-ignored-its-advertised-name-for-the-peers-port.md). Peers now dial `--advertise-host` unless that name stands for another address, and a node refuses a certificate that lacks what its peers dial.
+- [1170 A server's defaults overrode its nodes' settings](1170-a-servers-defaults-overrode-its-nodes-settings.md). `stripewell server` now reads what its nodes have been given, and passes them a default only where they have nothing.
 
 ## Testing and measuring
 
@@ -577,6 +631,7 @@ What was decided.
 - [1095 A user's round of moves, libraries and Kubernetes](1095-a-users-round-of-moves-and-libraries.md). The newest Redis and Valkey move in and back, the 17 uses of libraries that we set out to gain all work, and the container image has still not been built.
 - [1110 Tests that starve each other](1110-tests-that-starve-each-other.md). The suite now runs one test for every four cores, because with one a core the tests' clusters gave each other failures that no test had planned.
 - [1121 Seeds of the last sweeps](1121-seeds-of-the-last-sweeps.md). The seeds that failed in the last sweeps were faults of the product, and most were in reshapes, whose seeds had been swept least.
+- [1173 The page's test failed on the browser's own complaints](1173-the-pages-test-failed-on-the-browsers-own-complaints.md). The test of the controller's page now ignores console lines whose source is a page of the browser itself.
 
 ## Runs on separate machines
 
