@@ -62,6 +62,8 @@ pub struct WaitRequest {
 pub enum Release {
     AsTimeout,
     WithError,
+    /// The node can read no more of the input behind the request, and so would not see its client close.
+    ForBacklog,
 }
 
 /// The blocking command that is running as a request of its own. Elsewhere, no command blocks.

@@ -26,6 +26,11 @@ impl CommandEngine {
         }
     }
 
+    /// The node has stopped reading a client's socket. If the client is blocked, its wait ends with an error.
+    pub fn handle_unread_input(&mut self, client: ClientId) {
+        self.shared.observers.blocked.interrupt(client, Some(crate::blocked::Release::ForBacklog));
+    }
+
     /// Gives the present [generation](crate::CommandHost::lane_generation) of the lanes that clients wait on.
     pub fn handle_generations(&mut self, generation_of: impl Fn(LaneId) -> Option<u64>) {
         self.shared.observers.blocked.handle_generations(generation_of);

@@ -16,6 +16,8 @@ const MAX_AWAITED_KEYS: usize = 1024;
 
 /// A longer wait counts as one without end, so that no time overflows.
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(1 << 32);
+const BACKLOG_ERROR: &str = "ERR too much input waits behind this blocking command, which has taken nothing: \
+                             give it a connection of its own";
 
 pub const BLOCKING_NOTE: &str = "See [blocking commands](../messaging.md#blocking-commands).";
 
@@ -50,6 +52,7 @@ fn attempt(
     match blocked.begin_attempt(client, now) {
         Ok(()) => {}
         Err(Release::WithError) => return fail("UNBLOCKED client unblocked via CLIENT UNBLOCK"),
+        Err(Release::ForBacklog) => return fail(BACKLOG_ERROR),
         Err(Release::AsTimeout) => {
             context.reply.null_array();
             return Ok(());

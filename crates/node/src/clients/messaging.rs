@@ -97,6 +97,9 @@ impl RequestRunner {
         let has_published = publication.messages.iter().any(|it| !it.is_key_event());
         publication.written_at = self.messaging.map_version;
         publication.own_gates = replies.current_gates();
+        if has_published {
+            replies.count_current_request_as_write();
+        }
         if has_published || is_full {
             publication.conn = Some(conn);
             publication.earlier_gates = replies.take_unpublished_writes();

@@ -154,6 +154,21 @@ fn a_client_may_idle_write_and_close_without_reading() -> Result<()> {
     Ok(())
 }
 
+/// The close travels behind more input than the sockets hold.
+#[test]
+fn nothing_is_popped_for_a_waiter_that_has_closed_behind_a_long_pipeline() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let mut client = RawClient::connect(cluster.address(0))?;
+    let key = client.own_key()?;
+    let echo = format!("ECHO {}\r\n", "x".repeat(1000));
+    connect(cluster.address(0))?
+        .write_all(format!("BLPOP {key} 0\r\n{}", echo.repeat(1000)).as_bytes())?;
+    await_only_client(&mut client)?;
+    assert_eq!(client.call(&["RPUSH", &key, "job"])?, "1");
+    assert_eq!(client.call(&["LLEN", &key])?, "1");
+    Ok(())
+}
+
 /// ioredis would send the transaction again on a new connection, where it has no watch.
 #[test]
 fn a_watch_counts_as_lost_if_a_reset_takes_the_reply_to_its_exec() -> Result<()> {

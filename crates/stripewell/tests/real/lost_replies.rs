@@ -36,8 +36,8 @@ macro_rules! through_lost_replies {
     )*};
 }
 
-through_lost_replies!(redis_py, go_redis, ioredis, jedis);
-through_lost_replies!(node_redis, valkey_go);
+through_lost_replies!(redis_py, go_redis, ioredis, jedis, lettuce, lettuce_6);
+through_lost_replies!(redis_rs, node_redis, valkey_go);
 
 /// Proxies in front of some servers, whose replies name the proxies in their place.
 struct LossyProxies {

@@ -78,6 +78,17 @@ fn a_broken_connection_still_writes_but_pops_nothing() {
 }
 
 #[test]
+fn a_transaction_whose_message_may_yet_be_sent_is_not_called_refused() {
+    let mut world = calm_cluster();
+    let [writer, publisher] = [(); 2].map(|()| connect(&mut world, "any"));
+    assert_eq!(exchange(&mut world, writer, "SADD @a bob", 50), ":1");
+    stall_parity(&mut world, 4000);
+    assert_eq!(exchange(&mut world, writer, "SADD @a ada", 5), "");
+    let replies = exchange(&mut world, publisher, "MULTI; SADD @a ada; PUBLISH news a; EXEC", 3500);
+    assert_eq!(replies, "+OK +QUEUED +QUEUED -UNCERTAIN");
+}
+
+#[test]
 fn valkey_go_gets_a_transactions_ask_as_its_commands_are_queued() {
     const TRANSACTION: &str = "MULTI; GET @a; INCR @a; EXEC";
     let mut world = calm_cluster();

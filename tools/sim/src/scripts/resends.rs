@@ -210,3 +210,14 @@ fn known_bug_a_write_that_is_sent_again_to_a_new_owner_runs_twice() {
     let second = connect(&mut world, "redis-py");
     assert_ne!(exchange(&mut world, second, "INCR @a", 500), ":3", "the increment has run twice");
 }
+
+/// The asyncio clients of valkey-py and of redis-py 5 and 6 close busy connections when they refresh their maps.
+#[test]
+#[should_panic(expected = "the increment has run twice")]
+fn known_bug_a_write_runs_twice_if_its_library_discards_a_prompt_reply() {
+    let mut world = calm_cluster();
+    let [first, second] = [(); 2].map(|()| connect(&mut world, "valkey-py"));
+    assert_eq!(exchange(&mut world, first, "INCR @a", 50), ":1");
+    first.hang_up(&mut world);
+    assert_ne!(exchange(&mut world, second, "INCR @a", 50), ":2", "the increment has run twice");
+}
