@@ -12,6 +12,8 @@ Subject: backups. State: current.
 
 **Fix.** Obstacles are foreseen from the server's settings, with no trial. The job records what the operator allows, so a node that raises the fence again does not save it either. A fence marks itself when it is saved, and only such a fence is saved when it is lowered.
 
-**Test.** `no_file_of_the_source_is_written_if_that_is_forbidden_or_would_expose_a_secret`.
+That first seemed enough. But Sentinel sends `CONFIG REWRITE` in every failover, which saves the fence behind our back. So `cut-over` has the append-only files rewritten all the same, once the pause is over.
+
+**Tests.** `no_file_of_the_source_is_written_if_that_is_forbidden_or_would_expose_a_secret`, `an_unsaved_fence_that_sentinel_saves_costs_no_transaction`.
 
 **Cost.** A file that cannot be written is now found in the pause, and not before it.

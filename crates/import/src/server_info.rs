@@ -94,6 +94,12 @@ impl ServerInfo {
         (self.get::<u8>("aof_enabled") == Some(1)) && !is_fixed
     }
 
+    /// Whether the server is writing a new append-only file, or is about to.
+    pub fn is_rewriting_append_only_file(&self) -> bool {
+        let is_set = |name| self.get::<u8>(name) == Some(1);
+        is_set("aof_rewrite_in_progress") || is_set("aof_rewrite_scheduled")
+    }
+
     /// How long the server's replication stream is.
     pub fn offset(&self) -> u64 {
         self.get("master_repl_offset").unwrap_or(0)

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use cluster::{ClusterMap, FenceSaving, ImportSource, MasterIdentity, SourceShard, StrayWrites};
 use import::fence::{self, Breach, FenceClaim};
-use import::saving::SaveObstacle;
+use import::saving::{self, SaveObstacle};
 use import::{Disagreement, ServerInfo, Verdict};
 
 use crate::census::{Census, Scope};
@@ -19,7 +19,7 @@ use crate::in_threads;
 use crate::lanes::RETRY_DELAY;
 use crate::saver::{self, FenceSaver, SaveStep};
 use crate::sender::SENDER_ROLE;
-use crate::source::{self, Source, shard_in};
+use crate::source::{self, BUSY_SERVER_TIMEOUT, Source, shard_in};
 use crate::watch::GUARD_ROLE;
 
 const OPERATOR_ROLE: &str = "operator";
@@ -233,6 +233,28 @@ impl Fence {
             );
             Ok(Some(SaveObstacle::AppendOnlyFile))
         })
+    }
+
+    /// Makes a fence that is not to be saved harmless if somebody else saves it, as Sentinel does in a failover. It
+    /// does not wait for the new append-only files. Returns the servers that will not write one.
+    pub fn renew_append_only_files(&mut self) -> anyhow::Result<Vec<String>> {
+        let offsets = Vec::from_iter(self.survey()?.iter().map(ServerInfo::offset));
+        let start = Instant::now();
+        let refusing = self.list(|shard, server| {
+            if !saving::needs_new_append_only_file(&source::info(server)?, &source::users(server)?) {
+                return Ok(None);
+            }
+            // A rewrite that began before the fence would leave the later transactions in the file.
+            while start.elapsed() < BUSY_SERVER_TIMEOUT {
+                let info = source::info(server)?;
+                if (info.offset() >= offsets[shard]) && !info.is_rewriting_append_only_file() {
+                    return Ok(saver::refusal_of(server, &["BGREWRITEAOF"])?.map(drop));
+                }
+                std::thread::sleep(RETRY_DELAY);
+            }
+            Ok(Some(()))
+        })?;
+        Ok(refusing.into_iter().map(|(server, ())| server).collect())
     }
 
     /// The writes that clients have made since the cut-over, if a server has a record of any.

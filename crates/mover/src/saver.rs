@@ -38,8 +38,7 @@ impl FenceSaver {
                 Err(obstacle) => return Ok(SaveStep::Refused(obstacle)),
             };
         if saving::needs_new_append_only_file(&info, &users) {
-            let is_set = |name| info.get::<u8>(name) == Some(1);
-            if is_set("aof_rewrite_in_progress") || is_set("aof_rewrite_scheduled") {
+            if info.is_rewriting_append_only_file() {
                 return Ok(SaveStep::Waiting);
             }
             if !std::mem::replace(&mut self.has_begun_rewrite, true) {
@@ -133,7 +132,8 @@ fn method_of(
     Ok(SaveMethod::of(settings.as_ref(), info))
 }
 
-fn refusal_of(server: &mut Connection, words: &[&str]) -> anyhow::Result<Option<String>> {
+/// Runs a command, and returns the error with which the server refuses it, if it does.
+pub fn refusal_of(server: &mut Connection, words: &[&str]) -> anyhow::Result<Option<String>> {
     server.send_command(words)?;
     server.receive(error_in)
 }

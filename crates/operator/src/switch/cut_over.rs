@@ -25,7 +25,7 @@ const DANGER: &str = "so after a restart it could take writes that never reach t
 pub struct CutOverArgs {
     #[command(flatten)]
     compare: CompareArgs,
-    /// Write no file of the source, and cut over though a server that was replaced is down. Give this only if no
+    /// Do not save the source's users, and cut over though a server that was replaced is down. Give this only if no
     /// client can reach a server of the source after it has restarted
     #[arg(long)]
     unsaved_fence: bool,
@@ -122,7 +122,22 @@ pub async fn cut_over(args: CutOverArgs) -> anyhow::Result<ExitCode> {
          It is sent every change, for `stripewell go-back`, until `stripewell import --finish`.",
         pause.as_secs_f64()
     ));
+    if args.unsaved_fence {
+        renew_append_only_files(&mut switch.fence);
+    }
     Ok(ExitCode::SUCCESS)
+}
+
+fn renew_append_only_files(fence: &mut Fence) {
+    let servers = match fence.renew_append_only_files() {
+        Ok(servers) if servers.is_empty() => return,
+        Ok(servers) => servers.join(", "),
+        Err(error) => format!("each server that has an append-only file ({error:#})"),
+    };
+    print_line(format!(
+        "Warning: run BGREWRITEAOF on {servers}. If Sentinel or anybody else saves the users there, a restart would \
+         otherwise drop the transactions of that file."
+    ));
 }
 
 /// Pauses the source, and fences it once the lanes are equal to it.

@@ -30,6 +30,23 @@ fn a_fenced_source_keeps_the_transactions_of_its_append_only_file() -> Result<()
 }
 
 #[test]
+fn an_unsaved_fence_that_sentinel_saves_costs_no_transaction() -> Result<()> {
+    let mut source = SourceServers::single("redis-server", "--appendonly yes --appendfsync always")?;
+    RawClient::connect(source.address(0))?.call(&["EVAL", TWO_WRITES, "0"])?;
+    let cluster = TestCluster::start(small_plan())?;
+    cluster.run(&["import", "--from", &source.address(0)])?;
+    wait_for("cut-over", TEST_TIMEOUT, || cluster.run(&["cut-over", "--unsaved-fence"]))?;
+    cluster.run(&["import", "--finish"])?;
+    source.wait_to_hear(0, "INFO persistence", "aof_rewrite_in_progress:0", 1)?;
+    source.call(0, "CONFIG REWRITE")?;
+    source.restart(0)?;
+    wait_for("the fence", TEST_TIMEOUT, || check_fenced(&source, 0))?;
+    reopen(&cluster, &source)?;
+    ensure!(source.call(0, "EXISTS one two")? == "2");
+    Ok(())
+}
+
+#[test]
 fn no_file_of_the_source_is_written_if_that_is_forbidden_or_would_expose_a_secret() -> Result<()> {
     let source = SourceServers::single("redis-server", "--masterauth a-secret")?;
     let is_untouched = || anyhow::Ok(fs::read(source.configuration_file(0))?.is_empty());
@@ -99,4 +116,25 @@ fn a_rehearsal_neither_opens_nor_takes_a_source_that_the_real_move_has_closed() 
     expect_refusal(&rehearsal, &["cut-over"], &["another move"])?;
     ensure!(rehearsal.run(&["import", "--cancel"])?.contains("another move"));
     check_fenced(&source, 0)
+}
+
+/// Releases disagree on how a listpack ends an item of this length, and crash on each other's.
+#[test]
+fn a_stream_with_a_value_of_16378_bytes_crosses_in_both_directions() -> Result<()> {
+    let value = "x".repeat(16_378);
+    for program in ["redis-server".into(), redis_server::valkey_program()] {
+        let source = SourceServers::single(program, "")?;
+        source.call(0, &format!("XADD theirs 1-1 field {value}"))?;
+        source.call(0, "XADD theirs 1-2 field short")?;
+        let cluster = moved_in(&source)?;
+        write_all(
+            &cluster,
+            &format!("XADD ours 1-1 field {value}, XADD ours 1-2 field short, XADD theirs 1-3 {value} short"),
+        )?;
+        go_back_and_compare(&cluster, &source, 0)?;
+        for key in ["theirs", "ours"] {
+            ensure!(source.call(0, &format!("XREVRANGE {key} + -"))?.contains(&value));
+        }
+    }
+    Ok(())
 }
