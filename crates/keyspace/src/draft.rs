@@ -5,13 +5,13 @@
 //! a draft that is never linked is reclaimed as any expired key is.
 //!
 //! A hash, a set or a sorted set is built in the order of its trees, which takes no search and writes each leaf
-//! once: first all members by [`name_order`], and then those with a score or an expiry by that.
+//! once: first all members by [`name_order`](crate::name_order), and then those with a score or an expiry by that.
 
 use crate::block::{RecordKind, RecordMeta};
 use crate::entry::{DRAFT_KEY_BYTES, ValueKind};
 use crate::heap::Heap;
 use crate::key::LookupKey;
-use crate::large::{LargeCollection, NameKeys};
+use crate::large::LargeCollection;
 use crate::member::Member;
 use crate::memory::TxnAbort;
 use crate::operations::Keyspace;
@@ -41,12 +41,6 @@ impl AsRef<[u8]> for DraftKey {
     fn as_ref(&self) -> &[u8] {
         &self.0
     }
-}
-
-/// Members are in the order of this number, and then of their names, in lanes that have this `seed`. That is also
-/// the order in which a scan shows a large collection. Members with the same number are *twins*.
-pub fn name_order(name: &[u8], seed: u64) -> u32 {
-    u32::from_be_bytes(NameKeys { seed }.hash_of(name))
 }
 
 /// How much a value has that is too large for one record.
@@ -163,7 +157,9 @@ fn finish(mut large: LargeCollection, heap: &mut Heap<'_>) -> Result<RecordKind,
     let anchor = &large.anchor;
     match large.kind.value_kind() {
         ValueKind::Hash => large.anchor.soonest_expiry_ms = large.first_live_expiry(heap.memory)?,
-        ValueKind::SortedSet => assert_eq!(anchor.by_name.len(), anchor.by_weight.len()),
+        ValueKind::SortedSet => {
+            assert_eq!(anchor.by_name.len(), anchor.by_weight.len(), "each member has a score")
+        }
         _ => {}
     }
     heap.store_anchor(&large.anchor)?;

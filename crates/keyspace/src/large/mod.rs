@@ -7,6 +7,7 @@
 mod anchor;
 mod append;
 mod check;
+mod damage;
 mod entries;
 mod expired;
 mod trimmed;
@@ -14,7 +15,8 @@ mod trimmed;
 use std::ops::Range;
 
 pub use self::anchor::Anchor;
-pub use self::entries::{NameHash, NameKeys, WeightKeys};
+pub use self::damage::{AuditPlace, AuditVerdict};
+pub use self::entries::{NameHash, NameKeys, WeightKeys, name_order};
 use crate::block::RecordKind;
 use crate::entry::ValueKind;
 use crate::heap::Heap;
