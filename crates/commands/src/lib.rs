@@ -99,5 +99,5 @@ pub use pubsub::{
 pub use route::{Route, route};
 pub use screening::ScreeningResult;
 pub use settings::{CommandSettings, MAX_REQUEST_BYTES, REDIS_VERSION, RequestLimits};
-pub use slot::slot_of;
+pub use slot::{slot_of, tag_of};
 pub use tracking::{InvalidationTracker, NULL_INVALIDATION};

@@ -241,7 +241,8 @@ impl Fence {
         let offsets = Vec::from_iter(self.survey()?.iter().map(ServerInfo::offset));
         let start = Instant::now();
         let refusing = self.list(|shard, server| {
-            if !saving::needs_new_append_only_file(&source::info(server)?, &source::users(server)?) {
+            if !saving::needs_new_append_only_file(&source::info(server)?, &source::users(server)?)
+            {
                 return Ok(None);
             }
             // A rewrite that began before the fence would leave the later transactions in the file.

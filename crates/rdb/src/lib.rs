@@ -30,6 +30,7 @@ mod payload;
 mod skip;
 mod stream_decode;
 mod stream_encode;
+mod stream_probe;
 
 pub use checksum::RunningChecksum;
 pub use error::RdbError;

@@ -3,7 +3,6 @@
 //! `STRIPEWELL_SWITCH_SEEDS=0..300` plays every fault at every request.
 
 use std::env;
-use std::path::PathBuf;
 use std::process::Stdio;
 
 use super::relay::Relay;
@@ -51,8 +50,7 @@ impl Move {
     /// An import from a master and its replica, whose RDB files lack the latest keys.
     fn start(seed: u64) -> Result<Self> {
         let mut rng = fastrand::Rng::with_seed(seed);
-        let mut programs = vec![PathBuf::from("redis-server"), redis_server::valkey_program()];
-        programs.extend(env::var_os("STRIPEWELL_SWITCH_SERVER").map(PathBuf::from));
+        let programs = source_programs();
         let program = &programs[rng.usize(..programs.len())];
         let flags = if rng.bool() { "--appendonly yes --appendfsync always" } else { "" };
         let fault = FAULTS[(seed + seed / STEPS) as usize % FAULTS.len()];

@@ -11,6 +11,7 @@ mod source_faults;
 mod way_back;
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::thread;
 use std::time::Duration;
 
@@ -49,6 +50,12 @@ redis.call('XGROUP', 'CREATE', 'large:stream', 'g', 0)
 redis.call('XREADGROUP', 'GROUP', 'g', 'first', 'COUNT', 700, 'STREAMS', 'large:stream', '>')
 redis.call('SET', 'large:string', string.rep('abcdefg', 140000))
 redis.pcall('HPEXPIREAT', 'hash:1', 4102444800000, 'FIELDS', 1, 'a')";
+
+/// Redis 7.0, Valkey, and any other server that `STRIPEWELL_SOURCE_SERVER` names, such as Redis 8.
+fn source_programs() -> Vec<PathBuf> {
+    let other = std::env::var_os("STRIPEWELL_SOURCE_SERVER").map(PathBuf::from);
+    ["redis-server".into(), redis_server::valkey_program()].into_iter().chain(other).collect()
+}
 
 /// A single Valkey with the keys of [`FILL`].
 fn filled_valkey(flags: &str) -> Result<SourceServers> {
@@ -162,7 +169,7 @@ fn check_same(expected: &Contents, found: &Contents) -> Result<()> {
 }
 
 /// Runs a command that moves the clients. On a busy machine it may give up to keep its pause short.
-fn switch(cluster: &TestCluster, command: &str) -> Result<String> {
+pub fn switch(cluster: &TestCluster, command: &str) -> Result<String> {
     wait_for(command, TEST_TIMEOUT, || match cluster.run(&[command]) {
         Err(error) if format!("{error:#}").contains("the two sides differ") => Ok(Err(error)),
         outcome => outcome.map(Ok),
@@ -335,7 +342,7 @@ fn every_type_crosses_from_redis_and_from_valkey_and_what_changes_goes_back() ->
 }
 
 /// Runs commands that are separated by commas, and have their key as their second word, or after `STREAMS`.
-fn write_all(cluster: &TestCluster, commands: &str) -> Result<()> {
+pub fn write_all(cluster: &TestCluster, commands: &str) -> Result<()> {
     let mut client = ClusterClient::new(&cluster.target(), TEST_TIMEOUT);
     for command in commands.split(", ") {
         let words = Vec::from_iter(command.split(' '));

@@ -1,10 +1,12 @@
 //! A move does no harm to the source's data, its files or its secrets, and opens no source that another has closed.
 
 use std::fs;
+use std::path::PathBuf;
 
 use super::fence::check_fenced;
 use super::refusals::expect_refusal;
-use super::way_back::moved_in;
+use super::relay::Relay;
+use super::way_back::{go_back_and_compare, moved_in};
 use super::*;
 
 const TWO_WRITES: &str = "redis.call('SET', 'one', 1) redis.call('SET', 'two', 2)";
@@ -14,36 +16,38 @@ fn reopen(cluster: &TestCluster, source: &SourceServers) -> Result<String> {
     wait_for("the source to be reopened", TEST_TIMEOUT, || cluster.run(&words))
 }
 
-#[test]
-fn a_fenced_source_keeps_the_transactions_of_its_append_only_file() -> Result<()> {
-    for program in ["redis-server".into(), redis_server::valkey_program()] {
-        let mut source = SourceServers::single(program, "--appendonly yes --appendfsync always")?;
-        RawClient::connect(source.address(0))?.call(&["EVAL", TWO_WRITES, "0"])?;
-        let cluster = moved_in(&source)?;
-        cluster.run(&["import", "--finish"])?;
-        source.restart(0)?;
-        wait_for("the fence", TEST_TIMEOUT, || check_fenced(&source, 0))?;
-        reopen(&cluster, &source)?;
-        ensure!(source.call(0, "EXISTS one two")? == "2");
-    }
-    Ok(())
-}
-
-#[test]
-fn an_unsaved_fence_that_sentinel_saves_costs_no_transaction() -> Result<()> {
-    let mut source = SourceServers::single("redis-server", "--appendonly yes --appendfsync always")?;
+/// Has a server log a transaction, and restarts it once `save_fence` has cut over and left it a saved fence.
+fn check_transaction_outlasts(
+    program: PathBuf,
+    save_fence: fn(&TestCluster, &SourceServers) -> Result<String>,
+) -> Result<()> {
+    let mut source = SourceServers::single(program, "--appendonly yes --appendfsync always")?;
     RawClient::connect(source.address(0))?.call(&["EVAL", TWO_WRITES, "0"])?;
     let cluster = TestCluster::start(small_plan())?;
     cluster.run(&["import", "--from", &source.address(0)])?;
-    wait_for("cut-over", TEST_TIMEOUT, || cluster.run(&["cut-over", "--unsaved-fence"]))?;
+    save_fence(&cluster, &source)?;
     cluster.run(&["import", "--finish"])?;
-    source.wait_to_hear(0, "INFO persistence", "aof_rewrite_in_progress:0", 1)?;
-    source.call(0, "CONFIG REWRITE")?;
     source.restart(0)?;
     wait_for("the fence", TEST_TIMEOUT, || check_fenced(&source, 0))?;
     reopen(&cluster, &source)?;
     ensure!(source.call(0, "EXISTS one two")? == "2");
     Ok(())
+}
+
+#[test]
+fn a_fenced_source_keeps_the_transactions_of_its_append_only_file() -> Result<()> {
+    source_programs().into_iter().try_for_each(|program| {
+        check_transaction_outlasts(program, |cluster, _| switch(cluster, "cut-over"))
+    })
+}
+
+#[test]
+fn an_unsaved_fence_that_sentinel_saves_costs_no_transaction() -> Result<()> {
+    check_transaction_outlasts("redis-server".into(), |cluster, source| {
+        wait_for("cut-over", TEST_TIMEOUT, || cluster.run(&["cut-over", "--unsaved-fence"]))?;
+        source.wait_to_hear(0, "INFO persistence", "aof_rewrite_in_progress:0", 1)?;
+        source.call(0, "CONFIG REWRITE")
+    })
 }
 
 #[test]
@@ -118,22 +122,25 @@ fn a_rehearsal_neither_opens_nor_takes_a_source_that_the_real_move_has_closed() 
     check_fenced(&source, 0)
 }
 
-/// Releases disagree on how a listpack ends an item of this length, and crash on each other's.
+/// Servers disagree on how a listpack ends an item of this length, and crash on each other's. Their versions do not
+/// show that, so here each one hides that it may be Valkey.
 #[test]
 fn a_stream_with_a_value_of_16378_bytes_crosses_in_both_directions() -> Result<()> {
     let value = "x".repeat(16_378);
-    for program in ["redis-server".into(), redis_server::valkey_program()] {
+    for program in source_programs() {
         let source = SourceServers::single(program, "")?;
         source.call(0, &format!("XADD theirs 1-1 field {value}"))?;
         source.call(0, "XADD theirs 1-2 field short")?;
-        let cluster = moved_in(&source)?;
-        write_all(
-            &cluster,
-            &format!("XADD ours 1-1 field {value}, XADD ours 1-2 field short, XADD theirs 1-3 {value} short"),
-        )?;
+        let relay = Relay::hiding(source.address(0), Some(b"valkey_version"))?;
+        let cluster = TestCluster::start(small_plan())?;
+        cluster.run(&["import", "--from", &relay.address])?;
+        switch(&cluster, "cut-over")?;
+        write_all(&cluster, &format!("XADD ours 1-1 field {value}, XADD ours 1-2 field short"))?;
+        write_all(&cluster, &format!("XADD theirs 1-3 {value} short"))?;
         go_back_and_compare(&cluster, &source, 0)?;
         for key in ["theirs", "ours"] {
-            ensure!(source.call(0, &format!("XREVRANGE {key} + -"))?.contains(&value));
+            let oldest = "return(table.remove(redis.call('XREVRANGE',KEYS[1],'+','-'))[2][2])";
+            ensure!(source.call(0, &format!("EVAL {oldest} 1 {key}"))? == value);
         }
     }
     Ok(())

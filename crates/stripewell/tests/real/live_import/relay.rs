@@ -29,6 +29,11 @@ pub struct Relay {
 
 impl Relay {
     pub fn to(target: String) -> Result<Self> {
+        Self::hiding(target, None)
+    }
+
+    /// A relay that blots a `word` out of the server's replies.
+    pub fn hiding(target: String, word: Option<&'static [u8]>) -> Result<Self> {
         let listener = TcpListener::bind("127.0.0.1:0")?;
         let relay = Self { address: listener.local_addr()?.to_string(), trap: Arc::default() };
         let trap = Arc::downgrade(&relay.trap);
@@ -36,7 +41,7 @@ impl Relay {
             for client in listener.incoming().flatten() {
                 let Some(trap) = trap.upgrade() else { return };
                 if let Ok(server) = TcpStream::connect(&target) {
-                    thread::spawn(move || pass_on(client, server, &trap));
+                    thread::spawn(move || pass_on(client, server, &trap, word));
                 }
             }
         });
@@ -54,12 +59,28 @@ impl Relay {
     }
 }
 
-fn pass_on(mut client: TcpStream, mut server: TcpStream, trap: &Mutex<Option<Trap>>) -> Result<()> {
+fn pass_on(
+    mut client: TcpStream,
+    mut server: TcpStream,
+    trap: &Mutex<Option<Trap>>,
+    hidden: Option<&'static [u8]>,
+) -> Result<()> {
     client.set_nodelay(true)?;
     server.set_nodelay(true)?;
     let (mut replies, mut reader) = (server.try_clone()?, client.try_clone()?);
     thread::spawn(move || {
-        _ = std::io::copy(&mut replies, &mut reader);
+        let mut buffer = vec![0; 1 << 16];
+        while let Ok(length @ 1..) = replies.read(&mut buffer) {
+            let reply = &mut buffer[..length];
+            if let Some(word) = hidden
+                && let Some(start) = reply.windows(word.len()).position(|it| it == word)
+            {
+                reply[start..start + word.len()].fill(b'_');
+            }
+            if reader.write_all(reply).is_err() {
+                break;
+            }
+        }
         _ = reader.shutdown(Shutdown::Both);
     });
     let (mut buffer, mut is_operator) = (vec![0; 1 << 16], false);

@@ -1,7 +1,9 @@
-//! The upgrades from earlier releases, against their own programs, which `cargo xtask install` builds. `rolling` is of
-//! 0.2.0, and the rest of 0.1.0. A copy of the sources with no git history runs only the tests of `saved_files`.
+//! The upgrades from earlier releases, against their own programs, which `cargo xtask install` builds.
+//! `rolling` and `live_move` are of 0.2.0, and the rest of 0.1.0.
+//! A copy of the sources with no git history runs only the tests of `saved_files`.
 
 mod backups;
+mod live_move;
 mod refusals;
 mod restarts;
 mod rolling;
