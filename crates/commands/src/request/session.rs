@@ -31,6 +31,8 @@ pub struct ClientSession {
     pub gateway_link: Option<Box<GatewayLink>>,
     /// Whether the client has closed its side of the connection.
     pub has_hung_up: bool,
+    /// Whether the connection has broken, so that no reply can reach the client.
+    pub is_broken: bool,
     /// The queue, from `MULTI` until `EXEC` or `DISCARD`.
     pub queue: Option<MultiQueue>,
     pub watches: SessionWatches,
@@ -84,6 +86,8 @@ pub struct MultiQueue {
     len: usize,
     /// A command was refused, so `EXEC` must run none. Redis calls this state dirty too.
     pub dirty: bool,
+    /// What [`admit_transaction`](crate::CommandHost::admit_transaction) has said, if it has been asked.
+    pub admission: Option<Result<(), crate::host::HostError>>,
 }
 
 #[derive(Default)]
