@@ -22,13 +22,13 @@ class SendOnce(redis.Connection):
     def connect(self) -> None:
         # No request has been sent yet, so redis-py may try again.
         try:
-            super().connect()
+            super().connect()  # type: ignore[no-untyped-call]
         except UncertainError as error:
             raise redis.ConnectionError(str(error)) from error
 
     def send_packed_command(self, *args: Any, **kwargs: Any) -> None:
         with self.hiding_failures():
-            super().send_packed_command(*args, **kwargs)
+            super().send_packed_command(*args, **kwargs)  # type: ignore[no-untyped-call]
 
     def read_response(self, *args: Any, **kwargs: Any) -> Any:
         with self.hiding_failures():

@@ -7,7 +7,7 @@ use redis::{Client, Cmd, ConnectionLike, RedisResult};
 
 type Connection = Box<dyn ConnectionLike>;
 
-fn connect(words: &[String]) -> RedisResult<Connection> {
+fn connect(words: &mut [String]) -> RedisResult<Connection> {
     if let [flag, address] = words
         && flag == "--gateway"
     {
@@ -15,6 +15,8 @@ fn connect(words: &[String]) -> RedisResult<Connection> {
         connection.set_read_timeout(Some(Duration::from_secs(5)))?;
         return Ok(Box::new(connection));
     }
+    // The library asks only the first node that answers for the map, and that node may be cut off.
+    words.rotate_left(1);
     let client = ClusterClient::builder(words.iter().map(|at| format!("redis://{at}")))
         .connection_timeout(Duration::from_secs(1))
         .response_timeout(Duration::from_secs(2))
@@ -24,11 +26,11 @@ fn connect(words: &[String]) -> RedisResult<Connection> {
 }
 
 fn main() -> RedisResult<()> {
-    let words = Vec::from_iter(std::env::args().skip(1));
+    let mut words = Vec::from_iter(std::env::args().skip(1));
     let mut kept: Option<Connection> = None;
     // A timeout never makes a connection fetch the map again, so one that failed is not kept.
     let mut send = |command: &Cmd| -> RedisResult<String> {
-        let mut connection = kept.take().map_or_else(|| connect(&words), Ok)?;
+        let mut connection = kept.take().map_or_else(|| connect(&mut words), Ok)?;
         let reply: Option<String> = command.query(&mut *connection)?;
         kept = Some(connection);
         Ok(reply.unwrap_or_default())

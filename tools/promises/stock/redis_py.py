@@ -20,7 +20,9 @@ class Order(TypedDict):
 
 settings, *addresses = sys.argv[1:]
 seeds = [ClusterNode(host, int(port)) for host, port in (address.rsplit(":", 1) for address in addresses)]
-cluster = connect.to_cluster(addresses) if settings == "guide" else RedisCluster(startup_nodes=seeds, decode_responses=True)
+cluster = (
+    connect.to_cluster(addresses) if settings == "guide" else RedisCluster(startup_nodes=seeds, decode_responses=True)
+)
 watches: dict[int, ClusterPipeline] = {}
 output_lock = threading.Lock()
 

@@ -331,8 +331,12 @@ impl NodeConn {
         }
         let (has_large_collections, key) =
             (workload.has_large_collections, &mut workload.keys[id.0]);
-        let mut commands =
-            CommandWriter { output: &mut self.stream.output, count: 0, has_large_collections };
+        let mut commands = CommandWriter {
+            output: &mut self.stream.output,
+            count: 0,
+            has_large_collections,
+            is_asking: false,
+        };
         if watch == WatchState::Reading {
             commands.watch(key);
         }
@@ -360,8 +364,12 @@ impl NodeConn {
         workload.record_proof(self.stream.socket.0, None, now);
         let has_large_collections = workload.has_large_collections;
         let key = &mut workload.keys[id.0];
-        let mut commands =
-            CommandWriter { output: &mut self.stream.output, count: 0, has_large_collections };
+        let mut commands = CommandWriter {
+            output: &mut self.stream.output,
+            count: 0,
+            has_large_collections,
+            is_asking: true,
+        };
         commands.write(&[b"ASKING"]);
         commands.op(key, &op);
         self.waiting.push_back(PendingRequest {

@@ -32,6 +32,8 @@ pub struct CommandWriter<'a> {
     pub output: &'a mut Vec<u8>,
     pub count: usize,
     pub has_large_collections: bool,
+    /// Whether the operation answers an `ASK`.
+    pub is_asking: bool,
 }
 
 impl CommandWriter<'_> {

@@ -25,6 +25,10 @@ impl CommandWriter<'_> {
             }
             (KeyKind::Mailbox, Op::Set(value, None)) => {
                 self.write(&[b"LTRIM", name, b"0", if phase > 12 { b"2" } else { b"35" }]);
+                // `ASKING` covers one command, and the trim may have changed nothing and so not been refused.
+                if self.is_asking {
+                    self.write(&[b"ASKING"]);
+                }
                 self.write(&[b"LPUSH", name, &value.0]);
             }
             (_, Op::Get) => self.write(&[b"EVAL_RO", LAST_VALUE, b"1", name]),
