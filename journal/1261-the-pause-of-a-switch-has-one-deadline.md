@@ -12,6 +12,8 @@ A frozen replica kept both sides closed for 3.1 s, so every wait between closing
 
 **Fix.** All of a command's connections share a deadline of 1.6 s. A shorter timeout for each call would still add up. When the command gives up, each server is opened in a thread of its own, so the master does not wait for the replica.
 
-**Test.** `a_replica_that_freezes_as_it_is_fenced_does_not_keep_the_master_closed`.
+The same mistake came after the decision of `go-back`, which waits for every owner before it opens the source. A node that froze just then made the pause 3.2 s. No deadline can end that wait, since the lanes are closed for good. So the command now turns to another node after 0.4 s of silence, and the pause lasts about as long as the failover.
+
+**Tests.** `a_replica_that_freezes_as_it_is_fenced_does_not_keep_the_master_closed`, `a_node_that_freezes_as_going_back_is_decided_costs_only_its_failover`.
 
 **Cost.** A switch on a busy machine gives up more often.

@@ -13,7 +13,7 @@ use rustls::{ClientConfig, ClientConnection, StreamOwned};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A node holds a request for less than this, even in a failover.
-const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
+pub const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long one system call may block, and so how soon a stop is noticed.
 const SLICE: Duration = Duration::from_millis(100);
 pub const READ_BYTES: usize = 64 << 10;

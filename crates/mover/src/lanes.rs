@@ -11,7 +11,7 @@ use commands::IMPORT_USER;
 use import::{Inspection, Part, PartTable, join_address};
 use resp::RespReply;
 
-use crate::connection::{Connection, StopFlag};
+use crate::connection::{Connection, REPLY_TIMEOUT, StopFlag};
 
 /// A failover is over well within this.
 pub const FAILOVER_PATIENCE: Duration = Duration::from_secs(10);
@@ -61,6 +61,8 @@ pub struct LaneClient {
     detours: (MapVersion, BTreeMap<LaneId, String>),
     /// Why the latest round has lost some replies.
     pub failure: Option<String>,
+    /// How long a node may be silent before another is asked.
+    pub timeout: Duration,
 }
 
 impl LaneClient {
@@ -71,6 +73,7 @@ impl LaneClient {
             nodes: BTreeMap::new(),
             detours: Default::default(),
             failure: None,
+            timeout: REPLY_TIMEOUT,
         }
     }
 
@@ -211,12 +214,15 @@ impl LaneClient {
         if !self.nodes.contains_key(address) {
             let tls = credentials.tls().map(|tls| tls.client(address)).transpose()?;
             let mut node = Connection::open(address, tls, &self.stop)?;
+            node.timeout = self.timeout;
             node.run(&["AUTH", IMPORT_USER, &credentials.import_passwords()[0]]).context(
                 "cannot log in to a node. A live import needs the cluster secret, unless the nodes listen only on loopback",
             )?;
             self.nodes.insert(address.to_owned(), node);
         }
-        Ok(self.nodes.get_mut(address).expect("it is open"))
+        let node = self.nodes.get_mut(address).expect("it is open");
+        node.timeout = self.timeout;
+        Ok(node)
     }
 
     /// This process's map may be out of date, so some other node is asked next, which redirects.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
 use auth::Credentials;
@@ -19,6 +19,8 @@ use crate::lanes::{
 use crate::source::{self, BUSY_SERVER_TIMEOUT};
 
 const MAX_THREADS: usize = 16;
+/// Once `go-back` has decided, it cannot give up, and neither side serves. So it soon looks for a silent owner's heir.
+const OWNER_TIMEOUT: Duration = Duration::from_millis(400);
 const LANES_LACK_WRITES: &str = "has writes that the lanes still lack";
 
 /// Both sides of a move.
@@ -186,7 +188,10 @@ impl Switch {
 
     /// Waits until every owner knows of the job's revision. If the lanes are open, that also removes their marks.
     pub fn await_owners(&mut self) -> anyhow::Result<()> {
-        self.await_parts(Instant::now() + FAILOVER_PATIENCE, "", |_, _, _| true).map(drop)
+        let timeout = std::mem::replace(&mut self.lanes[0].timeout, OWNER_TIMEOUT);
+        let outcome = self.await_parts(Instant::now() + FAILOVER_PATIENCE, "", |_, _, _| true);
+        self.lanes[0].timeout = timeout;
+        outcome.map(drop)
     }
 
     /// Returns how many keys the lanes had once every part `is_ready`.

@@ -1,7 +1,11 @@
 //! No fault of the source makes a switch lose a write, or claim a success that it has not had.
 
+use std::process::Child;
+use std::sync::mpsc::Receiver;
+use std::time::Instant;
+
 use super::refusals::expect_refusal;
-use super::relay::Relay;
+use super::relay::{HeldRequest, Relay};
 use super::way_back::{go_back_and_compare, moved_in};
 use super::*;
 
@@ -17,6 +21,23 @@ pub fn make_replica(source: &SourceServers, server: usize, master: usize) -> Res
     let address = source.address(master).replace(':', " ");
     source.call(server, &format!("REPLICAOF {address}"))?;
     source.wait_to_hear(server, "INFO replication", "master_link_status:up", 1)
+}
+
+/// Runs a switch until a relay holds its request. On a busy machine it may give up first, to keep its pause short.
+fn run_until_held(
+    cluster: &TestCluster,
+    command: &str,
+    held: &Receiver<HeldRequest>,
+) -> Result<(Child, HeldRequest)> {
+    let spawn = || cluster.operator().command(&[command, "--at", &cluster.address(0)]).spawn();
+    let mut process = spawn()?;
+    let request = wait_for("the step", TEST_TIMEOUT, || {
+        if process.try_wait()?.is_some() {
+            process = spawn()?;
+        }
+        Ok(held.try_recv()?)
+    })?;
+    Ok((process, request))
 }
 
 /// Does what Sentinel does when server 0 dies, and waits until the map knows.
@@ -98,16 +119,7 @@ fn a_source_that_crashes_as_it_is_opened_gets_every_key_again_or_stays_closed() 
     let expected = contents_of_cluster(&cluster.target())?;
 
     let held = relay.hold(|request| request.contains("DELUSER"));
-    let mut go_back = cluster.operator().command(&["go-back", "--at", &cluster.address(0)]);
-    let mut go_back = go_back.spawn()?;
-    // On a busy machine the command may give up to keep its pause short.
-    let request = wait_for("the last step", TEST_TIMEOUT, || {
-        if go_back.try_wait()?.is_some() {
-            go_back =
-                cluster.operator().command(&["go-back", "--at", &cluster.address(0)]).spawn()?;
-        }
-        Ok(held.try_recv()?)
-    })?;
+    let (mut go_back, request) = run_until_held(&cluster, "go-back", &held)?;
     source.restart(0)?;
     drop(request);
     ensure!(!go_back.wait()?.success());
@@ -147,21 +159,50 @@ fn a_replica_that_freezes_as_it_is_fenced_does_not_keep_the_master_closed() -> R
     cluster.run(&["import", "--from", &source.address(0)])?;
 
     let held = relay.hold(|request| request.contains("keys-of"));
-    let words = ["cut-over", "--at", &cluster.address(0)];
-    let mut cut_over = cluster.operator().command(&words).spawn()?;
-    let request = wait_for("the fence", TEST_TIMEOUT, || {
-        if cut_over.try_wait()?.is_some() {
-            cut_over = cluster.operator().command(&words).spawn()?;
-        }
-        Ok(held.try_recv()?)
-    })?;
-    let frozen_at = std::time::Instant::now();
+    let (mut cut_over, request) = run_until_held(&cluster, "cut-over", &held)?;
+    let frozen_at = Instant::now();
     wait_for("a write", TEST_TIMEOUT, || source.call(0, "SET key value"))?;
     // The replica's own timeout is 3 s.
     ensure!(frozen_at.elapsed() < Duration::from_millis(2700), "{:?}", frozen_at.elapsed());
     ensure!(!cut_over.wait()?.success());
     drop(request);
     source.call(replica, "GET key").map(drop)
+}
+
+#[test]
+fn a_node_that_freezes_as_going_back_is_decided_costs_only_its_failover() -> Result<()> {
+    let source = empty_valkey("")?;
+    let relay = Relay::to(source.address(0))?;
+    let mut cluster = TestCluster::start(small_plan())?;
+    cluster.run(&["import", "--from", &relay.address])?;
+    switch(&cluster, "cut-over")?;
+
+    // The first look at the users after the comparison comes when the lanes are closed.
+    let mut has_compared = false;
+    let held = relay.hold(move |request| {
+        has_compared |= request.contains("SCAN");
+        has_compared && request.contains("ACL")
+    });
+    let (mut go_back, request) = run_until_held(&cluster, "go-back", &held)?;
+    cluster.pause(ProcessId::Controller(0));
+    drop(request);
+    // If the command has not reached the controller by then, it gives up, which must be as prompt.
+    thread::sleep(Duration::from_millis(100));
+    cluster.pause(ProcessId::Node(1));
+    cluster.resume(ProcessId::Controller(0));
+    let frozen = cluster.address(1);
+    wait_for("the failover", TEST_TIMEOUT, || {
+        let nodes = RawClient::connect(cluster.address(0))?.call(&["CLUSTER", "NODES"])?;
+        let has_slots = |line: &str| line.contains(&frozen) && line.split(' ').count() > 8;
+        ensure!(!nodes.lines().any(has_slots), "{nodes}");
+        Ok(())
+    })?;
+    let failed_over_at = Instant::now();
+    let has_succeeded = go_back.wait()?.success();
+    // A node's usual timeout is 3 s.
+    ensure!(failed_over_at.elapsed() < Duration::from_secs(2), "{:?}", failed_over_at.elapsed());
+    ensure!(source.call(0, "SET key value").is_ok() == has_succeeded);
+    Ok(())
 }
 
 #[test]

@@ -93,6 +93,8 @@ fn changes_that_a_failover_of_the_source_has_lost_are_sent_again() -> Result<()>
     let cluster = moved_in(&source)?;
     source.call(replica, "REPLICAOF NO ONE")?;
     refusals::expect_refusal(&cluster, &["go-back"], &["say that they are the master"])?;
+    // Unless the nodes too have seen both as masters, the replica is a plain heir.
+    source_faults::await_problem(&cluster, "say that they are the master")?;
     ensure!(source.call(replica, "SET key value").is_err(), "a promoted replica is not fenced");
     change_many(&cluster)?;
     source.wait_to_hear(0, "INFO commandstats", "cmdstat_unlink:calls=99,", 1)?;
