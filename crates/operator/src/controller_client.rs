@@ -100,6 +100,20 @@ impl ControllerClient {
         }
     }
 
+    /// Those of `addresses` at which a node answers, in order.
+    pub async fn nodes_that_answer(&self, addresses: impl Iterator<Item = String>) -> Vec<String> {
+        let calls =
+            JoinSet::from_iter(addresses.map(|address| {
+                let credentials = self.credentials.clone();
+                async move {
+                    node_client::controllers(&address, &credentials).await.ok().map(|_| address)
+                }
+            }));
+        let mut answering = Vec::from_iter(calls.join_all().await.into_iter().flatten());
+        answering.sort();
+        answering
+    }
+
     /// Tells the operator which cluster is about to lose keys, and what will be done to it.
     pub fn announce(&self, action: &str, status: &ClusterStatus) {
         let cluster = status.cluster.as_deref().unwrap_or_default();

@@ -208,6 +208,7 @@ impl Loss {
             );
         }
         let list = self.agree(args, status).await?;
+        check_are_stopped(&list, client, status).await?;
         let is_silent = |node: &NodeStatus| !node.living && node.state != MemberState::Dead;
         let are_all_silent = status.nodes.iter().filter(|node| node.lanes() > 0).all(is_silent);
         if args.silent_nodes_are_stopped && self.lacks_only_a_list(&list, are_all_silent).await {
@@ -280,6 +281,29 @@ impl Loss {
         (self.list.version, &self.list.silent_nodes).hash(&mut hasher);
         format!("{:010x}", hasher.finish() >> 24)
     }
+}
+
+/// Fails if a node that the operator has called stopped answers, though no controller hears it. It may have been started
+/// again on its whole directory.
+async fn check_are_stopped(
+    list: &LossList,
+    client: &ControllerClient,
+    status: &ClusterStatus,
+) -> anyhow::Result<()> {
+    let is_heard = |address: &String| {
+        status.waiting.contains(address)
+            || status.nodes.iter().any(|node| node.living && node.address == *address)
+    };
+    let unheard =
+        list.silent_nodes.iter().map(|(_, address)| address.clone()).filter(|it| !is_heard(it));
+    let running = client.nodes_that_answer(unheard).await;
+    ensure!(
+        running.is_empty(),
+        "nothing was changed, because these nodes have not stopped, and may hold the keys: {}. Let them reach a \
+         controller, or stop them",
+        running.join(", ")
+    );
+    Ok(())
 }
 
 /// What came of dialling a node.

@@ -4,7 +4,10 @@ use std::fs;
 
 use anyhow::{Result, ensure};
 use testkit::program::{CapturedRun, expect_failure, wait_to_print};
-use testkit::{ProcessId, ReservedPort, TestCluster};
+use testkit::raw_client::RawClient;
+use testkit::{
+    ClusterPlan, LinkMode, ProcessId, ReservedPort, TEST_TIMEOUT, TestCluster, wait_for,
+};
 
 use crate::backups::{backup_dir, findings, plan};
 use crate::fixture::{await_status, with_cluster};
@@ -128,4 +131,32 @@ fn a_new_server_whose_name_is_unknown_is_given_no_keys() {
 #[test]
 fn a_moment_in_milliseconds_is_not_taken_for_the_latest() -> Result<()> {
     expect_failure(stripewell("restore --replace --until 1799402162040"), "Unix seconds").map(drop)
+}
+
+#[test]
+fn the_lanes_of_a_node_that_runs_again_out_of_the_controllers_reach_are_not_given_up() {
+    with_cluster(ClusterPlan { nodes: 3, keeps_lanes: true, ..small_plan() }, |cluster, keys| {
+        let restarted = ProcessId::Node(1);
+        cluster.kill(restarted);
+        cluster.kill_machine(2)?;
+        await_status(cluster, "a loss", |status| !status.slots_at_stake().is_empty())?;
+        for other in [CONTROLLER, ProcessId::Node(0)] {
+            cluster.network().set(restarted, other, LinkMode::Cut);
+        }
+        cluster.restart(restarted)?;
+        wait_for("the node to answer", TEST_TIMEOUT, || {
+            RawClient::connect(cluster.address(1))?.call(&["PING"])
+        })?;
+        let words = format!(
+            "accept-loss --yes --silent-nodes-are-stopped --controller {}",
+            controller_of(cluster)
+        );
+        expect_failure(stripewell(&words), "these nodes have not stopped")?;
+
+        cluster.network().heal();
+        cluster.restart(ProcessId::Node(2))?;
+        await_rest(cluster)?;
+        keys.disconnect();
+        keys.check()
+    });
 }

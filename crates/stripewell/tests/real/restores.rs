@@ -13,6 +13,7 @@ use backup::{BackupKeys, BackupSurvey, KeyPiece, KeySource, MemoryStore, SlotSpa
 use cluster::SlotRange;
 use redis::cmd;
 use status::{ClusterStatus, Health};
+use testkit::known_bug::{self, Outcome};
 use testkit::program::CapturedRun;
 use testkit::{ClusterPlan, ProcessId, S3Server, TEST_TIMEOUT, TestCluster, wait_for};
 
@@ -660,4 +661,34 @@ fn a_cancelled_restore_names_the_slots_that_it_had_replaced() -> Result<()> {
     let named = printed.split_once("and stay so: ").and_then(|it| it.1.split_once("-16383"));
     let first: u16 = named.with_context(|| printed.clone())?.0.parse()?;
     expect_all(&cluster, |slot| Some(if slot >= first { "good" } else { "mistake" }))
+}
+
+#[test]
+fn known_bug_a_backup_that_does_not_fit_costs_the_keys_that_it_began_to_replace() -> Result<()> {
+    known_bug::expect_failure(|| {
+        let (_dir, url) = backup_dir();
+        let source = start(plan(3, (2, 1), &["--backup", &url]));
+        let mut client = client_of(&source);
+        for number in 0..3000 {
+            let key = number.to_string();
+            ask::<()>(&mut client, &key, cmd("SET").arg(&key).arg(noise(number, 50_000)))?;
+        }
+        source.run(&["backup", "--stall-timeout", "120"])?;
+        drop(source);
+
+        let node_flags = vec!["--memory".into(), "64MiB".into()];
+        let small =
+            start(ClusterPlan { node_flags, controller_flags: Vec::new(), ..plan(3, (2, 1), &[]) });
+        set_all(&small, "present")?;
+        expect_refusal(
+            &small,
+            &["restore", "--from", &url, "--replace", "--stall-timeout", "20"],
+            "",
+        )?;
+        let printed = small.run(&["restore", "--cancel"])?;
+        Ok(match expect_all(&small, |_| Some("present")) {
+            Ok(()) => Outcome::Held,
+            Err(_) => Outcome::Shown(printed),
+        })
+    })
 }
