@@ -240,6 +240,9 @@ What was decided.
 - [1083 The lanes of vacant roles lie in runs](1083-vacant-roles-in-runs.md). Servers of four nodes now keep to four ranges a master through growth, drains and replacements, but a cluster that formed with no groups does not. *Open.*
 - [1084 Planning only what has changed](1084-planning-only-what-has-changed.md). The controller's longest turn is three to six times shorter from 240 nodes on, but still grows with the cluster. *Open.*
 - [1120 A forgotten change is taken from a voter](1120-a-forgotten-change-is-taken-from-a-voter.md). A controller with no quorum stores the change that led to its recorded version, if any voter still has it, which leaves the known issue only to a controller with no such record. *Open.*
+- [1400 Votes outrank the count of nodes](1400-votes-outrank-the-count-of-nodes.md). A controller that hears most votes replaces silent nodes, however few of the nodes it hears.
+- [1401 Unequal hosts limit the whole pod](1401-unequal-hosts-limit-the-whole-pod.md). Every node limits its writes to what its pod's survivors could hold, and whole lanes move out of the way of lost ones.
+- [1402 Limits on memory follow the stripes' own codes](1402-limits-follow-the-stripes-codes.md). A request for another code no longer changes what a node lets its lanes take.
 
 ## Memory
 
@@ -582,6 +585,8 @@ What was decided.
 - [1168 A server with a wrong name was given keys](1168-a-server-with-a-wrong-name-was-given-keys.md). A new node now joins only if the controller can look its name up, and no member that is heard has its address for clients.
 - [1169 A server ignored its advertised name for the peers' port](1169-a-server-ignored-its-advertised-name-for-the-peers-port.md). Peers now dial `--advertise-host` unless that name stands for another address, and a node refuses a certificate that lacks what its peers dial.
 - [1170 A server's defaults overrode its nodes' settings](1170-a-servers-defaults-overrode-its-nodes-settings.md). `stripewell server` now reads what its nodes have been given, and passes them a default only where they have nothing.
+- [1175 accept-loss gave up the lanes of a node that was running](1175-accept-loss-gave-up-the-lanes-of-a-node-that-was-running.md). `accept-loss` and `restore --lost` now call each node that the operator says has stopped, and refuse if it answers.
+- [1176 Three suspected losses that are still there](1176-three-suspected-losses-that-are-still-there.md). A tester showed three losses that the journal had suspected: one is an open bug, and no check can prevent the other two.
 
 ## Testing and measuring
 
