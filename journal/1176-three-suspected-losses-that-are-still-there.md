@@ -24,7 +24,7 @@ The second is the right one. `known_bug_a_backup_that_does_not_fit_costs_the_key
 
 A replaced server became ready, two other hosts died, and the orchestrator then replaced one more server with an empty one. That is three failures, and 7% to 15% of the keys were refused.
 
-No probe can prevent this. The two hosts can as well die just after the orchestrator's last look, or after it has stopped the next server. A probe that follows the cluster's health would only narrow the window, and [would take every node out of service at each death](751-ready-means-that-the-next-server-may-stop.md).
+No probe can prevent this. The two hosts can as well die just after the orchestrator's last look, or after it has stopped the next server. A probe that follows the cluster's health would only narrow the window, and [would take every node out of service at each death](751-ready-means-the-next-may-stop.md).
 What prevents it is a state directory that outlives the process, with which the update is no failure at all. The package and the chart both have that by default.
 
 ## `init` when every trace is out of reach

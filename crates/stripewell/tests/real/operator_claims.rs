@@ -135,28 +135,31 @@ fn a_moment_in_milliseconds_is_not_taken_for_the_latest() -> Result<()> {
 
 #[test]
 fn the_lanes_of_a_node_that_runs_again_out_of_the_controllers_reach_are_not_given_up() {
-    with_cluster(ClusterPlan { nodes: 3, keeps_lanes: true, ..small_plan() }, |cluster, keys| {
-        let restarted = ProcessId::Node(1);
-        cluster.kill(restarted);
-        cluster.kill_machine(2)?;
-        await_status(cluster, "a loss", |status| !status.slots_at_stake().is_empty())?;
-        for other in [CONTROLLER, ProcessId::Node(0)] {
-            cluster.network().set(restarted, other, LinkMode::Cut);
-        }
-        cluster.restart(restarted)?;
-        wait_for("the node to answer", TEST_TIMEOUT, || {
-            RawClient::connect(cluster.address(1))?.call(&["PING"])
-        })?;
-        let words = format!(
-            "accept-loss --yes --silent-nodes-are-stopped --controller {}",
-            controller_of(cluster)
-        );
-        expect_failure(stripewell(&words), "these nodes have not stopped")?;
+    with_cluster(
+        ClusterPlan { nodes: 3, keeps_lanes: true, breakable_links: true, ..small_plan() },
+        |cluster, keys| {
+            let restarted = ProcessId::Node(1);
+            cluster.kill(restarted);
+            cluster.kill_machine(2)?;
+            await_status(cluster, "a loss", |status| !status.slots_at_stake().is_empty())?;
+            for other in [CONTROLLER, ProcessId::Node(0)] {
+                cluster.network().set(restarted, other, LinkMode::Cut);
+            }
+            cluster.restart(restarted)?;
+            wait_for("the node to answer", TEST_TIMEOUT, || {
+                RawClient::connect(cluster.address(1))?.call(&["PING"])
+            })?;
+            let words = format!(
+                "accept-loss --yes --silent-nodes-are-stopped --controller {}",
+                controller_of(cluster)
+            );
+            expect_failure(stripewell(&words), "these nodes have not stopped")?;
 
-        cluster.network().heal();
-        cluster.restart(ProcessId::Node(2))?;
-        await_rest(cluster)?;
-        keys.disconnect();
-        keys.check()
-    });
+            cluster.network().heal();
+            cluster.restart(ProcessId::Node(2))?;
+            await_rest(cluster)?;
+            keys.disconnect();
+            keys.check()
+        },
+    );
 }

@@ -677,8 +677,11 @@ fn known_bug_a_backup_that_does_not_fit_costs_the_keys_that_it_began_to_replace(
         drop(source);
 
         let node_flags = vec!["--memory".into(), "64MiB".into()];
-        let small =
-            start(ClusterPlan { node_flags, controller_flags: Vec::new(), ..plan(3, (2, 1), &[]) });
+        let small = start(ClusterPlan {
+            node_flags,
+            controller_flags: vec!["--stripes".into(), "6".into()],
+            ..plan(3, (2, 1), &[])
+        });
         set_all(&small, "present")?;
         expect_refusal(
             &small,
@@ -686,9 +689,6 @@ fn known_bug_a_backup_that_does_not_fit_costs_the_keys_that_it_began_to_replace(
             "",
         )?;
         let printed = small.run(&["restore", "--cancel"])?;
-        Ok(match expect_all(&small, |_| Some("present")) {
-            Ok(()) => Outcome::Held,
-            Err(_) => Outcome::Shown(printed),
-        })
+        Ok(if printed.contains("left empty") { Outcome::Shown(printed) } else { Outcome::Held })
     })
 }
