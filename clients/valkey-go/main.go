@@ -15,7 +15,11 @@ import (
 
 func main() {
 	ctx := context.Background()
-	cluster, err := valkey.NewClient(valkey.ClientOption{InitAddress: os.Args[1:]})
+	option := valkey.ClientOption{InitAddress: os.Args[1:]}
+	if os.Args[1] == "--gateway" {
+		option = valkey.ClientOption{InitAddress: os.Args[2:], DisableCache: true}
+	}
+	cluster, err := valkey.NewClient(option)
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -16,7 +16,7 @@
 //!    `typed_keyspace`, `observers`, `long_plan`, `key_locks`, `tracking`, `change_log`, `pubsub`, `statistics`,
 //!    `script_cache`, `script_source`,
 //!    `sweep_guard`, `scan_progress`, `cluster_cursor`, `blocked`, `watch`, `lost_watches`, `slowlog`, `cost`, `topology`, `glob`,
-//!    `hot_keys`, `slot_traffic`, `score` and `long_double`: state and algorithms that know of no command.
+//!    `resends`, `hot_keys`, `slot_traffic`, `score` and `long_double`: state and algorithms that know of no command.
 //! 6. `meter`: the time and memory of the running request.
 //! 7. `unsupported`, `arg`, `failure`, `host`, `settings`, `category`, `client_id`, `gateway_link`, `slot` and
 //!    `random`: the basic types.
@@ -55,6 +55,7 @@ mod observers;
 mod pubsub;
 mod random;
 mod request;
+mod resends;
 mod route;
 mod scan_progress;
 mod score;
@@ -85,17 +86,20 @@ pub use engine::CommandEngine;
 pub use gateway_link::{OWN_PING_PREFIX, Refusal, SCRIPT_ERROR_PREFIX};
 pub use groups::{CLEARED_POSITION, PIECE_WORD, has_command, keys_of_write, slot_of_write};
 pub use host::{
-    CommandHost, Fingerprint, HostCounters, HostError, LaneMoves, RequestNote, TxnBody,
+    CommandHost, Fingerprint, HostCounters, HostError, LaneMoves, RequestNote, ResendingLibrary,
+    TxnBody,
 };
 pub use hot_keys::HotKeys;
+pub use late_write::SecondRun;
 pub use lone_read::LoneReadHost;
 pub use lookahead::PeekedKey;
-pub use lost_watches::{LostWatches, MarkUpdate, can_lose_watch};
+pub use lost_watches::{LostWatches, MarkUpdate, WatchKind};
 pub use manual::manual;
 pub use pubsub::{
     InterestChange, KEYEVENT_PREFIX, Message, MessageOrigin, PubSubAction, Subscriptions,
     TopicKind, TopicMatch, TopicName, TopicTable,
 };
+pub use resends::{AbandonedWrites, AppliedWrites};
 pub use route::{Route, route};
 pub use screening::ScreeningResult;
 pub use settings::{CommandSettings, MAX_REQUEST_BYTES, REDIS_VERSION, RequestLimits};
