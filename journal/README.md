@@ -124,6 +124,7 @@ What was decided.
 - [1063 A restart with no ASK](1063-a-restart-with-no-ask.md). A restarted node gets its data lanes in one version, and is shown to clients only once it has read that, so a rolling restart refuses no write; with eight cores a pod then meets nearly every goal.
 - [1076 A node that was set back filled new parities](1076-a-snapshot-that-filled-new-parities.md). While a node waits to learn whether it has been set back to a snapshot, it now helps no new holder to become whole.
 - [1201 A panic costs one request](1201-a-panic-costs-one-request.md). A panic in a command or in maintenance rolls back one transaction, where it used to end the owner and then each heir.
+- [1360 A starved host raised its own bar](1360-a-starved-host-raised-its-own-bar.md). The roll calls of a host that keeps stopping are timed by the usual wait of its first stop, since each stop lengthens that wait.
 
 ## State directories
 
@@ -421,6 +422,15 @@ What was decided.
 - [1327 A former owner's events came behind later ones](1327-a-former-owners-events-came-behind-later-ones.md). Each event carries the version of its writer's map, and a subscriber that would get one out of order is closed.
 - [1328 A subscription that a home had not heard of](1328-a-subscription-that-a-home-had-not-heard-of.md). A subscription is refused at a node that takes no messages, and closed later if a living home could not be told of it.
 - [1329 An answered message ended with its node](1329-an-answered-message-ended-with-its-node.md). A node that owes another node messages says so to three witnesses, which tell of the gap if it ends.
+- [1350 A late write needs evidence](1350-a-late-write-needs-evidence.md). A node drops the write of a client that has closed only if it has seen that write held up, since a silence alone proves nothing.
+- [1351 A lost mark is uncertain](1351-a-lost-mark-is-uncertain.md). A transaction that may have lost its watch gets `UNCERTAIN`, since it may repeat one that was saved.
+- [1352 A mark lasts until its reply arrives](1352-a-mark-lasts-until-its-reply-arrives.md). A watch's mark is cleared only once the client's kernel has acknowledged the reply to `EXEC`.
+- [1353 Watches of clients with no name](1353-watches-of-clients-with-no-name.md). A client that names no library has its watches marked if it spells its commands in lower case, as the whole family of ioredis does.
+- [1354 `LOADING` speaks for a whole node](1354-loading-speaks-for-a-whole-node.md). A slot that is being restored or flushed answers `TRYAGAIN`, since libraries take `LOADING` to mean that the node has run nothing.
+- [1355 A refusal that nobody hears closes its connection](1355-a-refusal-that-nobody-hears-closes-its-connection.md). A connection whose replies are off is closed at the first request that is redirected, refused or uncertain.
+- [1356 Which writes of a repeat are refused](1356-which-writes-of-a-repeat-are-refused.md). In each slot, a node refuses every write of a repeated pipeline up to the last that would change its keys or its reply.
+- [1357 valkey-go follows no redirection of `EXEC`](1357-valkey-go-follows-no-redirection-of-exec.md). For valkey-go and rueidis, a transaction is judged at its first queued command with keys, so that the queued commands get its redirection.
+- [1358 The first reply of a pipeline of go-redis](1358-the-first-reply-of-a-go-redis-pipeline.md). A refusal gets its colon until some request of the pipeline has been served, since go-redis may put requests of its own first.
 
 ## Credentials and hostile input
 
