@@ -150,9 +150,11 @@ fn the_lanes_of_a_node_that_runs_again_out_of_the_controllers_reach_are_not_give
                 RawClient::connect(cluster.address(1))?.call(&["PING"])
             })?;
             let words = format!(
-                "accept-loss --yes --silent-nodes-are-stopped --controller {}",
+                "accept-loss --yes --silent-nodes-are-stopped --unverified-keys keep --controller {}",
                 controller_of(cluster)
             );
+            let listing = format!("accept-loss --controller {}", controller_of(cluster));
+            expect_failure(stripewell(&listing), &cluster.address(1))?;
             expect_failure(stripewell(&words), "these nodes have not stopped")?;
 
             cluster.network().heal();

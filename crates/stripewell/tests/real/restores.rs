@@ -671,7 +671,7 @@ fn known_bug_a_backup_that_does_not_fit_costs_the_keys_that_it_began_to_replace(
         let (_dir, url) = backup_dir();
         let source = start(plan(3, (2, 1), &["--backup", &url]));
         let mut client = client_of(&source);
-        for number in 0..3000 {
+        for number in 0..1900 {
             let key = number.to_string();
             ask::<()>(&mut client, &key, cmd("SET").arg(&key).arg(noise(number, 50_000)))?;
         }
@@ -682,7 +682,7 @@ fn known_bug_a_backup_that_does_not_fit_costs_the_keys_that_it_began_to_replace(
         let small = start(ClusterPlan {
             node_flags,
             controller_flags: vec!["--stripes".into(), "6".into()],
-            ..plan(3, (2, 1), &[])
+            ..plan(4, (2, 1), &[])
         });
         set_all(&small, "present")?;
         expect_refusal(
