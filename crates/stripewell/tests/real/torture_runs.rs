@@ -65,6 +65,14 @@ fn upgrades_and_false_alarms_beside_deaths_break_no_promise() -> Result<()> {
         .map(drop)
 }
 
+/// `stripewell server` starts I/O threads by default, but a light load never reaches them.
+#[test]
+fn nodes_that_use_io_threads_break_no_promise() -> Result<()> {
+    let picture = passes(&format!("{SMALL_CLUSTER} --state-dirs --seed 5 --duration 45s"))?;
+    ensure!(picture.contains("--always-use-io-threads"), "this seed uses no I/O threads");
+    Ok(())
+}
+
 /// Every other test runs a build with debug assertions, overflow checks and probes.
 #[test]
 fn the_release_build_breaks_no_promise() -> Result<()> {
