@@ -123,6 +123,11 @@ impl RestoreJob {
         self.source.as_ref().map(|_| self.closed.difference(&self.cancelled)).unwrap_or_default()
     }
 
+    /// Whether the job has left no lane undone. It then stays only so that its command, if run again, repeats nothing.
+    pub fn is_complete(&self) -> bool {
+        self.closed.is_empty() && self.cancelled.is_empty() && self.given_up.is_empty()
+    }
+
     /// Whether the job empties its lanes.
     pub fn is_flush(&self) -> bool {
         self.phase == RestorePhase::Flushing

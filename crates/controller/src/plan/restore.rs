@@ -1,18 +1,13 @@
 //! The steps of a restore or a flush in the map: lanes are closed, checked for keys, and opened one by one.
 
-use std::time::Duration;
-
 use cluster::{
     ClusterMap, LaneId, LaneRestoreState, LaneSet, MapVersion, MemberState, MonoTime, RestoreJob,
     RestorePhase, RestoreSource, SlotRange,
 };
 use status::format;
 
-use super::{MapBuilder, Objection, PlanInput, ReplacementTimers};
+use super::{MapBuilder, Objection, PlanInput};
 use crate::{LossList, RestoreScope, UnverifiedKeys};
-
-/// A command that follows its job sees the end many times over in this time.
-const FINISHED_JOB_WAIT: Duration = Duration::from_secs(5);
 
 /// Begins a restore of any `scope` but lost lanes, unless it could not finish.
 pub(crate) fn begin_restore(
@@ -231,27 +226,11 @@ pub(crate) fn advance_restore(builder: &mut MapBuilder, input: &PlanInput) {
         job.closed = job.closed.difference(&unwritable);
         job.cancelled = job.cancelled.union(&unwritable);
     }
-    builder.map.settings.restore = Some(job);
-}
-
-/// Takes a finished job out of the map if it holds a reshape up, and no command comes to see its end. It cannot stay
-/// beside the reshape, which gives the lanes that it names other slots.
-pub(crate) fn end_abandoned_restore(
-    builder: &mut MapBuilder,
-    timers: &mut ReplacementTimers,
-    now: MonoTime,
-) {
-    let settings = &mut builder.map.settings;
-    let finished = settings.restore.as_ref().filter(|job| job.closed.is_empty());
-    let Some(id) = finished.filter(|_| settings.reshape.is_some()).map(|job| job.id) else {
-        timers.finished_restore = None;
-        return;
-    };
-    timers.finished_restore.take_if(|(timed, _)| *timed != id);
-    let (_, since) = *timers.finished_restore.get_or_insert((id, now));
-    if timers.is_due(since + FINISHED_JOB_WAIT, now) {
-        settings.restore = None;
+    // A reshape gives these lanes other slots.
+    if job.is_complete() && builder.map.settings.reshape.is_some() {
+        job.restored = LaneSet::default();
     }
+    builder.map.settings.restore = Some(job);
 }
 
 fn has_same_keys(one: &RestoreJob, other: &RestoreJob) -> bool {

@@ -440,7 +440,7 @@ fn a_request_whose_swap_has_landed_unconfirmed_gets_the_reply_of_that_swap() {
 }
 
 /// The most that a command which names no list may agree to.
-fn default_consent(cluster: &mut TestCluster) -> LossList {
+pub fn default_consent(cluster: &mut TestCluster) -> LossList {
     match cluster.admin_request(AdminRequest::ListLoss) {
         AdminReply::LossListed { list, shown, closed_nodes, .. } => {
             list.by_default(shown.as_deref(), &closed_nodes)

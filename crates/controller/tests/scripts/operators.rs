@@ -3,7 +3,7 @@
 use cluster::*;
 use stripewell_controller::*;
 
-use crate::loss::requests;
+use crate::loss::{default_consent, requests};
 use crate::rig::ProcessState::Killed;
 use crate::rig::*;
 
@@ -23,16 +23,6 @@ fn each_setting_of_the_backup_changes_if_it_is_given_and_stays_if_it_is_not() {
         cluster.run(ms(3000));
         let stored = cluster.map().settings.backup.clone().unwrap();
         assert_eq!((&*stored.url, stored.retention_s, stored.log_retention_s), expected);
-    }
-}
-
-/// What a command with `--silent-nodes-are-stopped` and no `--list` would agree to.
-fn default_consent(cluster: &mut TestCluster) -> LossList {
-    match cluster.admin_request(AdminRequest::ListLoss) {
-        AdminReply::LossListed { list, shown, closed_nodes, .. } => {
-            list.by_default(shown.as_deref(), &closed_nodes)
-        }
-        reply => panic!("{reply:?}"),
     }
 }
 
@@ -107,9 +97,8 @@ fn a_finished_flush_whose_command_has_gone_holds_no_reshape_up() {
 
     let request = AdminRequest::Reshape { code: Some(ErasureCode { k: 5, m: 2 }), stripes: None };
     assert_eq!(cluster.admin_request(request), AdminReply::Done);
-    assert!(cluster.map().settings.restore.is_some(), "a command may be about to see its end");
     cluster.until("the reshape to begin", |it| it.map().stripes.len() > map.stripes.len());
-    assert_eq!(cluster.map().settings.restore, None);
+    assert!(cluster.map().settings.restore.is_some(), "a second run of its command must find it");
 }
 
 #[test]
