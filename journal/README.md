@@ -549,6 +549,7 @@ What was decided.
 - [1162 An exported stream crashed the server that loaded it](1162-an-exported-stream-crashed-the-server-that-loaded-it.md). Servers disagree on how to store an item of exactly 16,383 bytes, so `export` refuses such a stream by name until the operator says which layout to write.
 - [1174 The documented way back to 0.1.0 did not work](1174-the-documented-way-back-to-0-1-0-did-not-work.md). The way back to 0.1.0 goes by an export, since that release cannot read lanes that have newer records.
 - [1203 A list counts its elements](1203-a-list-counts-its-elements.md). A packed list's length is counted from its elements, and no longer worked out from a statistic that a far expiry drops.
+- [1269 The way back asks for the layout of streams](1269-the-way-back-asks-for-the-layout-of-streams.md). A stream with a value of 16,378 bytes crashed a Redis 8 source on the way back, so the sender now has the master show its own layout.
 
 ## Operating
 
@@ -591,7 +592,7 @@ What was decided.
 - [1156 A scrub vouched for pages that it had skipped](1156-a-scrub-vouched-for-pages-that-it-had-skipped.md). `scrub` now begins again if any node took its lanes back during the round.
 - [1160 accept-loss found no loss when there was no map](1160-accept-loss-found-no-loss-when-there-was-no-map.md). `accept-loss` now fails while no controller has the map.
 - [1161 A restarted controller forgot which loss had been listed](1161-a-restarted-controller-forgot-which-loss-had-been-listed.md). A controller that has not seen a loss begin now assumes that a shorter list was shown, so a command with no `--list` shows the new list and refuses.
-- [1163 An interrupted flush held up every later reshape](1163-an-interrupted-flush-held-up-every-later-reshape.md). A finished flush or restore whose command has gone now leaves the map when a reshape has waited 5 s for it.
+- [1163 An interrupted flush held up every later reshape](1163-an-interrupted-flush-held-up-every-later-reshape.md). A finished flush or restore whose command has gone now stays in the map beside a reshape, and holds nothing up.
 - [1168 A server with a wrong name was given keys](1168-a-server-with-a-wrong-name-was-given-keys.md). A new node now joins only if the controller can look its name up, and no member that is heard has its address for clients.
 - [1169 A server ignored its advertised name for the peers' port](1169-a-server-ignored-its-advertised-name-for-the-peers-port.md). Peers now dial `--advertise-host` unless that name stands for another address, and a node refuses a certificate that lacks what its peers dial.
 - [1170 A server's defaults overrode its nodes' settings](1170-a-servers-defaults-overrode-its-nodes-settings.md). `stripewell server` now reads what its nodes have been given, and passes them a default only where they have nothing.
@@ -647,6 +648,7 @@ What was decided.
 - [1110 Tests that starve each other](1110-tests-that-starve-each-other.md). The suite now runs one test for every four cores, because with one a core the tests' clusters gave each other failures that no test had planned.
 - [1121 Seeds of the last sweeps](1121-seeds-of-the-last-sweeps.md). The seeds that failed in the last sweeps were faults of the product, and most were in reshapes, whose seeds had been swept least.
 - [1173 The page's test failed on the browser's own complaints](1173-the-pages-test-failed-on-the-browsers-own-complaints.md). The test of the controller's page now ignores console lines whose source is a page of the browser itself.
+- [1270 Faults at every step of a switch](1270-faults-at-every-step-of-a-switch.md). Seeded tests strike a real source at each request of both switches, and a model of its servers checks who is taken for the master.
 
 ## Runs on separate machines
 
