@@ -176,3 +176,28 @@ fn each_master_announces_its_own_keys_until_the_cluster_is_told_to_share_them() 
     assert!(client.call(&["CONFIG", "SET", "notify-keyspace-events", ""])?.contains("controller"));
     Ok(())
 }
+
+#[test]
+fn a_flood_of_events_closes_no_client_that_has_not_subscribed() -> Result<()> {
+    const FILL: &str = "for number = 1, 100 do \
+                        redis.call('set', KEYS[1] .. string.rep('k', 2000) .. number, 1, 'pxat', ARGV[1]) end";
+    let node_flags = vec!["--memory=128MiB".into()];
+    let cluster = TestCluster::start(ClusterPlan { nodes: 9, node_flags, ..small_plan() })?;
+    cluster.run(&["set", "key-events", "cluster"])?;
+    let mut bystander = RawClient::connect(cluster.address(0))?;
+    assert_eq!(bystander.call(&["CONFIG", "SET", "notify-keyspace-events", "KEx"])?, "OK");
+    let _stuck = subscribed(&cluster, 0, ["PSUBSCRIBE", "__key*"])?;
+    let expiry_ms = (std::time::UNIX_EPOCH.elapsed()?.as_millis() + 5000).to_string();
+    for tag in 0..160 {
+        at_owner(&cluster, &["EVAL", FILL, "1", &format!("{{{tag}}}"), &expiry_ms])?;
+    }
+    for node in cluster.nodes() {
+        wait_for("the keys to expire", TEST_TIMEOUT, || {
+            _ = bystander.call(&["PING"]);
+            ensure!(RawClient::connect(cluster.address(node))?.call(&["DBSIZE"])? == "0");
+            Ok(())
+        })?;
+    }
+    assert_eq!(bystander.call(&["PING"])?, "PONG");
+    Ok(())
+}
