@@ -26,6 +26,7 @@ mod panics;
 mod quick_failovers;
 mod quorum;
 mod random_splits;
+mod refusals;
 mod repair;
 mod resends;
 mod reshape;
