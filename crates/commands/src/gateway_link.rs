@@ -7,6 +7,8 @@
 //! - A *batch* is some requests of one client. Once one of them gets a [`Refusal`], the later ones for its slot are
 //!   skipped, so that all can be sent again in their order. No request of a batch waits for an element.
 //! - If the link is shared, a request that would hold it up for long is refused, and comes again on another link.
+//! - `MARK` says that the next `WATCH` or `EXEC` is of a client that [can lose its watch](crate::lost_watches). That
+//!   `EXEC` is then the first of the client's connection.
 //! - Every user may read the map, and send the gateway's own pings.
 
 use std::collections::BTreeSet;
@@ -58,9 +60,12 @@ impl Refusal {
 }
 
 /// What a node remembers of a connection that is a gateway's link.
+#[derive(Default)]
 pub struct GatewayLink {
     /// Whether it carries the requests of several clients.
     pub is_shared: bool,
+    /// Whether `MARK` has been sent since the last `WATCH` or `EXEC`.
+    pub wants_mark: bool,
     /// How many requests of the batch have yet to be answered.
     pub batch_left: u32,
     /// The slots in which a request of the batch has been refused. `None` stands for the requests with no keys.

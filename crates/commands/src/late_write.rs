@@ -3,7 +3,7 @@
 //! A write whose client may have given up on it must wait, and would otherwise run twice (journal/930).
 
 use cluster::HashSlot;
-use resp::{ParsedRequest, RequestParser};
+use resp::{ParsedRequest, RequestArgs, RequestParser};
 
 use crate::arg::ArgExt;
 use crate::category::Category;
@@ -31,6 +31,15 @@ pub enum SecondRun {
     Differs,
 }
 
+impl SecondRun {
+    /// Judges a request that may write, whose command has this `name`.
+    pub fn of_write(name: &str, args: RequestArgs<'_>) -> Self {
+        let is_condition = |option: &[u8]| CONDITIONS_OF_SET.iter().any(|it| option.is_keyword(it));
+        let is_plain_set = name == "set" && !args.iter().skip(3).any(is_condition);
+        if is_plain_set || BLIND_WRITES.contains(&name) { Self::Overwrites } else { Self::Differs }
+    }
+}
+
 impl CommandEngine {
     /// Judges the request that `input` begins with.
     pub fn second_run_of(&mut self, client: ClientId, input: &[u8]) -> SecondRun {
@@ -38,14 +47,11 @@ impl CommandEngine {
         let Some((command, request)) = peek(&mut self.parser, session, input) else {
             return SecondRun::Differs;
         };
-        let is_condition = |option: &[u8]| CONDITIONS_OF_SET.iter().any(|it| option.is_keyword(it));
         match command.name {
             "exec" => SecondRun::Differs,
             // The command has only been queued.
             _ if session.queue.is_some() || !command.may_write() => SecondRun::Reads,
-            "set" if !request.args.iter().skip(3).any(is_condition) => SecondRun::Overwrites,
-            name if BLIND_WRITES.contains(&name) => SecondRun::Overwrites,
-            _ => SecondRun::Differs,
+            name => SecondRun::of_write(name, request.args),
         }
     }
 

@@ -93,7 +93,7 @@ pub use hot_keys::HotKeys;
 pub use late_write::SecondRun;
 pub use lone_read::LoneReadHost;
 pub use lookahead::PeekedKey;
-pub use lost_watches::{LostWatches, MarkUpdate, WatchKind};
+pub use lost_watches::{LostWatches, MarkUpdate, WatchKind, can_lose_watch};
 pub use manual::manual;
 pub use pubsub::{
     InterestChange, KEYEVENT_PREFIX, Message, MessageOrigin, PubSubAction, Subscriptions,

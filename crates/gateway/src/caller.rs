@@ -23,7 +23,6 @@ use crate::retries::{Retry, RetrySchedule, TryReport};
 const MAP_AGE_AFTER_MOVE: Duration = Duration::from_millis(100);
 /// One try carries no more bodies of scripts once they take this much. The next try brings others.
 const MAX_BODY_BYTES_PER_TRY: usize = 1 << 20;
-const ASKING: &[u8] = b"*1\r\n$6\r\nASKING\r\n";
 
 /// Which links a call uses.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -286,7 +285,7 @@ impl Caller {
         }
         let requests = indexes.iter().flat_map(|index| {
             let part = &parts[*index];
-            [if part.is_asking() { ASKING } else { &[] }, evals.get(index).unwrap_or(&part.request)]
+            part.preface().chain([&evals.get(index).unwrap_or(&part.request)[..]])
         });
         let requests = header.as_deref().into_iter().chain(requests);
         let pending = link.send(requests, reply_count + usize::from(is_batch), Some(&self.account));

@@ -60,6 +60,8 @@ pub enum Reading {
     /// The next request is not complete. Its parser bounds it.
     ForRequest,
     Ahead,
+    /// A request is blocked. An element would be lost if a hangup stayed unseen behind a long pipeline.
+    BehindWait,
 }
 
 impl ClientIo {
@@ -107,6 +109,10 @@ impl ClientIo {
 
     pub fn has_hung_up(&self) -> bool {
         self.has_hung_up.get()
+    }
+
+    pub fn is_reset(&self) -> bool {
+        self.is_reset
     }
 
     pub fn is_output_full(&self) -> bool {
@@ -210,7 +216,7 @@ impl ClientIo {
             }
             self.handle_reset(error)
         })?;
-        self.account.set(Holding::Input, self.peak_input_bytes);
+        self.account.set(Holding::Input, self.peak_input_bytes + self.forwarded.held_bytes());
         self.account.set(Holding::Output, self.output_bytes);
         self.account.wake_at_eviction(context.waker());
         if self.account.is_evicted() {
@@ -230,6 +236,7 @@ impl ClientIo {
     /// A client may write and close without reading, and its first reply then brings a reset.
     fn handle_reset(&mut self, error: io::Error) -> io::Result<bool> {
         self.handle_hangup();
+        self.forwarded.handle_reset();
         if self.hangup.is_late() {
             return Err(error);
         }
@@ -268,7 +275,9 @@ impl ClientIo {
     fn poll_read(&mut self, context: &mut Context<'_>, reading: Reading) -> io::Result<bool> {
         let most_bytes = match reading {
             Reading::ForRequest => usize::MAX,
-            Reading::Ahead if !self.is_logged_in => READ_BYTES,
+            _ if !self.is_logged_in => READ_BYTES,
+            // The client's account bounds this.
+            Reading::BehindWait => usize::MAX,
             Reading::Ahead if self.is_output_full() => MAX_PIPELINE_BYTES,
             Reading::Ahead => READ_AHEAD_BYTES,
         };
@@ -284,6 +293,7 @@ impl ClientIo {
             self.has_hung_up.set(true);
             self.handle_hangup();
         } else {
+            self.forwarded.handle_input(count);
             let now = Instant::now();
             self.hangup.handle_input(now, self.pauses.aftermath(now).is_some());
         }

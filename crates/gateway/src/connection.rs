@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
+use commands::ResendingLibrary;
 use resp::{RequestArgs, RespVersion};
 
 use crate::budget::Account;
@@ -21,10 +22,8 @@ const EXPOSED: &str = "DENIED this gateway listens beyond loopback, and its clus
                        cluster a password, or the gateway --tls-client-ca or --insecure";
 const EXPOSED_USER: &str = "DENIED this gateway listens beyond loopback, and that user takes any password. Give the \
                             user a password, or the gateway --tls-client-ca or --insecure";
-/// go-redis sends a whole pipeline again if its first reply begins with one of these, and redis-py after the last.
-const RESENDING_CODES: [&[u8]; 4] =
-    [b"-TRYAGAIN ", b"-CLUSTERDOWN ", b"-NOREPLICAS ", b"-LOADING "];
 const WRONG_PASSWORD: &str = "WRONGPASS invalid username-password pair or user is disabled.";
+const MAX_NAME_BYTES: usize = 1024;
 const BAD_NAME: &str = "ERR Client names cannot contain spaces, newlines or special characters.";
 
 /// Who a client is.
@@ -37,8 +36,8 @@ pub struct Connection {
     host: Option<IpAddr>,
     id: u64,
     name: Option<Vec<u8>>,
-    /// The codes after which the client's library sends a whole pipeline again.
-    resending_codes: &'static [&'static [u8]],
+    /// What the client has called its library, if anything.
+    library: String,
     /// There is none until the client has logged in, or has been found not to need to.
     pub caller: Option<Caller>,
 }
@@ -50,7 +49,7 @@ impl Connection {
         has_hung_up: Rc<Cell<bool>>,
         host: Option<IpAddr>,
     ) -> Self {
-        let forwarded = Rc::new(ForwardedWrites::new(nodes.gateway.abandoned.clone()));
+        let forwarded = Rc::new(ForwardedWrites::new(nodes.gateway.repeats.clone()));
         let id = nodes.gateway.connections.fetch_add(1, Ordering::Relaxed) + 1;
         Self {
             nodes,
@@ -60,7 +59,7 @@ impl Connection {
             host,
             id,
             name: None,
-            resending_codes: &[],
+            library: String::new(),
             caller: None,
         }
     }
@@ -71,6 +70,11 @@ impl Connection {
 
     pub fn protocol(&self) -> RespVersion {
         self.caller.as_ref().map_or(RespVersion::Resp2, |caller| caller.pool.identity.protocol())
+    }
+
+    /// Whether the client may send a transaction on another connection than its `WATCH`. `args` are those of either.
+    pub fn can_lose_watch(&self, args: RequestArgs<'_>) -> bool {
+        commands::can_lose_watch(&self.library, &args[0])
     }
 
     pub fn reset(&mut self) {
@@ -130,7 +134,15 @@ impl Connection {
     /// it from a library that would send them all again, but not from the application (journal/734).
     #[inline]
     pub fn prevent_resend(&self, reply: Bytes) -> Bytes {
-        match self.resending_codes.iter().find(|code| reply.starts_with(code)) {
+        if !frames::is_error(&reply) {
+            return reply;
+        }
+        let codes: &[&[u8]] = match ResendingLibrary::named(&self.library) {
+            Some(ResendingLibrary::GoRedis) => &ResendingLibrary::GO_REDIS_ERRORS,
+            Some(ResendingLibrary::RedisPy) => &[b"-LOADING "],
+            _ => &[],
+        };
+        match codes.iter().find(|code| reply.starts_with(code)) {
             Some(code) => [&reply[..code.len() - 1], b": ", &reply[code.len()..]].concat().into(),
             None => reply,
         }
@@ -211,15 +223,10 @@ impl Connection {
                 parse_name(&args[2]).map(|name| self.name = name).err().unwrap_or(frames::OK)
             }
             "client|setinfo" if args[2].eq_ignore_ascii_case(b"lib-name") => {
-                self.forwarded.handle_library(&args[3], (self.host, self.identity(), &self.name));
-                let is_named = |name: &str| args[3].starts_with(name.as_bytes());
-                self.resending_codes = if is_named("go-redis") {
-                    &RESENDING_CODES
-                } else if is_named("redis-py") || is_named("valkey-py") {
-                    &RESENDING_CODES[3..]
-                } else {
-                    &[]
-                };
+                self.library =
+                    String::from_utf8_lossy(&args[3]).chars().take(MAX_NAME_BYTES).collect();
+                self.forwarded
+                    .handle_library(&self.library, (self.host, self.identity(), &self.name));
                 frames::OK
             }
             "client|setinfo" | "client|no-evict" => frames::OK,
@@ -236,7 +243,6 @@ impl Connection {
 
 /// An empty name removes the name.
 fn parse_name(name: &[u8]) -> Result<Option<Vec<u8>>, Bytes> {
-    const MAX_NAME_BYTES: usize = 1024;
     if name.len() > MAX_NAME_BYTES || !name.iter().all(u8::is_ascii_graphic) {
         return Err(frames::error(BAD_NAME));
     }

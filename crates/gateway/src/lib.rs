@@ -44,7 +44,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
 use self::budget::Budget;
-use self::resends::AbandonedWrites;
+use self::resends::ExpectedRepeats;
 use self::scripts::ScriptBodies;
 use self::split::Dividing;
 
@@ -92,7 +92,7 @@ struct Gateway {
     credentials: Reloaded<Credentials>,
     budget: Arc<Budget>,
     scripts: ScriptBodies,
-    abandoned: Arc<AbandonedWrites>,
+    repeats: Arc<ExpectedRepeats>,
     connections: AtomicU64,
 }
 
@@ -106,7 +106,7 @@ pub fn run(args: GatewayArgs, build: &'static str) -> anyhow::Result<()> {
     let gateway = Arc::new(Gateway {
         budget: Arc::new(Budget::new(args.buffers as usize)),
         scripts: ScriptBodies::default(),
-        abandoned: Arc::default(),
+        repeats: ExpectedRepeats::new().into(),
         connections: AtomicU64::default(),
         args,
         credentials,
@@ -124,6 +124,7 @@ pub fn run(args: GatewayArgs, build: &'static str) -> anyhow::Result<()> {
             (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         tokio::select! {
             failure = worker::deal_clients(listener, inboxes) => failure,
+            () = gateway.repeats.expire() => Ok(()),
             _ = interrupt.recv() => Ok(()),
             _ = terminate.recv() => Ok(()),
         }

@@ -24,6 +24,8 @@ const OVERTAKEN: &str =
     "TRYAGAIN a later request for this slot ran while its node changed; nothing was changed";
 const UNSETTLED: &str = "TRYAGAIN this key's slot keeps moving; nothing was changed";
 const NO_SCRIPT: &str = "NOSCRIPT No matching script. Please use EVAL.";
+const ASKING: &[u8] = b"*1\r\n$6\r\nASKING\r\n";
+const MARK: &[u8] = b"*3\r\n$10\r\nSTRIPEWELL\r\n$7\r\nGATEWAY\r\n$4\r\nMARK\r\n";
 
 /// One request for one node. A transaction is one part, with many replies.
 pub struct Part {
@@ -39,6 +41,8 @@ pub struct Part {
     pub is_message: bool,
     /// Whether a node has found it too long for a shared link.
     pub is_long: bool,
+    /// Whether it is a `WATCH` that must leave a mark in its lane, or a transaction that must look for a lost one.
+    pub uses_mark: bool,
     pub next: NextTry,
     /// What the client gets if the part is not tried again.
     pub reply: Bytes,
@@ -106,6 +110,7 @@ impl Part {
             is_harmless_twice: is_repeatable,
             is_message: false,
             is_long: false,
+            uses_mark: false,
             next: NextTry::AtOwner,
             reply: Bytes::new(),
         }
@@ -140,7 +145,7 @@ impl Part {
         !matches!(self.next, NextTry::None | NextTry::GivenUp)
     }
 
-    pub fn is_asking(&self) -> bool {
+    fn is_asking(&self) -> bool {
         matches!(self.next, NextTry::Asking(_))
     }
 
@@ -156,12 +161,17 @@ impl Part {
     /// How many replies its next try gets.
     pub fn reply_count(&self) -> usize {
         let own = if let PartKind::Transaction { commands } = self.kind { commands + 2 } else { 1 };
-        own + usize::from(self.is_asking())
+        own + self.preface().count()
+    }
+
+    /// The requests that go before its own in the next try.
+    pub fn preface(&self) -> impl Iterator<Item = &[u8]> {
+        self.uses_mark.then_some(MARK).into_iter().chain(self.is_asking().then_some(ASKING))
     }
 
     /// Takes all the replies to one try.
     pub fn handle_replies(&mut self, replies: &[Bytes], release: NodeRelease) -> Option<Lesson> {
-        let replies = &replies[usize::from(self.is_asking())..];
+        let replies = &replies[self.preface().count()..];
         self.reply = replies.last().expect("a part has a reply").clone();
         self.next = NextTry::None;
         match self.kind {

@@ -1,132 +1,128 @@
-//! Keeps a library from applying a write twice by sending it again after a timeout, as a node does (journal/1304).
+//! Keeps a library from applying a write twice by sending it again after a timeout (journal/1304).
 //!
-//! go-redis, redis-py and Jedis close a connection that has timed out, and send its whole pipeline again on another.
-//! The gateway knows which of those writes it has forwarded. So it answers the same bytes from the same client with
-//! `UNCERTAIN`, once for each such write. No library retries that error, and it is true of a new request too.
+//! The rules are a node's, in [`commands::AbandonedWrites`]. A gateway cannot know whether a write that has no reply
+//! yet will be applied, and so counts each as applied once it is forwarded.
 
 use std::cell::{Cell, RefCell};
-use std::collections::HashMap;
 use std::hash::{BuildHasher, Hash, RandomState};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release};
-use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
-use tokio::time::Instant;
+use cluster::{HashSlot, MonoTime};
+use commands::{AbandonedWrites, AppliedWrites, Fingerprint, ResendingLibrary};
 
 use crate::frames;
 use crate::part::{NextTry, Part};
 
-/// Each has one pipeline at a time on a connection.
-const RESENDING_LIBRARIES: [&str; 4] = ["go-redis", "redis-py", "valkey-py", "jedis"];
-/// The most writes that are remembered of one pipeline, and of all abandoned pipelines together.
-const MAX_REMEMBERED_WRITES: usize = 1 << 14;
-/// That outlasts a library's longest backoff.
-const ABANDONED_WRITE_LIFETIME: Duration = Duration::from_secs(10);
 const RESENT: &str = "UNCERTAIN this client has just sent the same write, and hung up without its reply: it was not run again";
 
-/// A hash of a client and one of its writes.
-type WriteId = u64;
-
-/// The writes whose clients have given up on them, which all threads share.
-#[derive(Default)]
-pub struct AbandonedWrites {
-    /// How often each is expected again, and until when.
-    table: Mutex<HashMap<WriteId, (u32, Instant)>>,
+/// The repeats that are expected. All threads share them, since a client's next connection may go to any.
+pub struct ExpectedRepeats {
+    abandoned: Mutex<AbandonedWrites>,
     has_any: AtomicBool,
-    swept_at: Mutex<Option<Instant>>,
     hasher: RandomState,
+    started_at: Instant,
 }
 
-impl AbandonedWrites {
-    fn add(&self, writes: impl Iterator<Item = WriteId>, now: Instant) {
-        let mut table = self.table(now);
-        let room = MAX_REMEMBERED_WRITES.saturating_sub(table.len());
-        for write in writes.take(room) {
-            let (count, until) = table.entry(write).or_insert((0, now));
-            *count += 1;
-            *until = now + ABANDONED_WRITE_LIFETIME;
-        }
-        self.has_any.store(!table.is_empty(), Release);
+impl ExpectedRepeats {
+    pub fn new() -> Self {
+        let (abandoned, has_any, hasher) = Default::default();
+        Self { abandoned, has_any, hasher, started_at: Instant::now() }
     }
 
-    fn take(&self, write: WriteId) -> bool {
-        if !self.has_any.load(Acquire) {
-            return false;
+    /// Forgets each repeat in its time. It never returns.
+    pub async fn expire(&self) {
+        loop {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            self.update(AbandonedWrites::handle_second);
         }
-        let mut table = self.table(Instant::now());
-        let expected = table.get_mut(&write).filter(|(count, _)| *count > 0);
-        expected.map(|(count, _)| *count -= 1).is_some()
     }
 
-    /// The table, from which the old entries are removed once a second.
-    fn table(&self, now: Instant) -> MutexGuard<'_, HashMap<WriteId, (u32, Instant)>> {
-        let mut table = self.table.lock().expect("nothing panics under this lock");
-        let mut swept_at = self.swept_at.lock().expect("nothing panics under this lock");
-        if swept_at.is_none_or(|at| now - at > Duration::from_secs(1)) {
-            *swept_at = Some(now);
-            table.retain(|_, (count, until)| *count > 0 && now < *until);
-            self.has_any.store(!table.is_empty(), Release);
-        }
-        table
+    fn update<T>(&self, change: impl FnOnce(&mut AbandonedWrites) -> T) -> T {
+        let mut abandoned = self.abandoned.lock().expect("nothing panics under this lock");
+        let outcome = change(&mut abandoned);
+        self.has_any.store(!abandoned.is_empty(), Release);
+        outcome
+    }
+
+    fn now(&self) -> MonoTime {
+        MonoTime(0) + self.started_at.elapsed()
     }
 }
 
-/// The writes of one connection's present pipeline that have been forwarded.
+/// The writes of one connection's latest pipeline that have been forwarded.
 pub struct ForwardedWrites {
-    abandoned: Arc<AbandonedWrites>,
-    /// A hash of all that the client's next connection would have in common with this, if its library resends.
-    client: Cell<Option<u64>>,
-    writes: RefCell<Vec<WriteId>>,
-    /// How many of those reach up to the last that does harm if it runs twice. To run one of them again could undo a
-    /// later one that is refused.
-    guarded_count: Cell<usize>,
+    repeats: Arc<ExpectedRepeats>,
+    applied: RefCell<AppliedWrites>,
+    is_all_answered: Cell<bool>,
 }
 
 impl ForwardedWrites {
-    pub fn new(abandoned: Arc<AbandonedWrites>) -> Self {
-        let (client, writes, guarded_count) = Default::default();
-        Self { abandoned, client, writes, guarded_count }
+    pub fn new(repeats: Arc<ExpectedRepeats>) -> Self {
+        Self { repeats, applied: RefCell::default(), is_all_answered: true.into() }
     }
 
-    pub fn handle_library(&self, library: &[u8], client: impl Hash) {
-        let resends = RESENDING_LIBRARIES.iter().any(|it| library.starts_with(it.as_bytes()));
-        self.client.set(resends.then(|| self.abandoned.hasher.hash_one((library, client))));
+    /// `client` is all that the client's next connection would have in common with this one.
+    pub fn handle_library(&self, name: &str, client: impl Hash) {
+        if let Some(library) = ResendingLibrary::named(name) {
+            let client = self.repeats.hasher.hash_one((name, client));
+            self.applied.borrow_mut().handle_resending_client(client, library);
+        }
+    }
+
+    pub fn handle_input(&self, bytes: usize) {
+        let (mut applied, begins_piece) = (self.applied.borrow_mut(), self.is_all_answered.take());
+        if applied.is_kept() {
+            applied.handle_input(bytes, begins_piece, self.repeats.now());
+        }
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.applied.borrow().held_bytes()
     }
 
     /// Notes the writes among `parts`, and ends those that may repeat abandoned ones. Those are noted too, since
     /// this connection may time out in its turn.
     pub fn screen(&self, parts: &mut [Part]) {
-        let Some(client) = self.client.get() else { return };
-        let mut writes = self.writes.borrow_mut();
+        let mut applied = self.applied.borrow_mut();
+        if !applied.is_kept() {
+            return;
+        }
         for part in parts.iter_mut().filter(|part| !part.is_repeatable) {
-            let write = self.abandoned.hasher.hash_one((client, &part.request));
-            if self.abandoned.take(write) {
+            let request = Fingerprint::of([&part.request[..]]);
+            let is_repeat = self.repeats.has_any.load(Acquire)
+                && self.repeats.update(|abandoned| abandoned.take_resend(&applied, request));
+            if is_repeat {
                 part.reply = frames::error(RESENT);
                 part.next = NextTry::None;
             }
-            if writes.len() < MAX_REMEMBERED_WRITES {
-                writes.push(write);
-                if !part.is_harmless_twice {
-                    self.guarded_count.set(writes.len());
-                }
-            }
+            // A message has no slot, and may count towards any.
+            let slot = part.slot.unwrap_or(HashSlot(0));
+            applied.record(request, slot, is_repeat || !part.is_harmless_twice);
         }
     }
 
     /// The client has been sent all its replies.
     pub fn handle_pipeline_end(&self) {
-        let mut writes = self.writes.borrow_mut();
-        writes.clear();
-        writes.shrink_to(16);
-        self.guarded_count.set(0);
+        let mut applied = self.applied.borrow_mut();
+        if !self.is_all_answered.replace(true) && applied.is_kept() {
+            applied.handle_replies_sent(self.repeats.now());
+        }
     }
 
-    /// The client has waited, and hung up without its replies.
+    /// The client has waited, and hung up.
     pub fn abandon(&self) {
-        let (writes, count) = (self.writes.take(), self.guarded_count.take());
-        if count > 0 {
-            self.abandoned.add(writes.into_iter().take(count), Instant::now());
+        let mut applied = self.applied.borrow_mut();
+        if !self.is_all_answered.get() && applied.is_kept() {
+            self.repeats.update(|abandoned| abandoned.take_over(&mut applied));
         }
+    }
+
+    /// The client may have left its last replies unread.
+    pub fn handle_reset(&self) {
+        let mut applied = self.applied.borrow_mut();
+        self.repeats.update(|abandoned| abandoned.handle_reset(&mut applied, self.repeats.now()));
     }
 }

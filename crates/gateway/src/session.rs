@@ -123,6 +123,8 @@ impl Session {
         if self.serve().await.is_ok() {
             // The node must not go on counting a subscriber that is only being read to its end.
             self.subscriber = None;
+            // A watch must count as lost before its client can connect again.
+            self.commands.transaction = Transaction::default();
             _ = self.io.close().await;
         }
     }
@@ -165,7 +167,12 @@ impl Session {
         }
         match self.gather_wave() {
             NextStep::RunWave => self.run_wave().await?,
-            NextStep::Read if self.io.has_hung_up() => self.is_closing = true,
+            NextStep::Read if self.io.has_hung_up() => {
+                if !self.io.is_reset() {
+                    Box::pin(self.commands.give_up_watch()).await;
+                }
+                self.is_closing = true;
+            }
             NextStep::Read => {
                 if self.io.input().is_empty() {
                     self.pipeline_requests = 0;
@@ -278,7 +285,12 @@ impl Session {
 
     async fn run_wave(&mut self) -> io::Result<()> {
         let caller = self.commands.connection.caller.as_mut().expect("the client has logged in");
-        beside_transfers(&mut self.io, caller.call_all(&mut self.wave.parts, Via::Shared)).await?;
+        beside_transfers(
+            &mut self.io,
+            Reading::Ahead,
+            caller.call_all(&mut self.wave.parts, Via::Shared),
+        )
+        .await?;
         let is_lone = self.is_lone_request();
         let Self { io, commands, wave, .. } = self;
         let (mut parts, count, mut reply_bytes) = (&mut wave.parts[..], wave.requests.len(), 1);
@@ -308,6 +320,9 @@ impl Session {
         let subscribes =
             matches!(name, "subscribe" | "psubscribe" | "unsubscribe" | "punsubscribe");
         let is_restricted = self.subscriber.as_ref().is_some_and(Subscriber::is_restricted);
+        if matches!(name, "quit" | "reset") {
+            self.commands.give_up_watch().await;
+        }
         let reply = match name {
             "quit" => {
                 self.is_closing = true;
@@ -324,7 +339,10 @@ impl Session {
             _ if is_restricted || (subscribes && !self.commands.transaction.is_open()) => {
                 return self.run_as_subscriber(args).await;
             }
-            _ => beside_transfers(&mut self.io, self.commands.run(route, args)).await?,
+            _ => {
+                let reading = if route.may_block { Reading::BehindWait } else { Reading::Ahead };
+                beside_transfers(&mut self.io, reading, self.commands.run(route, args)).await?
+            }
         };
         if let Some((subscriber, caller)) =
             self.subscriber.as_mut().zip(self.commands.connection.caller.as_ref())
@@ -359,7 +377,7 @@ impl Session {
             while self.io.is_output_full() {
                 self.io.transfer(Reading::Ahead).await?;
             }
-            match beside_transfers(&mut self.io, subscriber.receive()).await? {
+            match beside_transfers(&mut self.io, Reading::Ahead, subscriber.receive()).await? {
                 Some(Delivery::ForClient(frame)) => self.io.push(frame),
                 Some(Delivery::EndOfCommand) => return Ok(()),
                 None => {
@@ -419,13 +437,17 @@ fn runs_alone(route: &Route) -> bool {
 }
 
 /// Runs `work`, and meanwhile writes to the client and reads ahead. It is dropped only if the client has given up.
-async fn beside_transfers<T>(io: &mut ClientIo, work: impl Future<Output = T>) -> io::Result<T> {
+async fn beside_transfers<T>(
+    io: &mut ClientIo,
+    reading: Reading,
+    work: impl Future<Output = T>,
+) -> io::Result<T> {
     let mut work = std::pin::pin!(work);
     loop {
         tokio::select! {
             biased;
             outcome = &mut work => return Ok(outcome),
-            outcome = io.transfer(Reading::Ahead) => match outcome {
+            outcome = io.transfer(reading) => match outcome {
                 // To drop the work would reset links that others share, for a client that is only too large.
                 Err(error) if error.kind() == io::ErrorKind::OutOfMemory => {
                     work.await;
@@ -438,6 +460,13 @@ async fn beside_transfers<T>(io: &mut ClientIo, work: impl Future<Output = T>) -
 }
 
 impl SessionCommands {
+    /// A program may well give a watch up by closing its client.
+    async fn give_up_watch(&mut self) {
+        if let Some(caller) = &mut self.connection.caller {
+            self.transaction.unwatch(caller).await;
+        }
+    }
+
     async fn run(&mut self, route: &Route, args: RequestArgs<'_>) -> Bytes {
         let Self { connection, transaction } = self;
         let command = route.name.split('|').next().unwrap_or(route.name);
@@ -457,12 +486,13 @@ impl SessionCommands {
             "client" => return connection.client(route.name, args),
             _ => {}
         }
+        let can_lose_watch = connection.can_lose_watch(args);
         let caller = connection.caller.as_mut().expect("the client has logged in");
         match route.name {
             "multi" => transaction.begin(),
-            "exec" => transaction.execute(caller).await,
+            "exec" => transaction.execute(caller, can_lose_watch).await,
             "discard" => transaction.discard(caller).await,
-            "watch" => transaction.watch(caller, route, args).await,
+            "watch" => transaction.watch(caller, route, args, can_lose_watch).await,
             _ if transaction.is_open() && (route.may_block || !runs_alone(route)) => {
                 transaction.enqueue(caller, route, args)
             }

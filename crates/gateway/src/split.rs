@@ -2,7 +2,7 @@
 //! joined. Every key's part is atomic, and the whole is not.
 
 use bytes::Bytes;
-use commands::{Route, slot_of};
+use commands::{Route, SecondRun, slot_of};
 use resp::RequestArgs;
 use rustc_hash::FxHashMap;
 
@@ -80,9 +80,8 @@ pub fn split(
         "mset" if args.len() % 2 == 1 => (2, Joining::AllOk),
         _ => (0, Joining::Whole),
     };
-    let is_harmless_twice = route.is_repeatable
-        || (matches!(route.name, "set" | "setex" | "psetex" | "mset")
-            && Effect::of(route, args) == Effect::Overwrites);
+    let is_harmless_twice =
+        route.is_repeatable || SecondRun::of_write(route.name, args) == SecondRun::Overwrites;
     if let Joining::Whole = joining {
         parts.push(Part { is_harmless_twice, ..Part::of(route, request) });
         return joining;

@@ -3,6 +3,10 @@
 //! Commands are queued here, since their node is not known before their keys are. A transaction on one slot then
 //! goes to its owner whole. One on several slots cannot be all or nothing, and is refused, unless `--divide` makes it a
 //! transaction for each slot. That is for libraries that wrap every pipeline in `MULTI`.
+//!
+//! ioredis replaces a closed connection in silence, and goes on with its transaction there. So its `WATCH` leaves a
+//! mark at the node, which counts as lost if the watch's link ends, and each connection's first transaction looks for
+//! that (journal/1331). A watch that ends in good order must therefore end with `UNWATCH` or `EXEC` on its link.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -33,6 +37,7 @@ const COMMAND_OVERHEAD_BYTES: usize = 160;
 pub struct Transaction {
     queue: Option<Queue>,
     watch: Option<Watch>,
+    has_executed: bool,
 }
 
 #[derive(Default)]
@@ -49,8 +54,9 @@ struct Queue {
 /// The watches are the node's, on a link that only this client uses.
 struct Watch {
     slot: Option<HashSlot>,
-    /// There is none once the watch is broken, as when its slot has moved before a later `WATCH`.
-    link: Option<(Address, Rc<Link>)>,
+    link: (Address, Rc<Link>),
+    /// Whether no transaction may run on the link, as when the slot has moved before a later `WATCH`.
+    is_broken: bool,
 }
 
 impl Transaction {
@@ -73,7 +79,7 @@ impl Transaction {
 
     /// The watch's link has the rights and the protocol of the client's former login, so no transaction may run on it.
     pub fn handle_new_login(&mut self) {
-        self.watch.iter_mut().for_each(|watch| watch.link = None);
+        self.watch.iter_mut().for_each(|watch| watch.is_broken = true);
     }
 
     pub fn mark_dirty(&mut self) {
@@ -109,36 +115,45 @@ impl Transaction {
         caller: &mut Caller,
         route: &Route,
         args: RequestArgs<'_>,
+        can_be_lost: bool,
     ) -> Bytes {
         if self.is_open() {
             return frames::error("ERR WATCH inside MULTI is not allowed");
         }
-        // A node takes a `watch` in lower case for that of a library that can lose it.
-        let words = Vec::from_iter([&b"WATCH"[..]].into_iter().chain(args.skip(1).iter()));
-        let part = Part::new(route.slot, frames::request(&words), true);
+        let part = || Part {
+            uses_mark: can_be_lost,
+            ..Part::new(route.slot, frames::request_of(args), true)
+        };
+        let is_unsaved = |reply: &[u8]| reply.starts_with(b"-UNCERTAIN");
         let Some(watch) = &mut self.watch else {
-            let reply = caller.call(part, Via::Own).await;
+            let mut reply = caller.call(part(), Via::Own).await;
+            if is_unsaved(&reply) {
+                drop(caller.take_own_link());
+                reply = caller.call(part(), Via::Own).await;
+            }
             let link = caller.take_own_link().filter(|_| !frames::is_error(&reply));
-            self.watch = link.map(|link| Watch { slot: route.slot, link: Some(link) });
+            self.watch = link.map(|link| Watch { slot: route.slot, link, is_broken: false });
             return reply;
         };
         if route.crosses_slots || route.slot != watch.slot {
-            watch.link = None;
+            watch.is_broken = true;
             return frames::error(WATCHED_CROSS_SLOT);
         }
-        let Some(link) = &watch.link else { return frames::OK };
-        let part = caller.call_over(link, part).await;
-        if !part.is_open() {
-            return part.reply;
+        if !watch.is_broken {
+            let part = caller.call_over(&watch.link, part()).await;
+            if !part.is_open() && !is_unsaved(&part.reply) {
+                return part.reply;
+            }
         }
-        watch.link = None;
+        watch.is_broken = true;
         frames::OK
     }
 
     pub async fn unwatch(&mut self, caller: &mut Caller) -> Bytes {
-        if let Some(link) = self.watch.take().and_then(|watch| watch.link) {
+        if let Some(Watch { link, is_broken, .. }) = self.watch.take() {
             let unwatch = Part::new(None, frames::request(&["UNWATCH"]), true);
-            if !frames::is_error(&caller.call_over(&link, unwatch).await.reply) {
+            let reply = caller.call_over(&link, unwatch).await.reply;
+            if !frames::is_error(&reply) && !is_broken {
                 caller.restore_own_link(link);
             }
         }
@@ -153,11 +168,13 @@ impl Transaction {
         self.unwatch(caller).await
     }
 
-    pub async fn execute(&mut self, caller: &mut Caller) -> Bytes {
+    pub async fn execute(&mut self, caller: &mut Caller, can_lose_watch: bool) -> Bytes {
         let Some(mut queue) = self.queue.take() else {
             return frames::error("ERR EXEC without MULTI");
         };
-        let reply = queue.execute(caller, self.watch.take()).await;
+        let is_first = !std::mem::replace(&mut self.has_executed, true);
+        let reply = queue.execute(caller, &mut self.watch, can_lose_watch && is_first).await;
+        self.unwatch(caller).await;
         queue.remember_scripts(caller, &reply);
         caller.account.set(Holding::Queue, 0);
         reply
@@ -165,16 +182,20 @@ impl Transaction {
 }
 
 impl Queue {
-    async fn execute(&mut self, caller: &mut Caller, watch: Option<Watch>) -> Bytes {
+    /// It takes `watch` only if it sends the transaction over that link.
+    async fn execute(
+        &mut self,
+        caller: &mut Caller,
+        watch: &mut Option<Watch>,
+        uses_mark: bool,
+    ) -> Bytes {
         if self.is_dirty {
             return frames::error(ABORTED);
         }
         let groups = self.group_by_slot();
         let transaction_of = |(slot, indexes): &(Option<HashSlot>, Vec<usize>)| {
-            Part::transaction(
-                *slot,
-                &Vec::from_iter(indexes.iter().map(|&index| &self.parts[index])),
-            )
+            let commands = Vec::from_iter(indexes.iter().map(|&index| &self.parts[index]));
+            Part { uses_mark, ..Part::transaction(*slot, &commands) }
         };
         let mut transactions = Vec::from_iter(groups.iter().map(transaction_of));
         match watch {
@@ -183,7 +204,12 @@ impl Queue {
             {
                 return frames::error(WATCHED_CROSS_SLOT);
             }
-            Some(watch) => return watch.execute(caller, transactions.remove(0)).await,
+            Some(_) => {
+                return match watch.take_if(|watch| !watch.is_broken) {
+                    Some(watch) => watch.execute(caller, transactions.remove(0)).await,
+                    None => broken_watch_reply(caller),
+                };
+            }
             None if groups.len() == 1 => {
                 return caller.call(transactions.remove(0), Via::Shared).await;
             }
@@ -253,12 +279,15 @@ impl Watch {
     /// Any other link would lack the watch. So a transaction that cannot run on this one fails as if a watched key
     /// had changed, and its client starts again from `WATCH`.
     async fn execute(self, caller: &mut Caller, transaction: Part) -> Bytes {
-        let broken = frames::reply(caller.pool.identity.protocol(), |reply| reply.null_array());
-        let Some(link) = self.link else { return broken };
+        let link = self.link;
         let transaction = caller.call_over(&link, transaction).await;
         if !frames::is_error(&transaction.reply) {
             caller.restore_own_link(link);
         }
-        if transaction.is_open() { broken } else { transaction.reply }
+        if transaction.is_open() { broken_watch_reply(caller) } else { transaction.reply }
     }
+}
+
+fn broken_watch_reply(caller: &Caller) -> Bytes {
+    frames::reply(caller.pool.identity.protocol(), |reply| reply.null_array())
 }

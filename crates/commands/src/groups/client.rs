@@ -84,13 +84,6 @@ fn getname(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
     Ok(())
 }
 
-const RESENDING_LIBRARIES: [(&str, ResendingLibrary); 4] = [
-    ("go-redis", ResendingLibrary::GoRedis),
-    ("jedis", ResendingLibrary::Jedis),
-    ("redis-py", ResendingLibrary::RedisPy),
-    ("valkey-py", ResendingLibrary::RedisPy),
-];
-
 fn setinfo(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     let (session, attribute) = (context.session(), args[2].excerpt());
     let label = match &*attribute.to_lowercase() {
@@ -99,8 +92,7 @@ fn setinfo(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
         _ => return fail(format!("ERR Unrecognized option '{attribute}'")),
     };
     *label = parse_label(&args[3], &attribute)?;
-    let known = RESENDING_LIBRARIES.iter().find(|(name, _)| session.library.starts_with(name));
-    if let Some(&(_, library)) = known {
+    if let Some(library) = ResendingLibrary::named(&session.library) {
         let note = RequestNote::ResendingClient { client: session.fingerprint(), library };
         context.host.note(note);
     }

@@ -1,7 +1,5 @@
 //! `STRIPEWELL GATEWAY`, and a node's part in what [`crate::gateway_link`] describes.
 
-use std::collections::BTreeSet;
-
 use resp::RequestArgs;
 
 use super::COMMAND_TABLE;
@@ -20,7 +18,7 @@ pub fn gateway(context: &mut RequestContext, args: RequestArgs) -> CommandResult
             if !is_shared && !verb.is_keyword("own") {
                 return fail(SYNTAX);
             }
-            let link = GatewayLink { is_shared, batch_left: 0, refused_slots: BTreeSet::new() };
+            let link = GatewayLink { is_shared, ..GatewayLink::default() };
             session.gateway_link = Some(link.into());
         }
         (Some(link), 4) if verb.is_keyword("batch") => {
@@ -29,6 +27,7 @@ pub fn gateway(context: &mut RequestContext, args: RequestArgs) -> CommandResult
             link.batch_left = count.and_then(|count| count.checked_add(1)).ok_or(SYNTAX)?;
             link.refused_slots.clear();
         }
+        (Some(link), 3) if verb.is_keyword("mark") => link.wants_mark = true,
         // The gateway answers some commands by means of others, and the user's rules must still decide.
         (Some(_), 4..) if verb.is_keyword("check") => {
             let (request, RequestContext { shared, meter, now_us, .. }) = (args.skip(3), &*context);
@@ -80,6 +79,7 @@ pub fn handle_outcome_for_gateway(
     if error.is_some() && args[0].is_keyword("multi") {
         session.queue.get_or_insert_with(MultiQueue::default).dirty = true;
     }
+    link.wants_mark &= !args[0].is_keyword("watch") && !args[0].is_keyword("exec");
     link.batch_left = link.batch_left.saturating_sub(1);
     if link.batch_left == 0 {
         link.refused_slots.clear();

@@ -155,7 +155,8 @@ impl ClientSession {
     /// A hash of all that the client's next connection would have in common with this one. It is the same on every
     /// node, and in every release.
     pub fn fingerprint(&self) -> u64 {
-        let (host, _) = split_address(&self.address);
+        // A gateway's client may come back through a gateway on another host.
+        let host = if self.gateway_link.is_some() { "" } else { split_address(&self.address).0 };
         Fingerprint::of([host, self.user_name(), &self.name, &self.library].map(str::as_bytes)).0
     }
 

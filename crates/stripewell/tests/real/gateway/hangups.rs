@@ -162,3 +162,12 @@ fn a_gateway_that_stops_answers_all_that_it_has_forwarded() -> Result<()> {
     assert_eq!(observer.call(&["GET", "count"])?, answered.to_string());
     Ok(())
 }
+
+#[test]
+fn a_gateway_sees_a_waiter_s_hangup_behind_a_long_pipeline() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let behind = "PING\r\n".repeat(200_000);
+    assert_eq!(send_and_half_close(&gateway, &["BLPOP jobs 0", &behind])?, "");
+    Ok(())
+}

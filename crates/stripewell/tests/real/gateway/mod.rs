@@ -6,6 +6,7 @@ mod messages;
 mod neighbours;
 mod rights;
 mod scripts;
+mod watches;
 
 use std::collections::BTreeSet;
 use std::io::Write;
@@ -30,7 +31,10 @@ impl TestGateway {
     }
 
     fn at(nodes: &str, log_dir: &std::path::Path, flags: &str) -> Result<Self> {
-        let port = ReservedPort::reserve()?;
+        Self::on(ReservedPort::reserve()?, nodes, log_dir, flags)
+    }
+
+    fn on(port: ReservedPort, nodes: &str, log_dir: &std::path::Path, flags: &str) -> Result<Self> {
         let command = stripewell(&format!(
             "gateway --at {nodes} --listen {} --threads 2 {flags}",
             port.address()
