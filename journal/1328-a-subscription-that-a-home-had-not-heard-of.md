@@ -14,9 +14,9 @@ A subscription is refused at a node that takes no messages, and closed later if 
 
 - A node that would refuse `PUBLISH` refuses `SUBSCRIBE` with the same error.
 - A subscription whose confirmation times out is closed, and not answered.
-- Former homes are asked too. A subscription that one of the homes could not be told of is answered, and remembered in `broker/doubts.rs`. It is closed if that home shows that it runs, or leaves the map with no sign that it has ended.
+- Former homes are asked too. A subscription that one of the homes could not be told of is answered, and remembered in `broker/doubts.rs`. It is closed once that home is back, or has ended.
 
-The stricter simulator then found two more ways. In seed 653 the home was replaced while the subscription waited for it, so the present home now counts among the former ones. In seed 853 the subscriber's node had joined while the home was cut off, and so neither knew of the other: `broker/strangers.rs`.
+The stricter simulator then found three more ways. In seed 653 the home was replaced while the subscription waited for it, so the present home now counts among the former ones. In seed 853 the subscriber's node had joined while the home was cut off, and so neither knew of the other: `broker/strangers.rs`. Seed 6093 showed that a first guess was wrong, by which a home that turns out dead has misled nobody: it had answered a lookup first.
 
 **Tests.** `a_node_that_has_not_joined_takes_no_subscription` and `a_subscriber_that_a_former_home_could_not_be_told_of_is_closed_when_that_is_back`. The simulator now holds every subscription to the promise from its answer on, and X36 is gone.
 

@@ -1,7 +1,7 @@
 //! The subscriptions that were answered although a home could not be told of them (journal/1328).
 //!
-//! If that home has ended, they miss nothing. If it is only cut off, it may be leaving this node out of its answers to
-//! publishers. Nobody can tell which for a while, so the subscribers are closed once it shows.
+//! That home may be leaving this node out of its answers to publishers, so the subscribers must be closed. That waits
+//! until the home is back or has ended, since until then they would only subscribe again in the same doubt.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,36 +11,24 @@ use super::peers::Peers;
 use crate::ConnId;
 
 #[derive(Default)]
-pub struct Doubts(BTreeMap<NodeId, Doubt>);
-
-#[derive(Default)]
-struct Doubt {
-    conns: BTreeSet<ConnId>,
-    /// Whether the home's port was closed when it was last in the map.
-    is_home_dead: bool,
-}
+pub struct Doubts(BTreeMap<NodeId, BTreeSet<ConnId>>);
 
 impl Doubts {
-    pub fn add(&mut self, home: NodeId, conn: Option<ConnId>) {
-        self.0.entry(home).or_default().conns.extend(conn);
+    pub fn add(&mut self, home: NodeId, conn: Option<ConnId>, peers: &Peers<'_>) {
+        if !peers.has_ended(home) {
+            self.0.entry(home).or_default().extend(conn);
+        }
     }
 
     /// The connections to close, now that `peer` has shown that it runs.
     #[inline]
     pub fn take_for(&mut self, peer: NodeId) -> impl Iterator<Item = ConnId> + use<> {
-        self.0.remove(&peer).into_iter().flat_map(|doubt| doubt.conns)
+        self.0.remove(&peer).into_iter().flatten()
     }
 
-    /// Adds the connections to `closing` whose home is back, or has been dropped with no sign that it has ended.
+    /// Adds the connections to `closing` whose home is back, or has ended.
     pub fn review(&mut self, closing: &mut Vec<ConnId>, peers: &Peers<'_>) {
-        self.0.retain(|&home, doubt| {
-            let state = peers.state_of(home);
-            doubt.is_home_dead = state.map_or(doubt.is_home_dead, |it| it == MemberState::Dead);
-            let is_open = state.is_some() && !peers.is_responsive(home);
-            if !is_open && !doubt.is_home_dead {
-                closing.extend(&doubt.conns);
-            }
-            is_open
-        });
+        let settled = self.0.extract_if(.., |&home, _| peers.has_ended(home) || peers.is_responsive(home));
+        closing.extend(settled.flat_map(|(_, conns)| conns));
     }
 }

@@ -127,7 +127,7 @@ impl Question {
             }
             Subject::Listed(lane) => (lane, TopicKind::ShardChannel, &b""[..]),
             Subject::Reached(node) if is_overdue || !peers.is_responsive(node) => {
-                doubts.add(node, conn);
+                doubts.add(node, conn, peers);
                 return Some(Vec::new());
             }
             Subject::Reached(node) => {
@@ -157,7 +157,7 @@ impl Question {
         if is_overdue || peers.map.route(lane) == LaneRoute::Lost {
             reach(RarePath::HomeGivenUp);
             if let Subject::Listed(_) = self.subject {
-                doubts.add(home, conn);
+                doubts.add(home, conn, peers);
             }
             return Some(peers.others());
         }

@@ -33,6 +33,11 @@ impl Peers<'_> {
         self.state_of(node) == Some(MemberState::Up) && self.is_reachable(node)
     }
 
+    /// Whether a node is dead, or is no member any more.
+    pub(super) fn has_ended(&self, node: NodeId) -> bool {
+        matches!(self.state_of(node), None | Some(MemberState::Dead))
+    }
+
     pub(super) fn state_of(&self, node: NodeId) -> Option<MemberState> {
         self.map.members.get(&node).map(|member| member.state)
     }

@@ -1,7 +1,7 @@
 //! The members that may not know that this node has joined (journal/1328).
 //!
 //! A member that was cut off at the time goes by an older map. It leaves this node out, both as a home and as a
-//! publisher. So this node's subscribers are closed once it shows that the member has been running.
+//! publisher. So this node's subscribers are closed once that member is back, or has ended.
 
 use std::collections::BTreeSet;
 
@@ -18,7 +18,7 @@ pub struct Strangers {
 }
 
 impl Strangers {
-    /// Returns whether one of them is back, or has been dropped with no sign that it has ended.
+    /// Returns whether one of them is back, or has ended.
     pub fn review(&mut self, interests: &Interests, peers: &Peers<'_>) -> bool {
         let is_silent = |node: &NodeId| peers.state_of(*node) == Some(MemberState::Silent);
         // The map takes this long at most to show who was cut off at the join.
@@ -26,7 +26,6 @@ impl Strangers {
             let silent = peers.others().into_iter().filter(is_silent);
             self.silent.extend(silent.filter(|&node| interests.callers().all(|it| it != node)));
         }
-        let settled = Vec::from_iter(self.silent.extract_if(.., |node| !is_silent(node)));
-        settled.into_iter().any(|node| peers.state_of(node) != Some(MemberState::Dead))
+        self.silent.extract_if(.., |node| !is_silent(node)).count() > 0
     }
 }

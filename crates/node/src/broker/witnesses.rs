@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use cluster::{MemberState, NodeId};
+use cluster::NodeId;
 
 use super::peers::Peers;
 use crate::transport::{Backlog, PubSubMessage};
@@ -60,8 +60,7 @@ impl WitnessedBacklogs {
     }
 
     pub fn review(&mut self, peers: &mut Peers<'_>) {
-        let has_ended = |node| matches!(peers.state_of(node), None | Some(MemberState::Dead));
-        let lost = Vec::from_iter(self.0.extract_if(.., |&(sender, _)| has_ended(sender)));
+        let lost = Vec::from_iter(self.0.extract_if(.., |&(sender, _)| peers.has_ended(sender)));
         for (_, to) in lost {
             if to != peers.local && peers.state_of(to).is_some() {
                 peers.send(to, PubSubMessage::Gap);
