@@ -60,6 +60,17 @@ enum Stage {
     Sent,
 }
 
+/// Why a reply waits for a batch.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum TicketPurpose {
+    /// The homes must know of a subscription. The batch has no messages.
+    Confirmation,
+    /// A writer is slowed down to the pace of its events.
+    Pacing,
+    /// An answer promises that every subscriber gets the messages, or is closed.
+    Delivery,
+}
+
 struct Batch {
     stage: Stage,
     /// How many things the present stage still waits for: gates, answers or deliveries.
@@ -70,8 +81,7 @@ struct Batch {
     lane: Option<LaneId>,
     written_at: Option<MapVersion>,
     conn: Option<ConnId>,
-    /// Whether it has no messages, and is for the reply to a subscription.
-    is_confirmation: bool,
+    purpose: TicketPurpose,
     /// Whether the connection's reply still waits.
     holds_reply: bool,
     unsent_predecessors: u8,
@@ -130,7 +140,11 @@ impl Batches {
         let mut batch = Batch {
             stage: Stage::Saving,
             written_at,
-            is_confirmation: messages.is_empty(),
+            purpose: match &messages[..] {
+                [] => TicketPurpose::Confirmation,
+                some if some.iter().all(Message::is_key_event) => TicketPurpose::Pacing,
+                _ => TicketPurpose::Delivery,
+            },
             awaited: 1 + own_gates.len() + earlier_gates.len(),
             messages: messages.into_iter().map(|message| (message, Vec::new())).collect(),
             bytes,
@@ -280,13 +294,18 @@ impl Batches {
     }
 
     /// Lets the replies go that have waited too long, and frees what a burst has left behind. A subscription that
-    /// the homes may not know of is not answered: its connection is added to `unconfirmed` instead.
+    /// the homes may not know of is not answered: its connection is added to `unconfirmed` instead. A publisher's
+    /// reply is left to become an error.
     pub fn tick(&mut self, now: MonoTime, unconfirmed: &mut Vec<ConnId>) {
         for (&id, batch) in &mut self.batches {
-            if now - batch.since < TICKET_TIMEOUT || !std::mem::take(&mut batch.holds_reply) {
+            let may_time_out = batch.purpose != TicketPurpose::Delivery;
+            if !may_time_out
+                || now - batch.since < TICKET_TIMEOUT
+                || !std::mem::take(&mut batch.holds_reply)
+            {
                 continue;
             }
-            if batch.is_confirmation && batch.stage < Stage::Routed {
+            if batch.purpose == TicketPurpose::Confirmation && batch.stage < Stage::Routed {
                 unconfirmed.extend(batch.conn);
             } else {
                 self.opened_tickets.extend(batch.conn.map(|conn| (conn, id)));

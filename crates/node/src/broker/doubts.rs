@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cluster::{MemberState, NodeId};
+use cluster::NodeId;
 
 use super::peers::Peers;
 use crate::ConnId;
@@ -28,7 +28,8 @@ impl Doubts {
 
     /// Adds the connections to `closing` whose home is back, or has ended.
     pub fn review(&mut self, closing: &mut Vec<ConnId>, peers: &Peers<'_>) {
-        let settled = self.0.extract_if(.., |&home, _| peers.has_ended(home) || peers.is_responsive(home));
+        let settled =
+            self.0.extract_if(.., |&home, _| peers.has_ended(home) || peers.is_responsive(home));
         closing.extend(settled.flat_map(|(_, conns)| conns));
     }
 }

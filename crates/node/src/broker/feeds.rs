@@ -6,31 +6,51 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use cluster::{MapVersion, MemberState, NodeId};
+use cluster::{MapVersion, MemberState, MonoTime, NodeId};
 use commands::{Message, TopicKind};
 use probes::{RarePath, Rule, follows_rule, reach};
 
 use super::BatchId;
 use super::peers::Peers;
+use super::timers::TICKET_TIMEOUT;
 use super::witnesses::Witnesses;
 use crate::transport::PubSubMessage;
 
 /// About what a message takes here and in its link, beside its bytes.
 const OVERHEAD_BYTES: usize = 40;
 
+struct SentMessage {
+    bytes: usize,
+    sent_at: MonoTime,
+    /// The batch that waits for it, if one does.
+    batch: Option<BatchId>,
+}
+
 #[derive(Default)]
 struct Feed {
-    /// The size of each message, and the batch that waits for it, if one does.
-    undelivered: VecDeque<(usize, Option<BatchId>)>,
+    undelivered: VecDeque<SentMessage>,
     bytes: usize,
-    /// Whether the peer was not responsive when last looked at. No batch then waits for it.
+    /// Whether the peer was not responsive when last looked at. A batch then waits only for the witnesses.
     is_stalled: bool,
     has_gap: bool,
     witnesses: Witnesses,
 }
 
+impl Feed {
+    /// How many of the first messages are waited for no longer, once witnesses know of them.
+    fn overdue_count(&self, now: MonoTime) -> usize {
+        self.undelivered.partition_point(|it| self.is_stalled || now - it.sent_at >= TICKET_TIMEOUT)
+    }
+
+    fn release_overdue(&mut self, released: &mut Vec<BatchId>, now: MonoTime) {
+        let overdue = self.undelivered.range_mut(..self.overdue_count(now));
+        released.extend(overdue.filter_map(|message| message.batch.take()));
+    }
+}
+
 #[derive(Default)]
 pub struct Feeds {
+    latest_question: u64,
     feeds: BTreeMap<NodeId, Feed>,
     /// The bytes of the feeds that are not stalled, and of those that are.
     bytes: [usize; 2],
@@ -68,17 +88,38 @@ impl Feeds {
             return false;
         }
         let bytes = OVERHEAD_BYTES + message.size_bytes();
-        feed.undelivered.push_back((bytes, Some(batch).filter(|_| !feed.is_stalled)));
+        let is_awaited =
+            state != MemberState::Dead && !(feed.is_stalled && feed.witnesses.know(peers));
+        feed.undelivered.push_back(SentMessage {
+            bytes,
+            sent_at: peers.now,
+            batch: is_awaited.then_some(batch),
+        });
         feed.bytes += bytes;
         self.bytes[usize::from(feed.is_stalled)] += bytes;
         let is_sharded = message.kind() == TopicKind::ShardChannel;
         let (channel, payload) = (message.channel(), message.payload());
         peers.send(to, PubSubMessage::Deliver { is_sharded, channel, payload, written_at });
-        // The publisher is answered at once. Each tick looks after the witnesses from then on.
-        if feed.is_stalled && feed.undelivered.len() == 1 {
-            feed.witnesses.appoint(to, peers);
+        // Each tick looks after the witnesses from then on.
+        if is_awaited && feed.is_stalled && feed.undelivered.len() == 1 {
+            feed.witnesses.appoint(to, &mut self.latest_question, peers);
         }
-        !feed.is_stalled
+        is_awaited
+    }
+
+    /// Adds the batches that waited only for this answer of a witness to `released`.
+    pub fn handle_witness_answer(
+        &mut self,
+        witness: NodeId,
+        question: u64,
+        released: &mut Vec<BatchId>,
+        peers: &Peers<'_>,
+    ) {
+        for feed in self.feeds.values_mut() {
+            if feed.witnesses.handle_answer(witness, question) && feed.witnesses.know(peers) {
+                feed.release_overdue(released, peers.now);
+            }
+        }
     }
 
     /// A peer has delivered `count` more messages. Adds the batches that waited for them to `released`.
@@ -91,7 +132,7 @@ impl Feeds {
     ) {
         let Some(feed) = self.feeds.get_mut(&peer) else { return };
         let count = feed.undelivered.len().min(count.try_into().unwrap_or(usize::MAX));
-        for (bytes, batch) in feed.undelivered.drain(..count) {
+        for SentMessage { bytes, batch, .. } in feed.undelivered.drain(..count) {
             feed.bytes -= bytes;
             self.bytes[usize::from(feed.is_stalled)] -= bytes;
             released.extend(batch);
@@ -110,9 +151,12 @@ impl Feeds {
     pub fn review(&mut self, released: &mut Vec<BatchId>, peers: &mut Peers<'_>) {
         self.bytes = [0; 2];
         self.feeds.retain(|&peer, feed| {
-            let was_stalled = std::mem::replace(&mut feed.is_stalled, !peers.is_responsive(peer));
-            if feed.is_stalled && !was_stalled {
-                released.extend(feed.undelivered.iter_mut().filter_map(|(_, batch)| batch.take()));
+            feed.is_stalled = !peers.is_responsive(peer);
+            if feed.overdue_count(peers.now) > 0 && !peers.has_ended(peer) {
+                feed.witnesses.appoint(peer, &mut self.latest_question, peers);
+            }
+            if peers.has_ended(peer) || feed.witnesses.know(peers) {
+                feed.release_overdue(released, peers.now);
             }
             let is_kept = !feed.undelivered.is_empty() && peers.state_of(peer).is_some();
             if is_kept {
@@ -120,8 +164,6 @@ impl Feeds {
             }
             if !is_kept {
                 feed.witnesses.dismiss(peer, peers);
-            } else if feed.is_stalled {
-                feed.witnesses.appoint(peer, peers);
             }
             is_kept
         });

@@ -42,7 +42,7 @@ use self::interests::Interests;
 use self::lookups::{Asker, Lookups, Subject};
 pub use self::peers::Peers;
 use self::strangers::Strangers;
-use self::witnesses::WitnessedBacklogs;
+use self::witnesses::{WitnessedBacklogs, is_question_to_witness};
 use crate::ConnId;
 use crate::transport::PubSubMessage;
 
@@ -277,6 +277,11 @@ impl Broker {
                     peer,
                     PubSubMessage::Answer { question, version: None, nodes: Vec::new() },
                 );
+            }
+            PubSubMessage::Answer { question, .. } if is_question_to_witness(question) => {
+                let mut released = Vec::new();
+                self.feeds.handle_witness_answer(peer, question, &mut released, peers);
+                released.into_iter().for_each(|id| batches.complete(id));
             }
             PubSubMessage::Answer { question, nodes, .. } => {
                 if let Some(node) = self.lookups.reached_by(question, peers) {

@@ -11,7 +11,7 @@ use cluster::timeouts::{
 pub const CENSUS_TIMEOUT: Duration = Duration::from_millis(600);
 /// How long a message waits for its home, which is long enough for a failover. It then goes to every member.
 pub const LOOKUP_TIMEOUT: Duration = Duration::from_millis(1200);
-/// How long a reply waits for the broker. Its messages are still delivered afterwards.
+/// How long a reply waits for a subscription's homes, or for a node that is slow to deliver.
 pub const TICKET_TIMEOUT: Duration = REQUEST_HOLD_TIMEOUT;
 /// A write that is still unsaved after this long counts as failed.
 pub const SAVE_TIMEOUT: Duration = MAX_REPLACEMENT_TIMEOUT.saturating_add(REPLY_TIMEOUT);

@@ -179,8 +179,8 @@ fn each_master_announces_its_own_keys_until_the_cluster_is_told_to_share_them() 
 
 #[test]
 fn a_flood_of_events_closes_no_client_that_has_not_subscribed() -> Result<()> {
-    const FILL: &str = "for number = 1, 100 do \
-                        redis.call('set', KEYS[1] .. string.rep('k', 2000) .. number, 1, 'pxat', ARGV[1]) end";
+    const FILL: &str = "for number = 1, 200 do \
+                        redis.call('set', KEYS[1] .. string.rep('k', 1000) .. number, 1, 'pxat', ARGV[1]) end";
     let node_flags = vec!["--memory=128MiB".into()];
     let cluster = TestCluster::start(ClusterPlan { nodes: 9, node_flags, ..small_plan() })?;
     cluster.run(&["set", "key-events", "cluster"])?;

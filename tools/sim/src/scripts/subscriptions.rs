@@ -108,3 +108,15 @@ fn no_event_of_a_former_owner_is_delivered_behind_a_later_one_of_its_key() {
     let heard = subscriber.take_replies(&mut world);
     assert!(heard.ends_with("del\r\n"), "{heard}");
 }
+
+#[test]
+fn a_message_that_no_other_node_has_heard_of_is_not_answered() {
+    let mut world = quiet_cluster();
+    let (channel, home, spare) = (world.key_at(0), world.holder(0), world.spares()[0]);
+    let [publisher, subscriber] = [home, spare].map(|it| DirectClient::connect_to(&mut world, it));
+    assert!(subscriber.ask(&mut world, &["SUBSCRIBE", &channel]).contains("subscribe"));
+    assert_eq!(publisher.ask(&mut world, &["PUBLISH", &channel, "first"]), ":0\r\n");
+    world.cut(&[home], &world.nodes_except(&[home]), 5000);
+    let reply = publisher.ask_briefly(&mut world, &["PUBLISH", &channel, "second"], millis(3500));
+    assert!(reply.starts_with("-UNCERTAIN"), "{reply}");
+}
