@@ -14,13 +14,16 @@ use tokio::time::Instant;
 
 use crate::budget::{Account, Holding};
 use crate::frames;
+use crate::hangup::Presence;
 use crate::link::{Link, LinkFailure, LinkUse, PendingReplies, Replies};
 use crate::nodes::{Address, LinkPool, Nodes};
-use crate::part::{Lesson, NextTry, Part, PartKind, plan_next_try};
+use crate::part::{Lesson, NextTry, Part, PartKind, plan_next_try, refuse_writes};
 use crate::resends::ForwardedWrites;
 use crate::retries::{Retry, RetrySchedule, TryReport};
 
 const MAP_AGE_AFTER_MOVE: Duration = Duration::from_millis(100);
+/// A node that takes longer to end the wait of a client that has given up may not have got its request yet.
+const END_OF_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// One try carries no more bodies of scripts once they take this much. The next try brings others.
 const MAX_BODY_BYTES_PER_TRY: usize = 1 << 20;
 
@@ -39,7 +42,7 @@ pub struct Caller {
     pub nodes: Rc<Nodes>,
     pub pool: Rc<LinkPool>,
     pub account: Rc<Account>,
-    has_hung_up: Rc<Cell<bool>>,
+    presence: Rc<Cell<Presence>>,
     forwarded: Rc<ForwardedWrites>,
     /// The node that takes the requests with no keys.
     home: Option<Address>,
@@ -62,7 +65,7 @@ impl Caller {
         nodes: Rc<Nodes>,
         pool: Rc<LinkPool>,
         account: Rc<Account>,
-        has_hung_up: Rc<Cell<bool>>,
+        presence: Rc<Cell<Presence>>,
         forwarded: Rc<ForwardedWrites>,
     ) -> Self {
         let (home, publishing_node, own_link) = Default::default();
@@ -70,7 +73,7 @@ impl Caller {
             nodes,
             pool,
             account,
-            has_hung_up,
+            presence,
             forwarded,
             home,
             publishing_node,
@@ -99,7 +102,11 @@ impl Caller {
     }
 
     pub fn has_hung_up(&self) -> bool {
-        self.has_hung_up.get() || self.account.is_evicted()
+        self.presence.get() >= Presence::HungUp || self.account.is_evicted()
+    }
+
+    pub fn has_given_up(&self) -> bool {
+        self.presence.get() == Presence::GivenUp
     }
 
     /// Whether a blocking command may take only an element that is there already.
@@ -131,8 +138,13 @@ impl Caller {
     /// Sends `part` over one link and no other, once. It stays open if it has not run, and could elsewhere.
     pub async fn call_over(&mut self, (node, link): &(Address, Rc<Link>), part: Part) -> Part {
         let mut parts = [part];
+        if self.has_given_up() && !parts[0].is_repeatable {
+            let [part] = parts;
+            return part;
+        }
         let shipment = Shipment { node: node.clone(), is_long: false, indexes: vec![0] };
-        let replies = self.send(link, &parts, &shipment.indexes, false, &mut 0).receive().await;
+        let pending = self.send(link, &parts, &shipment.indexes, false, &mut 0);
+        let replies = self.await_replies(pending, std::iter::empty()).await;
         self.handle_replies(&mut parts, &shipment, link, replies);
         let [part] = parts;
         part
@@ -141,7 +153,10 @@ impl Caller {
     /// Gives each of `parts` its reply. Those of one slot run in their order.
     pub async fn call_all(&mut self, parts: &mut [Part], via: Via) {
         // A worker that has timed out in a wait asks for its next job in the same words.
-        if via == Via::Shared && parts.iter().all(|part| part.kind != PartKind::Poll) {
+        if via == Via::Shared
+            && !self.has_given_up()
+            && parts.iter().all(|part| part.kind != PartKind::Poll)
+        {
             self.forwarded.screen(parts);
         }
         let mut schedule = RetrySchedule::new(parts.len(), via == Via::Blocking);
@@ -149,6 +164,9 @@ impl Caller {
         while retry != Retry::Never {
             if retry == Retry::AfterRefresh {
                 self.nodes.refresh(&self.pool).await;
+            }
+            if self.has_given_up() {
+                refuse_writes(parts);
             }
             let began = Instant::now();
             self.try_once(parts, via, retry != Retry::Unordered, began).await;
@@ -174,10 +192,13 @@ impl Caller {
             (shipment, link, pending)
         }));
         self.account.set(Holding::ScriptBodies, body_bytes);
-        for (shipment, link, pending) in sent {
+        let mut sent = sent.into_iter();
+        while let Some((shipment, link, pending)) = sent.next() {
             let replies = match via {
                 Via::Blocking => self.await_blocked(&link, pending).await,
-                Via::Shared | Via::Own => pending.receive().await,
+                Via::Shared | Via::Own => {
+                    self.await_replies(pending, sent.as_slice().iter().map(|it| &it.2)).await
+                }
             };
             // The node has closed the link, as it does for any waiter that hangs up.
             if link.is_shut_down() && matches!(replies.failure, Some(LinkFailure::Lost)) {
@@ -193,18 +214,42 @@ impl Caller {
         self.account.set(Holding::ScriptBodies, 0);
     }
 
+    /// If the client gives up meanwhile, the writes among `pending` and the `later` ones are stopped.
+    pub async fn await_replies(
+        &self,
+        mut pending: PendingReplies,
+        later: impl Iterator<Item = &PendingReplies> + Clone,
+    ) -> Replies {
+        // The session notices a hangup, and then polls this again.
+        poll_fn(|context| {
+            if self.has_given_up() {
+                pending.give_up();
+                later.clone().for_each(PendingReplies::give_up);
+            }
+            pending.poll_receive(context)
+        })
+        .await
+    }
+
     /// Only the node knows whether it has popped an element. So a wait is ended by passing the hangup on, and
     /// whatever the node then answers goes to the client.
-    async fn await_blocked(&self, link: &Link, pending: PendingReplies) -> Replies {
-        let (mut replies, mut stop) = (pin!(pending.receive()), pin!(self.nodes.stop.wait()));
-        // The session notices a hangup, and then polls this again.
-        poll_fn(|context| -> Poll<Replies> {
+    async fn await_blocked(&self, link: &Link, mut pending: PendingReplies) -> Replies {
+        let mut stop = pin!(self.nodes.stop.wait());
+        // Its time counts from when it is first polled.
+        let mut patience = pin!(async { tokio::time::sleep(END_OF_WAIT_TIMEOUT).await });
+        let replies = poll_fn(|context| {
             if self.may_not_wait() || stop.as_mut().poll(context).is_ready() {
                 link.shut_down();
             }
-            replies.as_mut().poll(context)
-        })
-        .await
+            if self.has_given_up() && patience.as_mut().poll(context).is_ready() {
+                return Poll::Ready(None);
+            }
+            pending.poll_receive(context).map(Some)
+        });
+        match replies.await {
+            Some(replies) => replies,
+            None => self.await_replies(pending, std::iter::empty()).await,
+        }
     }
 
     fn plan_shipments(&mut self, parts: &[Part]) -> Vec<Shipment> {

@@ -12,10 +12,10 @@ use std::time::Duration;
 use auth::ClientStream;
 use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::budget::{Account, Holding};
-use crate::hangup::Hangup;
+use crate::hangup::{Hangup, Presence};
 use crate::process::Pauses;
 use crate::resends::ForwardedWrites;
 
@@ -28,8 +28,6 @@ const MAX_OUTPUT_BYTES: usize = 256 << 10;
 const READ_AHEAD_BYTES: usize = 256 << 10;
 /// Some clients send a whole pipeline before they read, and would wait for ever if it were not taken.
 const MAX_PIPELINE_BYTES: usize = 64 << 20;
-/// How often a socket that has been probed is asked whether it has been reset.
-const RESET_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 /// How long a client that is still sending gets to read its last replies.
 const LINGER_TIME: Duration = Duration::from_secs(2);
 
@@ -45,9 +43,9 @@ pub struct ClientIo {
     needs_flush: bool,
     is_logged_in: bool,
     account: Rc<Account>,
-    /// Whether the client has closed its sending side. It may still read.
-    has_hung_up: Rc<Cell<bool>>,
+    presence: Rc<Cell<Presence>>,
     hangup: Hangup,
+    has_input_ended: bool,
     /// Whether the client reads no more. What it has sent still runs, unless it has given up on that.
     is_reset: bool,
     pauses: Rc<Pauses>,
@@ -62,13 +60,14 @@ pub enum Reading {
     Ahead,
     /// A request is blocked. An element would be lost if a hangup stayed unseen behind a long pipeline.
     BehindWait,
+    AfterPause,
 }
 
 impl ClientIo {
     pub fn new(
         stream: Box<dyn ClientStream>,
         account: Rc<Account>,
-        has_hung_up: Rc<Cell<bool>>,
+        presence: Rc<Cell<Presence>>,
         pauses: Rc<Pauses>,
         forwarded: Rc<ForwardedWrites>,
     ) -> Self {
@@ -83,8 +82,9 @@ impl ClientIo {
             needs_flush: false,
             is_logged_in: false,
             account,
-            has_hung_up,
+            presence,
             hangup: Hangup::new(Instant::now()),
+            has_input_ended: false,
             is_reset: false,
             pauses,
             forwarded,
@@ -108,7 +108,7 @@ impl ClientIo {
     }
 
     pub fn has_hung_up(&self) -> bool {
-        self.has_hung_up.get()
+        self.has_input_ended
     }
 
     pub fn is_reset(&self) -> bool {
@@ -139,50 +139,47 @@ impl ClientIo {
         }
     }
 
-    /// Writes and reads what it can, and returns once it has done some of either. It fails if the client has given up
-    /// or holds too much, and then nothing more of it may run.
+    /// Says whether requests are waiting for the cluster.
+    pub fn set_working(&mut self, is_working: bool) {
+        self.hangup.set_working_since(is_working.then(Instant::now));
+    }
+
+    /// Writes and reads what it can, and returns once it has done some of either, or the client's [`Presence`] may have
+    /// changed. It fails if the client has gone after a wait or holds too much, and then nothing more of it may run.
     pub async fn transfer(&mut self, reading: Reading) -> io::Result<()> {
-        if self.hangup.is_late() {
-            return self.transfer_and_probe(reading).await;
+        let (presence, is_backed_up) = (self.presence.get(), self.input.len() >= READ_AHEAD_BYTES);
+        let deadline = match presence {
+            Presence::Present if is_backed_up && !self.must_read_on() => self.hangup.read_on_at(),
+            Presence::HungUpLate => self.hangup.held_up_at(),
+            _ => None,
+        };
+        let transfer = poll_fn(|context| self.poll_transfer(context, reading));
+        let Some(deadline) = deadline else { return transfer.await };
+        if let Ok(outcome) = timeout_at(deadline, transfer).await {
+            return outcome;
         }
-        poll_fn(|context| self.poll_transfer(context, reading)).await
+        if presence == Presence::HungUpLate {
+            self.presence.set(Presence::GivenUp);
+            self.forwarded.abandon();
+        }
+        Ok(())
     }
 
-    /// A closed socket answers a byte of urgent data with a reset. One that has only shut down its sending side skips it.
-    async fn transfer_and_probe(&mut self, reading: Reading) -> io::Result<()> {
-        if self.hangup.take_probe(Instant::now()) {
-            match socket2::SockRef::from(self.stream.socket()).send_out_of_band(b"\n") {
-                // A full socket has replies on their way, which a closed one answers in the same way.
-                Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
-                _ => {}
-            }
-        }
-        let awaits_reset = self.hangup.awaits_reset(Instant::now());
-        tokio::select! {
-            biased;
-            outcome = poll_fn(|context| self.poll_transfer(context, reading)) => outcome?,
-            () = sleep(RESET_CHECK_INTERVAL), if awaits_reset => {}
-        }
-        self.stream.socket().take_error()?.map_or(Ok(()), Err)
+    fn must_read_on(&self) -> bool {
+        self.is_output_full() || self.hangup.read_on_at().is_some_and(|at| at <= Instant::now())
     }
 
-    /// Returns once the input may run, and fails if its client has given up on it.
+    /// Returns once the input may run. After a pause, every session first gets time to find that its client has gone.
     #[inline]
     pub async fn settle_doubt(&mut self) -> io::Result<()> {
         if self.account.is_evicted() {
             return Err(io::ErrorKind::OutOfMemory.into());
         }
-        while !self.input.is_empty() && self.hangup.is_in_doubt() {
-            if self.hangup.is_late() {
-                self.transfer_and_probe(Reading::Ahead).await?;
-            } else if timeout(RESET_CHECK_INTERVAL, self.transfer(Reading::Ahead))
-                .await
-                .ok()
-                .transpose()?
-                .is_none()
-            {
-                self.hangup.handle_input_drained();
+        if let Some(until) = self.hangup.stale_until() {
+            while let Ok(outcome) = timeout_at(until, self.transfer(Reading::AfterPause)).await {
+                outcome?;
             }
+            self.hangup.handle_aftermath_end();
         }
         Ok(())
     }
@@ -208,7 +205,7 @@ impl ClientIo {
     ) -> Poll<io::Result<()>> {
         let has_written = self.poll_write(context).or_else(|error| self.handle_reset(error))?;
         let has_read = self.poll_read(context, reading).or_else(|error| {
-            self.has_hung_up.set(true);
+            self.has_input_ended = true;
             // TLS reports this for a client that shuts its sending side down without a word.
             if error.kind() == io::ErrorKind::UnexpectedEof {
                 self.handle_hangup();
@@ -225,11 +222,18 @@ impl ClientIo {
         if has_written || has_read { Poll::Ready(Ok(())) } else { Poll::Pending }
     }
 
-    /// This cannot wait for a probe, since the client's library may already be connecting again.
     fn handle_hangup(&mut self) {
-        self.hangup.handle_hangup(Instant::now());
-        if self.hangup.is_late() {
+        let now = Instant::now();
+        let follows_pause = self.pauses.aftermath(now).is_some();
+        if self.presence.get() == Presence::Present {
+            self.presence.set(self.hangup.judge(now, follows_pause));
+        }
+        if self.presence.get() >= Presence::HungUpLate {
             self.forwarded.abandon();
+        }
+        // The hangup is older than the replies that have been sent since the pause.
+        if follows_pause {
+            self.forwarded.handle_reset();
         }
     }
 
@@ -237,7 +241,7 @@ impl ClientIo {
     fn handle_reset(&mut self, error: io::Error) -> io::Result<bool> {
         self.handle_hangup();
         self.forwarded.handle_reset();
-        if self.hangup.is_late() {
+        if self.presence.get() >= Presence::HungUpLate {
             return Err(error);
         }
         self.is_reset = true;
@@ -278,7 +282,10 @@ impl ClientIo {
             _ if !self.is_logged_in => READ_BYTES,
             // The client's account bounds this.
             Reading::BehindWait => usize::MAX,
-            Reading::Ahead if self.is_output_full() => MAX_PIPELINE_BYTES,
+            Reading::AfterPause => MAX_PIPELINE_BYTES,
+            Reading::Ahead if self.input.len() >= READ_AHEAD_BYTES && self.must_read_on() => {
+                MAX_PIPELINE_BYTES
+            }
             Reading::Ahead => READ_AHEAD_BYTES,
         };
         if self.has_hung_up() || self.input.len() >= most_bytes {
@@ -290,12 +297,12 @@ impl ClientIo {
         };
         self.peak_input_bytes = self.peak_input_bytes.max(self.input.len());
         if count == 0 {
-            self.has_hung_up.set(true);
+            self.has_input_ended = true;
             self.handle_hangup();
         } else {
             self.forwarded.handle_input(count);
             let now = Instant::now();
-            self.hangup.handle_input(now, self.pauses.aftermath(now).is_some());
+            self.hangup.handle_input(now, self.pauses.aftermath(now));
         }
         Ok(true)
     }

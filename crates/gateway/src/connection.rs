@@ -12,6 +12,7 @@ use resp::{RequestArgs, RespVersion};
 use crate::budget::Account;
 use crate::caller::{Caller, Via};
 use crate::frames;
+use crate::hangup::Presence;
 use crate::link::{Identity, LinkFailure};
 use crate::nodes::{NO_NODE, Nodes};
 use crate::part::Part;
@@ -30,7 +31,7 @@ const BAD_NAME: &str = "ERR Client names cannot contain spaces, newlines or spec
 pub struct Connection {
     nodes: Rc<Nodes>,
     account: Rc<Account>,
-    has_hung_up: Rc<Cell<bool>>,
+    presence: Rc<Cell<Presence>>,
     pub forwarded: Rc<ForwardedWrites>,
     /// The address of the client's machine.
     host: Option<IpAddr>,
@@ -46,7 +47,7 @@ impl Connection {
     pub fn new(
         nodes: Rc<Nodes>,
         account: Rc<Account>,
-        has_hung_up: Rc<Cell<bool>>,
+        presence: Rc<Cell<Presence>>,
         host: Option<IpAddr>,
     ) -> Self {
         let forwarded = Rc::new(ForwardedWrites::new(nodes.gateway.repeats.clone()));
@@ -54,7 +55,7 @@ impl Connection {
         Self {
             nodes,
             account,
-            has_hung_up,
+            presence,
             forwarded,
             host,
             id,
@@ -122,7 +123,7 @@ impl Connection {
                     nodes,
                     pool,
                     account,
-                    self.has_hung_up.clone(),
+                    self.presence.clone(),
                     self.forwarded.clone(),
                 ));
             }

@@ -11,7 +11,7 @@ use crate::caller::{Caller, Via};
 use crate::frames::{self, error_in};
 use crate::link::{LinkFailure, Replies};
 use crate::nodes::NO_NODE;
-use crate::part::{Part, UNCERTAIN};
+use crate::part::{ABANDONED, Part, UNCERTAIN};
 use crate::retries::RETRY_TIME;
 
 /// A `SCAN` that has found nothing goes on through further lanes for this long.
@@ -36,8 +36,10 @@ async fn ask_masters(caller: &Caller, request: &[u8], is_write: bool) -> Round {
     }));
     let replies = Vec::from_iter(sent.is_empty().then(|| frames::error(NO_NODE)));
     let mut round = Round { replies, is_any_lost: false };
-    for (node, link, pending) in sent {
-        let Replies { mut replies, failure } = pending.receive().await;
+    let mut sent = sent.into_iter();
+    while let Some((node, link, pending)) = sent.next() {
+        let Replies { mut replies, failure } =
+            caller.await_replies(pending, sent.as_slice().iter().map(|it| &it.2)).await;
         let is_lost = matches!(failure, Some(LinkFailure::Lost));
         let error = if is_lost && is_write { UNCERTAIN } else { NO_NODE };
         round.replies.push(replies.pop().unwrap_or_else(|| frames::error(error)));
@@ -57,6 +59,9 @@ async fn complete_round(
     let (deadline, mut has_written) = (Instant::now() + RETRY_TIME, false);
     caller.nodes.refresh(&caller.pool).await;
     loop {
+        if is_write && caller.has_given_up() {
+            return Err(frames::error(if has_written { PARTLY_FLUSHED } else { ABANDONED }));
+        }
         let moves = caller.nodes.moves();
         let Round { replies, is_any_lost } = ask_masters(caller, request, is_write).await;
         caller.nodes.refresh(&caller.pool).await;

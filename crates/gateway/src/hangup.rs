@@ -2,95 +2,88 @@
 //!
 //! A client that times out closes its connection, and goes on over another. A write that it leaves behind could undo
 //! later ones, and so must be stopped. But a client that writes and closes at once, or that shuts down only its
-//! sending side, expects its writes to run. So a client has given up if both of these hold:
+//! sending side, expects its writes to run.
 //!
-//! - Its hangup is *late*: it came long after its last request, or the gateway was paused in between.
-//! - Its socket is closed, which shows as a reset.
+//! A hangup is *late* if it comes long after the client's last request, or while a request is held up. A client has
+//! given up if its hangup is late and a request is held up, or if it hung up during a pause of the gateway. Its writes
+//! are then answered with errors, which it can read if it was only half-closed.
+//!
+//! A node probes its client instead. That does not work through a load balancer (journal/1336).
 
 use std::time::Duration;
 
 use cluster::timeouts::PAUSE_THRESHOLD;
 use tokio::time::Instant;
 
-/// A client that hangs up this long after its last request has waited for a reply.
+/// A request that takes this long is held up.
 const MIN_WAIT: Duration = PAUSE_THRESHOLD;
-/// No further request runs for this long after a probe.
-const PROBE_TIME: Duration = Duration::from_millis(50);
-/// A reset that takes longer still stops whatever is left.
-const PROBE_WATCH_TIME: Duration = Duration::from_millis(500);
+
+/// What is known of a client's sending side. It only moves down this list.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Presence {
+    #[default]
+    Present,
+    HungUp,
+    HungUpLate,
+    GivenUp,
+}
 
 pub struct Hangup {
     heard_at: Instant,
-    state: State,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum State {
-    Present,
-    /// The input was read just after a pause of the gateway, and a hangup may be waiting behind it.
-    Stale,
-    Prompt,
-    Late,
-    Probed(Instant),
+    /// Since when the running requests have been waiting for the cluster.
+    working_since: Option<Instant>,
+    /// Set if input was read just after a pause of the gateway. A hangup may be waiting behind it until then.
+    stale_until: Option<Instant>,
 }
 
 impl Hangup {
     pub fn new(now: Instant) -> Self {
-        Self { heard_at: now, state: State::Present }
+        Self { heard_at: now, working_since: None, stale_until: None }
     }
 
-    pub fn handle_input(&mut self, now: Instant, follows_pause: bool) {
+    /// `aftermath` is when that of a pause ends, if one has just ended.
+    pub fn handle_input(&mut self, now: Instant, aftermath: Option<Instant>) {
         self.heard_at = now;
-        if follows_pause && self.state == State::Present {
-            self.state = State::Stale;
+        self.stale_until = self.stale_until.max(aftermath);
+    }
+
+    pub fn stale_until(&self) -> Option<Instant> {
+        self.stale_until
+    }
+
+    pub fn handle_aftermath_end(&mut self) {
+        self.stale_until = None;
+    }
+
+    pub fn set_working_since(&mut self, since: Option<Instant>) {
+        self.working_since = since;
+    }
+
+    /// From when the running requests count as held up.
+    pub fn held_up_at(&self) -> Option<Instant> {
+        self.working_since.map(|since| since + MIN_WAIT)
+    }
+
+    /// From when a long pipeline must be read to its end. A hangup that is already there is then found in time not to
+    /// count as late.
+    pub fn read_on_at(&self) -> Option<Instant> {
+        self.working_since.map(|since| since + MIN_WAIT / 4)
+    }
+
+    /// Judges a hangup that has just been read.
+    pub fn judge(&self, now: Instant, follows_pause: bool) -> Presence {
+        let is_held_up = self.held_up_at().is_some_and(|at| at <= now);
+        if follows_pause || self.stale_until.is_some() || is_held_up {
+            Presence::GivenUp
+        } else if self.is_talking(now) {
+            Presence::HungUp
+        } else {
+            Presence::HungUpLate
         }
-    }
-
-    /// The socket has been found to hold nothing more.
-    pub fn handle_input_drained(&mut self) {
-        if self.state == State::Stale {
-            self.state = State::Present;
-        }
-    }
-
-    pub fn handle_hangup(&mut self, now: Instant) {
-        self.state = match self.state {
-            State::Present if now - self.heard_at < MIN_WAIT => State::Prompt,
-            State::Present | State::Stale => State::Late,
-            earlier => earlier,
-        };
-    }
-
-    /// Whether a reset would show that the client has given up.
-    pub fn is_late(&self) -> bool {
-        matches!(self.state, State::Late | State::Probed(_))
     }
 
     /// Whether the client has lately sent anything, and so may still be sending.
     pub fn is_talking(&self, now: Instant) -> bool {
         now - self.heard_at < MIN_WAIT
-    }
-
-    /// Whether to send a probe now. It says so once.
-    pub fn take_probe(&mut self, now: Instant) -> bool {
-        let is_due = self.state == State::Late;
-        if is_due {
-            self.state = State::Probed(now);
-        }
-        is_due
-    }
-
-    pub fn awaits_reset(&self, now: Instant) -> bool {
-        matches!(self.state, State::Probed(at) if now - at < PROBE_WATCH_TIME)
-    }
-
-    /// Whether no further request may run yet.
-    #[inline]
-    pub fn is_in_doubt(&self) -> bool {
-        match self.state {
-            State::Present | State::Prompt => false,
-            State::Stale | State::Late => true,
-            State::Probed(at) => at.elapsed() < PROBE_TIME,
-        }
     }
 }

@@ -2,8 +2,11 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::io::ErrorKind;
+use std::pin::Pin;
 use std::rc::Rc;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use auth::{BoxedStream, Credentials};
@@ -250,25 +253,37 @@ impl PendingReplies {
         self
     }
 
-    pub async fn receive(mut self) -> Replies {
+    /// Resets the link now, if that would be done for dropping these replies.
+    pub fn give_up(&self) {
+        if self.closes_if_dropped && self.replies.is_empty() && !self.replies.is_terminated() {
+            self.link.reset();
+        }
+    }
+
+    pub fn poll_receive(&mut self, context: &mut Context<'_>) -> Poll<Replies> {
         let lost = Replies { replies: Vec::new(), failure: Some(LinkFailure::Lost) };
-        let mut outcome = (&mut self.replies).await.unwrap_or(lost);
-        self.closes_if_dropped = false;
+        let mut outcome = ready!(Pin::new(&mut self.replies).poll(context)).unwrap_or(lost);
         outcome.replies.drain(..self.unwanted.min(outcome.replies.len()));
-        outcome
+        Poll::Ready(outcome)
+    }
+
+    pub async fn receive(mut self) -> Replies {
+        poll_fn(|context| self.poll_receive(context)).await
     }
 }
 
 impl Drop for PendingReplies {
     fn drop(&mut self) {
-        if self.closes_if_dropped && self.replies.try_recv().is_err() {
-            self.link.advance_to(Phase::Retired);
-            self.link.must_close.notify_one();
-        }
+        self.give_up();
     }
 }
 
 impl LinkState {
+    fn reset(&self) {
+        self.advance_to(Phase::Retired);
+        self.must_close.notify_one();
+    }
+
     fn advance_to(&self, phase: Phase) {
         self.phase.update(|present| present.max(phase));
     }

@@ -4,7 +4,8 @@
 //!
 //! - A node has said that it did not run, or it never left, or it changes nothing. A write whose fate is unknown gets
 //!   `UNCERTAIN`.
-//! - No later request of the client has run in its slot meanwhile, unless both only read.
+//! - No later request of the client has run in its slot meanwhile, unless both only read. The later one is then
+//!   sent again too.
 //!
 //! `commands/src/gateway_link.rs` tells how a node says so in words that no script can forge.
 
@@ -23,6 +24,8 @@ const OUT_OF_STEP: &str =
 const OVERTAKEN: &str =
     "TRYAGAIN a later request for this slot ran while its node changed; nothing was changed";
 const UNSETTLED: &str = "TRYAGAIN this key's slot keeps moving; nothing was changed";
+pub const ABANDONED: &str =
+    "TRYAGAIN this client hung up while its requests were held up; nothing was changed";
 const NO_SCRIPT: &str = "NOSCRIPT No matching script. Please use EVAL.";
 const ASKING: &[u8] = b"*1\r\n$6\r\nASKING\r\n";
 const MARK: &[u8] = b"*3\r\n$10\r\nSTRIPEWELL\r\n$7\r\nGATEWAY\r\n$4\r\nMARK\r\n";
@@ -305,6 +308,13 @@ fn parse_redirect(error: &[u8]) -> Option<(HashSlot, Address)> {
     Some((HashSlot(slot), join_address(host, port)))
 }
 
+/// Ends the tries of the writes that have not run, since their client has given up on them.
+pub fn refuse_writes(parts: &mut [Part]) {
+    for part in parts.iter_mut().filter(|part| part.is_open() && !part.is_repeatable) {
+        part.end(ABANDONED, NextTry::GivenUp);
+    }
+}
+
 /// Decides how the parts that have not run are tried next. `has_body` tells whether the gateway has the script of an
 /// `EVALSHA`. Returns whether any part had been skipped.
 pub fn plan_next_try(parts: &mut [Part], has_body: impl Fn(&Part) -> bool) -> bool {
@@ -323,12 +333,19 @@ pub fn plan_next_try(parts: &mut [Part], has_body: impl Fn(&Part) -> bool) -> bo
     }
     give_up_overtaken(parts);
     let (mut next_in_slot, mut has_skipped) = (FxHashMap::default(), false);
-    for part in parts.iter_mut().filter(|part| part.is_open()) {
-        if part.next == NextTry::Behind {
+    for part in parts.iter_mut() {
+        // A read that has overtaken another runs again behind it, or it could show an older state.
+        let has_overtaken = part.next == NextTry::None
+            && part.is_repeatable
+            && part.slot.is_some()
+            && next_in_slot.contains_key(&part.slot);
+        if part.next == NextTry::Behind || has_overtaken {
             part.next = next_in_slot.get(&part.slot).cloned().unwrap_or(NextTry::AtOwner);
             has_skipped = true;
         }
-        next_in_slot.insert(part.slot, part.next.clone());
+        if part.is_open() {
+            next_in_slot.insert(part.slot, part.next.clone());
+        }
     }
     has_skipped
 }

@@ -77,15 +77,15 @@ enum NextStep {
 
 impl Session {
     pub fn new(stream: Box<dyn ClientStream>, nodes: Rc<Nodes>) -> Self {
-        let (account, has_hung_up) =
+        let (account, presence) =
             (Rc::new(Account::open(&nodes.gateway.budget)), Rc::<Cell<_>>::default());
         let host = stream.socket().peer_addr().ok().map(|address| address.ip());
-        let connection = Connection::new(nodes.clone(), account.clone(), has_hung_up.clone(), host);
+        let connection = Connection::new(nodes.clone(), account.clone(), presence.clone(), host);
         Self {
             io: ClientIo::new(
                 stream,
                 account.clone(),
-                has_hung_up,
+                presence,
                 nodes.pauses.clone(),
                 connection.forwarded.clone(),
             ),
@@ -443,10 +443,14 @@ async fn beside_transfers<T>(
     work: impl Future<Output = T>,
 ) -> io::Result<T> {
     let mut work = std::pin::pin!(work);
+    io.set_working(true);
     loop {
         tokio::select! {
             biased;
-            outcome = &mut work => return Ok(outcome),
+            outcome = &mut work => {
+                io.set_working(false);
+                return Ok(outcome);
+            }
             outcome = io.transfer(reading) => match outcome {
                 // To drop the work would reset links that others share, for a client that is only too large.
                 Err(error) if error.kind() == io::ErrorKind::OutOfMemory => {

@@ -132,3 +132,13 @@ fn a_refused_request_is_not_sent_again_behind_a_later_one_unless_both_read() {
         assert_eq!(parts[0].is_open(), is_tried_again);
     }
 }
+
+#[test]
+fn a_read_that_has_overtaken_a_long_one_runs_again_behind_it() {
+    let mut parts = [1, 1, 2].map(|slot| Part::new(Some(HashSlot(slot)), Bytes::new(), true));
+    for (part, reply) in parts.iter_mut().zip(["-LONGREQUEST\r\n", ":1\r\n", ":2\r\n"]) {
+        part.handle_replies(&[reply.into()], NodeRelease::Current);
+    }
+    plan_next_try(&mut parts, |_| false);
+    assert_eq!(parts.map(|part| part.is_open()), [true, true, false]);
+}

@@ -19,7 +19,7 @@ use probes::{RarePath, Rule, follows_rule, reach};
 use rustc_hash::FxHashMap;
 
 use super::peers::Peers;
-use super::timers::{SAVE_TIMEOUT, TICKET_TIMEOUT};
+use super::timers::{DELIVERY_TIMEOUT, SAVE_TIMEOUT, TICKET_TIMEOUT};
 use crate::ConnId;
 use crate::lanes::{GateState, ReplyGate};
 
@@ -58,6 +58,15 @@ enum Stage {
     Routing,
     Routed,
     Sent,
+}
+
+/// A reply that need wait no longer.
+#[derive(Clone, Copy)]
+pub struct OpenedTicket {
+    pub conn: ConnId,
+    pub ticket: BatchId,
+    /// Whether its time is up, so that it must not promise the delivery of its messages.
+    pub is_undelivered: bool,
 }
 
 /// Why a reply waits for a batch.
@@ -112,7 +121,7 @@ pub struct Batches {
     tails: FxHashMap<Sequence, BatchId>,
     gates: BTreeMap<LaneId, VecDeque<AwaitedGate>>,
     steps: VecDeque<Step>,
-    opened_tickets: Vec<(ConnId, BatchId)>,
+    opened_tickets: Vec<OpenedTicket>,
     /// What the unsent batches take.
     bytes: usize,
 }
@@ -261,7 +270,11 @@ impl Batches {
                 Stage::Sent => {
                     let batch = self.batches.remove(&id).expect("it was just there");
                     let waiter = batch.conn.filter(|_| batch.holds_reply);
-                    self.opened_tickets.extend(waiter.map(|conn| (conn, id)));
+                    self.opened_tickets.extend(waiter.map(|conn| OpenedTicket {
+                        conn,
+                        ticket: id,
+                        is_undelivered: false,
+                    }));
                 }
             }
         }
@@ -284,7 +297,7 @@ impl Batches {
     }
 
     /// The next reply that need wait no longer.
-    pub fn take_opened_tickets(&mut self) -> Vec<(ConnId, BatchId)> {
+    pub fn take_opened_tickets(&mut self) -> Vec<OpenedTicket> {
         std::mem::take(&mut self.opened_tickets)
     }
 
@@ -294,21 +307,22 @@ impl Batches {
     }
 
     /// Lets the replies go that have waited too long, and frees what a burst has left behind. A subscription that
-    /// the homes may not know of is not answered: its connection is added to `unconfirmed` instead. A publisher's
-    /// reply is left to become an error.
+    /// the homes may not know of is not answered: its connection is added to `unconfirmed` instead.
     pub fn tick(&mut self, now: MonoTime, unconfirmed: &mut Vec<ConnId>) {
         for (&id, batch) in &mut self.batches {
-            let may_time_out = batch.purpose != TicketPurpose::Delivery;
-            if !may_time_out
-                || now - batch.since < TICKET_TIMEOUT
-                || !std::mem::take(&mut batch.holds_reply)
-            {
+            let is_undelivered = batch.purpose == TicketPurpose::Delivery;
+            let timeout = if is_undelivered { DELIVERY_TIMEOUT } else { TICKET_TIMEOUT };
+            if now - batch.since < timeout || !std::mem::take(&mut batch.holds_reply) {
                 continue;
             }
             if batch.purpose == TicketPurpose::Confirmation && batch.stage < Stage::Routed {
                 unconfirmed.extend(batch.conn);
             } else {
-                self.opened_tickets.extend(batch.conn.map(|conn| (conn, id)));
+                self.opened_tickets.extend(batch.conn.map(|conn| OpenedTicket {
+                    conn,
+                    ticket: id,
+                    is_undelivered,
+                }));
             }
         }
         self.batches.shrink_to(1024.max(2 * self.batches.len()));

@@ -33,7 +33,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use cluster::{KeyEventScope, LaneId, MapVersion, MonoTime, NodeId};
 use commands::{Message, MessageOrigin, Subscriptions, TopicKind, TopicName};
 
-pub use self::batches::{BatchId, Publication};
+pub use self::batches::{BatchId, OpenedTicket, Publication};
 use self::batches::{Batches, Step};
 use self::directory::{Directory, Listing};
 use self::event_order::EventOrder;
@@ -227,7 +227,7 @@ impl Broker {
     }
 
     /// The replies that need wait no longer.
-    pub fn take_opened_tickets(&mut self) -> Vec<(ConnId, BatchId)> {
+    pub fn take_opened_tickets(&mut self) -> Vec<OpenedTicket> {
         self.batches.take_opened_tickets()
     }
 

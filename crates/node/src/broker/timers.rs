@@ -13,6 +13,8 @@ pub const CENSUS_TIMEOUT: Duration = Duration::from_millis(600);
 pub const LOOKUP_TIMEOUT: Duration = Duration::from_millis(1200);
 /// How long a reply waits for a subscription's homes, or for a node that is slow to deliver.
 pub const TICKET_TIMEOUT: Duration = REQUEST_HOLD_TIMEOUT;
+/// A publisher gets an error if its messages are neither delivered nor witnessed after this long.
+pub const DELIVERY_TIMEOUT: Duration = REPLY_TIMEOUT.saturating_sub(HEARTBEAT_INTERVAL);
 /// A write that is still unsaved after this long counts as failed.
 pub const SAVE_TIMEOUT: Duration = MAX_REPLACEMENT_TIMEOUT.saturating_add(REPLY_TIMEOUT);
 

@@ -204,15 +204,15 @@ impl Node {
         clients.close_subscribers_in_doubt();
         clients.deliver_messages(&context, actions);
         let mut opened = clients.runner.messaging.broker.take_opened_tickets();
-        for &(conn, ticket) in &opened {
+        for &ticket in &opened {
             clients
                 .conns
-                .get_mut(&conn)
+                .get_mut(&ticket.conn)
                 .into_iter()
                 .for_each(|it| it.pipeline.replies.open(ticket));
         }
-        opened.dedup_by_key(|(conn, _)| *conn);
-        opened.into_iter().for_each(|(conn, _)| clients.after_progress(conn, &context, actions));
+        opened.dedup_by_key(|ticket| ticket.conn);
+        opened.into_iter().for_each(|it| clients.after_progress(it.conn, &context, actions));
         clients.runner.recount_broker();
         self.with_peers(|runner, peers| runner.messaging.broker.acknowledge(peers));
     }

@@ -2,17 +2,16 @@
 //!
 //! At all times, a subscription gets each message at most once and in its publisher's order, and a script's
 //! message tells only of a write that was saved. After each storm, every subscription that is still connected
-//! must have every message whose publisher was answered, unless that publisher's node has ended.
+//! must have every message whose publisher was answered.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use cluster::{ClusterMap, NodeId};
+use cluster::ClusterMap;
 use resp::{RespReply, encode_request};
 
 use super::workload::LoadLevel;
 use crate::actor::{ActorId, NodeAddress, PortKind};
 use crate::checks::Violation;
-use crate::fleet::ProcessTable;
 use crate::network::SimNetwork;
 use crate::rng::SimRng;
 use crate::stream::BufferedSocket;
@@ -68,7 +67,6 @@ struct Subscription {
 struct SentMessage {
     channel: &'static str,
     conn: usize,
-    node: Option<NodeId>,
     counter: usize,
     is_answered: bool,
 }
@@ -93,10 +91,7 @@ impl MessagingClient {
     }
 
     /// Says what is still missing, if anything is.
-    pub fn check_deliveries(&self, processes: &ProcessTable) -> Result<(), String> {
-        let is_owed = |message: &SentMessage| {
-            message.is_answered && message.node.is_some_and(|it| processes.address_of(it).is_some())
-        };
+    pub fn check_deliveries(&self) -> Result<(), String> {
         for conn in &self.conns {
             if !conn.pending.is_empty() {
                 return Err(format!("{:?} does not answer a publisher or a subscriber", conn.node));
@@ -105,7 +100,7 @@ impl MessagingClient {
                 let owed = subscription.owed_from..self.messages.len();
                 let mut lacking = owed.filter(|number| !subscription.received.contains(number));
                 let is_missed = |&it: &usize| {
-                    covers(topic, self.messages[it].channel) && is_owed(&self.messages[it])
+                    covers(topic, self.messages[it].channel) && self.messages[it].is_answered
                 };
                 if let Some(number) = lacking.find(is_missed) {
                     return Err(format!("{topic} at {:?} never gets message {number}", conn.node));
@@ -120,7 +115,6 @@ impl MessagingClient {
         network: &mut SimNetwork,
         load_level: LoadLevel,
         map: &ClusterMap,
-        processes: &ProcessTable,
     ) -> Result<(), Violation> {
         network.poll(self.actor);
         for mut conn in std::mem::take(&mut self.conns) {
@@ -136,7 +130,7 @@ impl MessagingClient {
             if self.next_round <= network.now {
                 let gap = if load_level == LoadLevel::Steady { millis(25) } else { millis(400) };
                 self.next_round = network.now + self.rng.within(gap);
-                self.play_round(network, map, processes);
+                self.play_round(network, map);
             }
             network.wake(self.actor, self.next_round);
         }
@@ -144,7 +138,7 @@ impl MessagingClient {
         Ok(())
     }
 
-    fn play_round(&mut self, network: &mut SimNetwork, map: &ClusterMap, processes: &ProcessTable) {
+    fn play_round(&mut self, network: &mut SimNetwork, map: &ClusterMap) {
         let counter_key = format!("messages{}", self.counter);
         let owner_of = |key: &str| {
             NodeAddress::of(map.owner(map.lane_of(commands::slot_of(key.as_bytes()))).node, map)
@@ -170,21 +164,20 @@ impl MessagingClient {
         };
         let suitable = (0..self.conns.len()).filter(|&index| is_suitable(&self.conns[index]));
         let Some(index) = self.rng.any(suitable) else { return };
-        let node = processes.nodes.get(&self.conns[index].node).map(|it| it.node.id());
         match kind {
             0..=2 => {
-                self.publish(index, node, &["EVAL", SCRIPT, "1", &counter_key], channel);
+                self.publish(index, &["EVAL", SCRIPT, "1", &counter_key], channel);
                 // This one has no write of its own to wait for, and must not overtake the other.
-                self.publish(index, node, &["PUBLISH"], channel);
+                self.publish(index, &["PUBLISH"], channel);
             }
             3 if self.rng.chance(0.2) => self.toggle(index, "S", SHARD_CHANNEL),
-            3 => self.publish(index, node, &["SPUBLISH"], SHARD_CHANNEL),
+            3 => self.publish(index, &["SPUBLISH"], SHARD_CHANNEL),
             4 if self.rng.chance(0.3) => self.toggle(index, "P", PATTERN),
             4 | 5 => self.toggle(index, "", channel),
             _ => {
                 for _ in 0..self.rng.between(1, 4) {
                     let channel = self.rng.pick(&CHANNELS);
-                    self.publish(index, node, &["PUBLISH"], channel);
+                    self.publish(index, &["PUBLISH"], channel);
                 }
             }
         }
@@ -206,22 +199,10 @@ impl MessagingClient {
         self.toggle(self.conns.len() - 1, "", channel);
     }
 
-    fn publish(
-        &mut self,
-        index: usize,
-        node: Option<NodeId>,
-        words: &[&str],
-        channel: &'static str,
-    ) {
+    fn publish(&mut self, index: usize, words: &[&str], channel: &'static str) {
         let (conn, number) = (&mut self.conns[index], self.messages.len());
         let counter = self.counter;
-        self.messages.push(SentMessage {
-            channel,
-            conn: conn.number,
-            node,
-            counter,
-            is_answered: false,
-        });
+        self.messages.push(SentMessage { channel, conn: conn.number, counter, is_answered: false });
         conn.send(&[words, &[channel, &number.to_string()]].concat(), Pending::Publish(number));
     }
 

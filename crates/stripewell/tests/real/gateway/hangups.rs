@@ -52,8 +52,8 @@ fn a_gateway_runs_and_answers_all_that_a_half_closed_client_has_sent() -> Result
     // To wait long for its reply does not make a half-closed client one that has given up.
     tell_nodes(&cluster, &["CLIENT", "PAUSE", "60000", "WRITE"])?;
     let mut patient = gateway.client()?;
+    assert_eq!(patient.call(&["PING"])?, "PONG");
     patient.send(&["INCR", "count"], 1)?;
-    sleep(CLIENT_TIMEOUT);
     patient.stream.shutdown(Shutdown::Write)?;
     sleep(CLIENT_TIMEOUT);
     tell_nodes(&cluster, &["CLIENT", "UNPAUSE"])?;
@@ -169,5 +169,52 @@ fn a_gateway_sees_a_waiter_s_hangup_behind_a_long_pipeline() -> Result<()> {
     let gateway = TestGateway::start(&cluster, "")?;
     let behind = "PING\r\n".repeat(200_000);
     assert_eq!(send_and_half_close(&gateway, &["BLPOP jobs 0", &behind])?, "");
+    Ok(())
+}
+
+#[test]
+fn a_gateway_stops_held_writes_behind_a_balancer_a_long_pipeline_or_other_requests() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    for (write_count, ping_count) in [(1, 0), (20_000, 0), (1, 7)] {
+        let mut client = gateway.client()?;
+        assert_eq!(client.call(&["SET", "key", "saved"])?, "OK");
+        tell_nodes(&cluster, &["CLIENT", "PAUSE", "600000", "WRITE"])?;
+        client.send(&["SET", "key", "late"], write_count)?;
+        sleep(CLIENT_TIMEOUT);
+        client.send(&["PING"], ping_count)?;
+        // A load balancer passes a close on in this way.
+        client.stream.shutdown(Shutdown::Write)?;
+        ensure!(client.reply()?.starts_with("-UNCERTAIN"));
+        for _ in 1..write_count {
+            ensure!(client.reply()?.starts_with('-'));
+        }
+        sleep(CLIENT_TIMEOUT);
+        tell_nodes(&cluster, &["CLIENT", "UNPAUSE"])?;
+        assert_eq!(gateway.client()?.call(&["GETSET", "key", "next"])?, "saved");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_gateway_knows_a_repeat_of_a_write_that_was_answered_during_its_pause() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let mut gateway = TestGateway::start(&cluster, "")?;
+    let mut clients = [gateway.client()?, gateway.client()?];
+    for client in &mut clients {
+        assert_eq!(client.call(&["CLIENT", "SETINFO", "LIB-NAME", "redis-py"])?, "OK");
+    }
+    let [mut first, mut second] = clients;
+    tell_nodes(&cluster, &["CLIENT", "PAUSE", "60000", "WRITE"])?;
+    first.send(&["INCR", "count"], 1)?;
+    sleep(CLIENT_TIMEOUT);
+    gateway.process.pause();
+    tell_nodes(&cluster, &["CLIENT", "UNPAUSE"])?;
+    sleep(CLIENT_TIMEOUT);
+    drop(first);
+    second.send(&["INCR", "count"], 1)?;
+    gateway.process.resume();
+    second.reply()?;
+    assert_eq!(second.call(&["GET", "count"])?, "1");
     Ok(())
 }
