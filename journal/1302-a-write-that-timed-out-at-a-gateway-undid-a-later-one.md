@@ -14,7 +14,7 @@ A gateway resets the link of a write whose client has waited and closed.
 |---|---|
 | Keep the slot's later writes behind the abandoned one. | It hurts nobody else, but a client that goes on at another gateway is not held. |
 | Reset the link at any hangup. | It drops the writes of a client that writes and closes, or that half-closes. |
-| Reset it on a late hangup and a probe. | Chosen. |
+| Reset it on a late hangup and a probe. | Chosen at first. Journal/1336 has replaced the probe. |
 
 **Cost.** Other clients' writes on that link get `UNCERTAIN`. They have waited about as long, since a link that is silent for 10 ms is given to nobody else. Their reads are sent again.
 

@@ -8,9 +8,7 @@ A gateway words its refusals as a node does, and refuses the repeats of abandone
 
 **Cause.** The gateway dropped the name from `CLIENT SETINFO`, and had neither of a node's two guards.
 
-**Fix.** For go-redis, a refusal in a pipeline gets a colon after its code, and for redis-py `LOADING` does. When such a client or Jedis hangs up late, the writes that its pipeline has forwarded are remembered for 10 s. The same bytes from the same host and login then get `UNCERTAIN`, once each. That covers every write up to the last that does harm twice, so `DEL` and `RPUSH` are refused together. A plain `SET` may come again.
-
-The writes are noted at the hangup, before the probe's answer. A library's first backoff can be shorter than a probe.
+**Fix.** For go-redis, a refusal in a pipeline gets a colon after its code, and for redis-py `LOADING` does. When such a client or Jedis hangs up late, the writes that its pipeline has forwarded are remembered for some seconds. The same bytes from the same host and login then get `UNCERTAIN`, once each. That covers every write up to the last that does harm twice, so `DEL` and `RPUSH` are refused together. A plain `SET` may come again.
 
 No gateway can stop a repeat that goes to another gateway, or that follows its own death: it keeps no state, and a repeat has the same bytes as a new request. Only a library with its retries off is safe there.
 

@@ -12,6 +12,10 @@ A node that owes another node messages says so to three witnesses, which tell of
 
 **Fix.** `broker/witnesses.rs`. When a feed stalls, the sender names its peer to three nodes that it can reach, on other hosts if there are any, and tells them again once the feed is empty. A witness that sees the sender dead or gone sends `Gap` to that peer, which closes its subscribers.
 
-**Test.** `a_subscriber_is_closed_if_a_node_ends_with_a_message_that_it_could_not_pass_on`.
+The first version answered the publisher as soon as it had told the witnesses, and after 1.5 s in any case. With the simulator's excuse removed, 5 of 625 seeds with messages still failed: the witnesses were cut off too, or the message had not left at all. So the publisher is now answered only once the witnesses have answered, and gets `UNCERTAIN` after 3 s. None of 775 seeds then missed a message.
+
+**What remains.** Witnesses keep this in memory, so a gap goes untold if they all fail together with the sender.
+
+**Tests.** `a_subscriber_is_closed_if_a_node_ends_with_a_message_that_it_could_not_pass_on` and `a_message_that_no_other_node_has_heard_of_is_not_answered`. The simulator and the recorded check no longer excuse a message whose node has ended.
 
 **Cost.** The message `Backlog`, in protocol version 3. Nothing is sent while no feed is stalled.

@@ -5,7 +5,6 @@ package main
 import (
 	"fmt"
 	"slices"
-	"strings"
 )
 
 // A Publication is one message. The ids of one connection rise in the order in which it sent them.
@@ -32,9 +31,6 @@ const (
 	overtakenMessage = "one connection's messages came out of order"
 	missedMessage    = "a subscriber missed a message, and stayed connected"
 )
-
-// How long a node must be away before it can be dropped from the cluster.
-const dropTime = 10 * second
 
 func (r *Record) judgeMessages() (breaches []Breach) {
 	byID := map[uint64]Publication{}
@@ -66,16 +62,11 @@ func (r *Record) judgeSubscription(s Subscription, byID map[uint64]Publication) 
 		heard[id] = true
 		latest[it.Connection] = id
 	}
-	owedFrom := troubleAround(r.Faults, s.Span).End
 	for _, it := range r.Publications {
 		// A connection that has ended may have lost its last messages, but none from the middle.
 		isDue := s.HasLasted || it.ID < latest[it.Connection]
 		switch {
 		case heard[it.ID] || !isDue || it.Out != done || it.Start < s.End || !slices.Contains(s.Channels, it.Channel):
-		case it.Start < owedFrom:
-			r.Notes["messages missed by a subscription that was made amid faults (X36)"]++
-		case r.hasFailedInTrouble(it):
-			r.Notes["messages missed because their node failed amid faults (X35)"]++
 		default:
 			return missedMessage, it
 		}
@@ -92,30 +83,4 @@ func troubleAround(faults []Fault, span Span) Span {
 		}
 	}
 	return span
-}
-
-// hasFailedInTrouble tells whether the node that took a message may have ended before it could pass it on.
-func (r *Record) hasFailedInTrouble(it Publication) bool {
-	for i, f := range r.Faults {
-		if !slices.Contains(f.Hosts, r.hostOf(it.Node)) || f.End < it.Start {
-			continue
-		}
-		hindrances := r.Faults
-		if mayBeDropped := f.Class == away && f.End-f.Start > dropTime; !mayBeDropped {
-			// In calm, a message is with its subscribers before it is answered. So the end of its node excuses nothing alone.
-			hindrances = slices.Concat(r.Faults[:i], r.Faults[i+1:])
-			if !f.endsProcess() {
-				continue
-			}
-		}
-		if trouble := troubleAround(hindrances, it.Span); trouble != it.Span && f.Start <= trouble.End {
-			return true
-		}
-	}
-	return false
-}
-
-func (f Fault) endsProcess() bool {
-	isNamed := func(word string) bool { return strings.Contains(f.What, word) }
-	return f.Class == destroyed || f.Class == stopped || slices.ContainsFunc([]string{"kill", "restarted", "power off"}, isNamed)
 }

@@ -1,0 +1,13 @@
+# 1334 A repeat ran after a pause of the gateway
+
+Subject: clients. State: current.
+
+After a pause, a gateway looks for hangups before it takes new writes.
+
+**Found** by a tester of the mended gateway (a model), as mended-gateway-2. After a stop of 6 s, up to 10 of redis-py's 32 counters were too high.
+
+**Cause.** The waking gateway took the node's reply first, and so forgot the write before it read the client's close. The repeat on the new connection was also judged before the old connection had been looked at.
+
+**Fix.** The gateway now keeps a pipeline's writes by the nodes' own code, in `commands/src/resends.rs`. A hangup that is read just after a pause counts as a reset behind a slow reply does. Input that is read then waits 150 ms before it is judged.
+
+**Test.** `a_gateway_knows_a_repeat_of_a_write_that_was_answered_during_its_pause`.
