@@ -19,7 +19,7 @@ use probes::{RarePath, Rule, follows_rule, reach};
 use rustc_hash::FxHashMap;
 
 use super::peers::Peers;
-use super::timers::{SAVE_TIMEOUT, TICKET_TIMEOUT};
+use super::timers::{DELIVERY_TIMEOUT, SAVE_TIMEOUT, TICKET_TIMEOUT};
 use crate::ConnId;
 use crate::lanes::{GateState, ReplyGate};
 
@@ -60,6 +60,26 @@ enum Stage {
     Sent,
 }
 
+/// A reply that need wait no longer.
+#[derive(Clone, Copy)]
+pub struct OpenedTicket {
+    pub conn: ConnId,
+    pub ticket: BatchId,
+    /// Whether its time is up, so that it must not promise the delivery of its messages.
+    pub is_undelivered: bool,
+}
+
+/// Why a reply waits for a batch.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum TicketPurpose {
+    /// The homes must know of a subscription. The batch has no messages.
+    Confirmation,
+    /// A writer is slowed down to the pace of its events.
+    Pacing,
+    /// An answer promises that every subscriber gets the messages, or is closed.
+    Delivery,
+}
+
 struct Batch {
     stage: Stage,
     /// How many things the present stage still waits for: gates, answers or deliveries.
@@ -70,8 +90,7 @@ struct Batch {
     lane: Option<LaneId>,
     written_at: Option<MapVersion>,
     conn: Option<ConnId>,
-    /// Whether it has no messages, and is for the reply to a subscription.
-    is_confirmation: bool,
+    purpose: TicketPurpose,
     /// Whether the connection's reply still waits.
     holds_reply: bool,
     unsent_predecessors: u8,
@@ -102,7 +121,7 @@ pub struct Batches {
     tails: FxHashMap<Sequence, BatchId>,
     gates: BTreeMap<LaneId, VecDeque<AwaitedGate>>,
     steps: VecDeque<Step>,
-    opened_tickets: Vec<(ConnId, BatchId)>,
+    opened_tickets: Vec<OpenedTicket>,
     /// What the unsent batches take.
     bytes: usize,
 }
@@ -130,7 +149,11 @@ impl Batches {
         let mut batch = Batch {
             stage: Stage::Saving,
             written_at,
-            is_confirmation: messages.is_empty(),
+            purpose: match &messages[..] {
+                [] => TicketPurpose::Confirmation,
+                some if some.iter().all(Message::is_key_event) => TicketPurpose::Pacing,
+                _ => TicketPurpose::Delivery,
+            },
             awaited: 1 + own_gates.len() + earlier_gates.len(),
             messages: messages.into_iter().map(|message| (message, Vec::new())).collect(),
             bytes,
@@ -247,7 +270,11 @@ impl Batches {
                 Stage::Sent => {
                     let batch = self.batches.remove(&id).expect("it was just there");
                     let waiter = batch.conn.filter(|_| batch.holds_reply);
-                    self.opened_tickets.extend(waiter.map(|conn| (conn, id)));
+                    self.opened_tickets.extend(waiter.map(|conn| OpenedTicket {
+                        conn,
+                        ticket: id,
+                        is_undelivered: false,
+                    }));
                 }
             }
         }
@@ -270,7 +297,7 @@ impl Batches {
     }
 
     /// The next reply that need wait no longer.
-    pub fn take_opened_tickets(&mut self) -> Vec<(ConnId, BatchId)> {
+    pub fn take_opened_tickets(&mut self) -> Vec<OpenedTicket> {
         std::mem::take(&mut self.opened_tickets)
     }
 
@@ -283,13 +310,19 @@ impl Batches {
     /// the homes may not know of is not answered: its connection is added to `unconfirmed` instead.
     pub fn tick(&mut self, now: MonoTime, unconfirmed: &mut Vec<ConnId>) {
         for (&id, batch) in &mut self.batches {
-            if now - batch.since < TICKET_TIMEOUT || !std::mem::take(&mut batch.holds_reply) {
+            let is_undelivered = batch.purpose == TicketPurpose::Delivery;
+            let timeout = if is_undelivered { DELIVERY_TIMEOUT } else { TICKET_TIMEOUT };
+            if now - batch.since < timeout || !std::mem::take(&mut batch.holds_reply) {
                 continue;
             }
-            if batch.is_confirmation && batch.stage < Stage::Routed {
+            if batch.purpose == TicketPurpose::Confirmation && batch.stage < Stage::Routed {
                 unconfirmed.extend(batch.conn);
             } else {
-                self.opened_tickets.extend(batch.conn.map(|conn| (conn, id)));
+                self.opened_tickets.extend(batch.conn.map(|conn| OpenedTicket {
+                    conn,
+                    ticket: id,
+                    is_undelivered,
+                }));
             }
         }
         self.batches.shrink_to(1024.max(2 * self.batches.len()));
