@@ -18,4 +18,8 @@ A controller that has not seen a loss begin now assumes that a shorter list was 
 
 The first attempt looked only at the controller's first map. With seven of twelve nodes gone the loss cannot be stored, so that map looked healthy. A controller is now sure only once it has also heard most nodes.
 
+**What remains.** A tester of this fix (a model) paused a second controller during the listing, with the same result, as mended-move-9.
+Counting a stall like a restart was written and dropped unrun. A controller that wakes first sees its old, healthy map, and so is sure again. It would also refuse scripts after any stall of 0.2 s, and still miss a controller that is cut off.
+Only the second option closes this for good, and would make `Witness` needless. It is a known issue.
+
 **Test.** `a_controller_that_may_have_forgotten_a_list_lets_nothing_be_given_up_without_a_new_one`.

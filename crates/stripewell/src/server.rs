@@ -185,12 +185,13 @@ impl ServerArgs {
     /// give their clients' name anyway.
     fn host_for_peers_at(&self, ip: IpAddr) -> Option<String> {
         let host = self.advertise_host.clone().filter(|_| !ip.is_unspecified())?;
-        let addresses =
-            format!("{host}:0").to_socket_addrs().into_iter().flatten().map(|it| it.ip());
-        // Debian maps a machine's own name to a loopback address, which says nothing of what others find.
-        let known = Vec::from_iter(addresses.filter(|it| ip.is_loopback() || !it.is_loopback()));
-        if !known.is_empty() && !known.contains(&ip) {
-            tracing::info!("other nodes will dial {ip}, since {host} stands for another address");
+        // The address is certain to work, and a name only if it stands for that address.
+        let mut addresses = format!("{host}:0").to_socket_addrs().into_iter().flatten();
+        if !addresses.any(|address| address.ip() == ip) {
+            tracing::info!(
+                "other nodes will dial {ip}, since {host} does not stand for it here: to have them dial a name \
+                 anyway, give the nodes --peer-advertise-host"
+            );
             return None;
         }
         Some(host)
@@ -371,6 +372,8 @@ mod tests {
             ("--advertise-host localhost", true),
             ("--advertise-host localhost --peer-listen 127.0.0.1:7100", true),
             ("--advertise-host localhost --peer-listen 127.0.0.2:7100", false),
+            // Debian maps a machine's own name to a loopback address, which says nothing of what others find.
+            ("--advertise-host localhost --peer-listen 10.0.0.2:7100", false),
         ] {
             let words = words_with("", flags).unwrap();
             assert_eq!(words.contains("--peer-advertise-host localhost"), is_named, "{words}");

@@ -26,14 +26,33 @@ fn each_setting_of_the_backup_changes_if_it_is_given_and_stays_if_it_is_not() {
     }
 }
 
+fn first_stripes_holders_first(cluster: &TestCluster) -> Vec<usize> {
+    let holders = Vec::from_iter(cluster.map().stripes[0].nodes());
+    let mut nodes = Vec::from_iter(0..cluster.nodes.len());
+    nodes.sort_by_key(|&node| !holders.contains(&NodeId(node as u64)));
+    nodes
+}
+
+#[test]
+#[should_panic(expected = "more than was listed")]
+fn known_bug_a_controller_that_a_listing_did_not_reach_agrees_to_a_longer_list() {
+    let mut cluster = TestCluster::of(12);
+    let victims = first_stripes_holders_first(&cluster);
+    cluster.set(victims[..3].iter().copied(), Killed);
+    cluster.run(ms(5000));
+    let listed = cluster.list_loss().slots;
+    cluster.set([victims[3]], Killed);
+    cluster.run(ms(5000));
+    let agreed = default_consent(&mut cluster).slots;
+    assert!(agreed.iter().all(|it| listed.contains(it)), "it agrees to more than was listed");
+}
+
 #[test]
 fn a_controller_that_may_have_forgotten_a_list_lets_nothing_be_given_up_without_a_new_one() {
     // With seven of twelve gone, the loss cannot even be stored.
     for first_deaths in [3, 7] {
         let mut cluster = TestCluster::of(12);
-        let holders = Vec::from_iter(cluster.map().stripes[0].placed().map(|(_, it)| it.node));
-        let mut victims = Vec::from_iter(0..12);
-        victims.sort_by_key(|&node| !holders.contains(&NodeId(node as u64)));
+        let victims = first_stripes_holders_first(&cluster);
         cluster.set(victims[..first_deaths].iter().copied(), Killed);
         cluster.run(ms(5000));
         let first = cluster.list_loss();
