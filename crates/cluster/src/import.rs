@@ -89,6 +89,8 @@ pub struct ShardRecord {
     /// The replication ids of that master and of those that it has succeeded, the newest last. What was copied
     /// under any other id may have writes that a restart has cost the source.
     pub histories: Vec<String>,
+    /// The servers that have ever been accepted as the master. Clients may write to whatever answers there.
+    pub past_masters: Vec<String>,
     /// The former masters that have not answered since their replicas succeeded them.
     pub replaced: Vec<String>,
     /// The run ids of the processes that were replicas when they last answered. Any other that becomes the master
@@ -281,6 +283,9 @@ pub struct ShardProgress {
     pub lag_bytes: u64,
     /// What keeps the work from going on.
     pub problem: Option<String>,
+    /// Whether the shard has stopped because the lanes may have writes that its master has lost.
+    #[serde(default, with = "wire::AddedField::<3>")]
+    pub keeps_copy: bool,
 }
 
 /// What a node is doing for one shard.

@@ -25,6 +25,13 @@ pub enum FeedError {
     /// The source has something that no lane can apply. Going on would skip it.
     #[error("{0}")]
     Inapplicable(String),
+    /// Only the operator may have the lanes' copy replaced.
+    #[error(
+        "it has restarted, or has taken the place of a master that it did not follow to the end. So it may lack \
+         writes that were copied from there, and the copy here is kept until you run `stripewell import \
+         --replace-copy`"
+    )]
+    DoubtfulMaster,
 }
 
 /// A request for the owner of one part.
@@ -118,11 +125,7 @@ impl ShardFeed {
         if copies.is_empty() || copies.iter().any(is_known) {
             return Ok(());
         }
-        Err(FeedError::Inapplicable(
-            "it has restarted, or has taken the place of a master that it did not follow to the end. So it may lack \
-             writes that were copied from there, and the copy here is kept until you ask for a new one"
-                .to_owned(),
-        ))
+        Err(FeedError::DoubtfulMaster)
     }
 
     /// Begins this feed's one copy, by deleting the keys of every part.

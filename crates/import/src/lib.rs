@@ -34,5 +34,5 @@ pub use part::{Inspection, Part, PartTable};
 pub use server_info::{Lineage, ServerInfo, join_address};
 pub use snapshot::{SnapshotError, SnapshotReader};
 pub use stream::{StreamReader, StreamStep};
-pub use survey::{Disagreement, Survey, Verdict};
+pub use survey::{Disagreement, Survey, Verdict, may_be_stranger};
 pub use topology::{Topology, TopologyShard};

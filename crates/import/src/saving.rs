@@ -98,6 +98,13 @@ impl SaveMethod {
         }
     }
 
+    /// Whether somebody else may have saved the server's fence in this way, as Sentinel does in a failover. Another
+    /// save then exposes nothing new.
+    pub fn may_have_been_used(self, info: &ServerInfo, users: &[String]) -> bool {
+        let has_run = info.calls_of(&self.command().join("|").to_lowercase()) > 0;
+        fence::is_marked(users) && (has_run || fence::has_outlasted_restart(users, info))
+    }
+
     /// The command that saves.
     pub fn command(self) -> [&'static str; 2] {
         match self {

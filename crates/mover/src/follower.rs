@@ -68,8 +68,13 @@ pub fn run(mut worker: Worker, is_copy_wanted: bool) {
         }
         let Err(error) = outcome else { continue };
         worker.set_problem(Some(format!("{error:#}")));
-        if let Some(FeedError::Inapplicable(_)) = error.downcast_ref() {
-            return worker.state.update(|progress| progress.state = ShardState::Stopped);
+        if let Some(cause @ (FeedError::Inapplicable(_) | FeedError::DoubtfulMaster)) =
+            error.downcast_ref()
+        {
+            return worker.state.update(|progress| {
+                progress.state = ShardState::Stopped;
+                progress.keeps_copy = *cause == FeedError::DoubtfulMaster;
+            });
         }
         worker.state.update(|progress| progress.state = ShardState::Connecting);
         _ = worker.state.stop.sleep(RECONNECT_DELAY);

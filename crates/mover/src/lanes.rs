@@ -185,6 +185,13 @@ impl LaneClient {
         Ok(inspections)
     }
 
+    /// Has every key of `parts` sent to the source again, by giving each log a basis that no sender knows.
+    pub fn void_logs(&mut self, parts: &[Part]) -> anyhow::Result<()> {
+        let requests =
+            Vec::from_iter(parts.iter().map(|&part| (part, part.request("TRACK", &["void"]))));
+        self.ask_all(&requests, FAILOVER_PATIENCE, |_, _| Ok(()))
+    }
+
     /// Whether some owner still answers a sender. No log has the basis that is asked for, so none is touched.
     pub fn is_way_back_on(&mut self, table: &PartTable) -> anyhow::Result<bool> {
         for &part in table.parts() {

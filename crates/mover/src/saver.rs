@@ -76,15 +76,19 @@ pub fn foresee_obstacle(
 pub fn lower_and_save(server: &mut Connection) -> anyhow::Result<Option<SaveObstacle>> {
     let users = source::users(server)?;
     let (restorations, deletions) = (fence::lower(&users), fence::forget(&users));
-    let Some(has_secrets) = fence::saved_with_secrets(&users) else {
+    let info = ServerInfo::parse(server.ask(&["INFO", "server", "commandstats"])?.as_bytes());
+    let method = method_of(server, &info)?;
+    let is_saved_by_others = method.as_ref().is_ok_and(|it| it.may_have_been_used(&info, &users));
+    let Some(has_secrets) =
+        fence::saved_with_secrets(&users).or(is_saved_by_others.then_some(true))
+    else {
         return restorations
             .iter()
             .chain(&deletions)
             .try_for_each(|it| server.run(it))
             .map(|()| None);
     };
-    let info = source::info(server)?;
-    let method = method_of(server, &info)?.and_then(|method| match method.exposed_secret() {
+    let method = method.and_then(|method| match method.exposed_secret() {
         Some(secret) if !has_secrets => Err(SaveObstacle::Secret(secret)),
         _ => Ok(method),
     });

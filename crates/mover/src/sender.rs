@@ -53,6 +53,8 @@ struct Attempts {
     guard: (String, FenceGuard),
     /// When that master was last seen to evict, unless it has had every key since.
     evicted_at: Option<Instant>,
+    /// Whether the logs have yet to be voided for that. `CONFIG RESETSTAT` would make their basis right again.
+    must_void_logs: bool,
 }
 
 /// Sends changes until the node stops the worker.
@@ -80,8 +82,14 @@ fn attempt(worker: &Worker, attempts: &mut Attempts) -> anyhow::Result<std::conv
         worker.state.stop.sleep(RETRY_DELAY)?;
     }
     if attempts.guard.0 != info.run_id() {
-        *attempts =
-            Attempts { guard: (info.run_id().to_owned(), FenceGuard::default()), evicted_at: None };
+        *attempts = Attempts {
+            guard: (info.run_id().to_owned(), FenceGuard::default()),
+            ..Attempts::default()
+        };
+    }
+    if attempts.must_void_logs {
+        lanes.void_logs(table.parts())?;
+        attempts.must_void_logs = false;
     }
     attempts.guard.1.lose_count();
     let id = info.basis();
@@ -341,6 +349,7 @@ impl GuardedMaster<'_> {
         self.worker.check_master(self.info.run_id())?;
         if info.evicted_keys() > self.info.evicted_keys() {
             self.attempts.evicted_at = Some(Instant::now());
+            self.attempts.must_void_logs = true;
         }
         ensure!(
             self.attempts.evicted_at.is_none_or(|at| at.elapsed() > EVICTION_REST),

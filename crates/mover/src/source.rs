@@ -156,7 +156,8 @@ pub fn resume_role(server: &mut Connection, role: &str, password: &str) -> anyho
 pub fn raise_fence(server: &mut Connection, claim: &FenceClaim) -> anyhow::Result<()> {
     let users = users(server)?;
     claim.check(&server.address, &users)?;
-    fence::raise(&users, claim).iter().try_for_each(|words| server.run(words))?;
+    let mark = fence::mark_process(&users, &info(server)?);
+    fence::raise(&users, claim).iter().chain(&mark).try_for_each(|words| server.run(words))?;
     let orders = fence::end_unfenced_connections(&clients(server)?, &users);
     let mut requests = Vec::new();
     orders.iter().for_each(|words| resp::encode_request(&mut requests, words));

@@ -115,11 +115,9 @@ impl Switch {
         self.lanes[0].ask_all(&requests, FAILOVER_PATIENCE, |_, _| Ok(()))
     }
 
-    /// Has every key sent to the source again, by giving each log a basis that no sender knows.
+    /// Has every key sent to the source again.
     pub fn void_logs(&mut self) -> anyhow::Result<()> {
-        let parts = self.tables.iter().flat_map(PartTable::parts);
-        let requests = Vec::from_iter(parts.map(|&part| (part, part.request("TRACK", &["void"]))));
-        self.lanes[0].ask_all(&requests, FAILOVER_PATIENCE, |_, _| Ok(()))
+        self.tables.iter().try_for_each(|table| self.lanes[0].void_logs(table.parts()))
     }
 
     /// Each master's identity now, and whether it lets clients write. It asks no replica.

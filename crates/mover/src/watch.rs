@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use cluster::{ImportJob, MasterIdentity, ShardFinding, SourceShard, StrayWrites};
-use import::{Disagreement, PartTable, Survey, TopologyShard, fence};
+use import::{Disagreement, PartTable, Survey, TopologyShard, fence, may_be_stranger};
 
 use crate::census::{Census, Scope};
 use crate::connection::{Connection, StopFlag};
@@ -213,7 +213,8 @@ impl Watch {
             }
             let Some(mut server) = self.census.connections.remove(address) else { continue };
             let mut guard = former.remove(info.run_id()).unwrap_or_default();
-            match self.patrol(&mut server, &mut guard, &rules, &table) {
+            let may_be_stranger = !job.source.is_cluster && may_be_stranger(shard, address, info);
+            match self.patrol(&mut server, &mut guard, &rules, &table, may_be_stranger) {
                 Ok(stray_writes) => {
                     if let Some(found) = stray_writes {
                         self.state.knowledge().note_stray_writes(job, self.shard, found);
@@ -234,8 +235,13 @@ impl Watch {
         guard: &mut FenceGuard,
         rules: &FenceRules,
         table: &PartTable,
+        may_be_stranger: bool,
     ) -> anyhow::Result<Option<StrayWrites>> {
         let users = source::users(server)?;
+        // Such a server is reported, and stops both switches, until the operator has looked at it.
+        if may_be_stranger && !fence::is_marked(&users) {
+            return Ok(None);
+        }
         let has_work =
             rules.has_gap(&users) || guard.is_saving() || fence::recorded_breach(&users).is_some();
         if !has_work || !self.lanes.is_way_back_on(table)? {

@@ -48,6 +48,9 @@ pub struct ImportArgs {
     /// After the cut-over, send every key to the source again, and so give up what clients have written there
     #[arg(long, conflicts_with_all = ["from", "cancel", "finish", "differences"])]
     overwrite_source: bool,
+    /// Copy a master anew though it has restarted, and so give up the writes that only this cluster still has
+    #[arg(long, conflicts_with_all = ["cancel", "finish", "differences", "overwrite_source"])]
+    replace_copy: bool,
     #[command(flatten)]
     without: WithoutArgs,
     #[command(flatten)]
@@ -121,7 +124,7 @@ async fn start(client: &mut ControllerClient, from: &str, args: &ImportArgs) -> 
     let handle = JobHandle { map: read_map(client).await?, job };
     let shards = 0..handle.job.source.shards.len();
     begin_following(client, handle).await?;
-    follow(client, args.wait, shards.collect()).await
+    follow(client, args, shards.collect()).await
 }
 
 /// Says how large the source is, and adds what follows from the cluster's room.
@@ -223,14 +226,14 @@ async fn go_on(
         phase if handle.job != before => handle.store(client, phase).await?,
         _ => {}
     }
-    follow(client, args.wait, BTreeSet::new()).await
+    follow(client, args, BTreeSet::new()).await
 }
 
 /// Shows the progress until every shard has caught up. A shard that stops is copied anew, unless it is among
 /// those that this run has `copied` already. It may stop only later, if its worker has just been replaced.
 async fn follow(
     client: &mut ControllerClient,
-    wait: WaitArgs,
+    args: &ImportArgs,
     mut copied: BTreeSet<usize>,
 ) -> anyhow::Result<()> {
     let bar = progress::bar_with_message()?;
@@ -255,6 +258,12 @@ async fn follow(
                         import.describe()
                     ));
                     return Ok(());
+                }
+                if let Some(shard) =
+                    import.shards.iter().find(|it| it.keeps_copy && !args.replace_copy)
+                {
+                    let problem = shard.problem.as_deref().unwrap_or_default();
+                    bail!("the import has stopped at {}: {problem}", shard.master);
                 }
                 let stopped = import.shards.iter().filter(|it| it.state == ShardState::Stopped);
                 let stopped = BTreeSet::from_iter(stopped.map(|it| it.shard));
@@ -284,7 +293,7 @@ async fn follow(
             Err(error) => Some(format!("{error:#}")),
         };
         match problem {
-            Some(problem) if unhindered_at.elapsed() > wait.stall_timeout() => {
+            Some(problem) if unhindered_at.elapsed() > args.wait.stall_timeout() => {
                 bail!("the import is held up, though the nodes keep trying: {problem}")
             }
             Some(_) => {}

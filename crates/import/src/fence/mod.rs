@@ -28,6 +28,8 @@ const BREACH_PREFIX: &str = "stripewell-move:stray-writes:";
 /// One of these users shows that the server's file may have the fence.
 const SAVED: &str = "stripewell-move:saved";
 const SAVED_WITH_SECRETS: &str = "stripewell-move:saved-with-secrets";
+/// This and a run id are the user that names the process in which the fence was first raised.
+const PROCESS_PREFIX: &str = "stripewell-move:raised-in:";
 
 /// Sentinels find each other and agree on the master through this channel.
 const SENTINEL_CHANNEL: &str = "&__sentinel__:hello";
@@ -141,22 +143,29 @@ pub fn raise(users: &[String], claim: &FenceClaim) -> Vec<Words> {
         commands.push(set_user(&claim.name, &Vec::from_iter(nodes)));
     }
     for user in parse_users(users).filter(User::is_fenceable) {
+        let keeper_of =
+            |prefix| parse_users(users).find(|it| it.kept_user() == Some((prefix, user.name)));
         let mut fence = Vec::from_iter(user.keyless_commands().map(|name| format!("-{name}")));
         if !fence.is_empty() {
-            let keeper = format!("{COMMAND_KEEPER_PREFIX}{}", user.name);
-            let rules = match parse_users(users).find(|it| it.name == keeper) {
+            let rules = match keeper_of(COMMAND_KEEPER_PREFIX) {
                 Some(keeper) => user.unfenced_commands(&keeper),
                 None => user.command_rules.iter().map(|&rule| rule.to_owned()).collect(),
             };
             commands.push(keep(COMMAND_KEEPER_PREFIX, user.name, &rules));
         }
         if user.has_channels() {
-            commands.push(keep(CHANNEL_KEEPER_PREFIX, user.name, &user.channel_rules()));
+            let kept = keeper_of(CHANNEL_KEEPER_PREFIX).unwrap_or_default().channel_rules();
+            commands.push(keep(
+                CHANNEL_KEEPER_PREFIX,
+                user.name,
+                &join_rules(&kept, &user.channels),
+            ));
             fence.push("resetchannels".to_owned());
             fence.extend(user.may_be_sentinel().then(|| SENTINEL_CHANNEL.to_owned()));
         }
         if !user.key_rules.is_empty() {
-            commands.push(keep(KEEPER_PREFIX, user.name, &user.key_rules));
+            let kept = keeper_of(KEEPER_PREFIX).unwrap_or_default().key_rules;
+            commands.push(keep(KEEPER_PREFIX, user.name, &join_rules(&kept, &user.key_rules)));
             fence.extend(["resetkeys", "clearselectors"].map(str::to_owned));
         }
         if !fence.is_empty() {
@@ -274,6 +283,26 @@ pub fn saved_with_secrets(users: &[String]) -> Option<bool> {
     }
 }
 
+/// The command that names the server's process in its fence, unless some process is named already.
+pub fn mark_process(users: &[String], info: &ServerInfo) -> Option<Words> {
+    let name = format!("{PROCESS_PREFIX}{}", info.run_id());
+    marked_process(users).is_none().then(|| set_user(&name, &["reset"]))
+}
+
+/// Whether the fence is older than the server's process, and so has come from a file.
+pub fn has_outlasted_restart(users: &[String], info: &ServerInfo) -> bool {
+    marked_process(users).is_some_and(|run_id| run_id != info.run_id())
+}
+
+fn marked_process(users: &[String]) -> Option<&str> {
+    parse_users(users).find_map(|user| user.name.strip_prefix(PROCESS_PREFIX))
+}
+
+/// Whether some job has begun to fence the server.
+pub fn is_marked(users: &[String]) -> bool {
+    job_marks(users).next().is_some() || is_unnamed(users)
+}
+
 /// The commands that give every user its rights back.
 pub fn lower(users: &[String]) -> Vec<Words> {
     let users = Vec::from_iter(parse_users(users));
@@ -295,7 +324,9 @@ pub fn lower(users: &[String]) -> Vec<Words> {
 /// The commands that delete what is left of a fence after [`lower`].
 pub fn forget(users: &[String]) -> Vec<Words> {
     let is_left = |user: &User<'_>| {
-        let is_mark = [JOB_PREFIX, BREACH_PREFIX, SAVED].iter().any(|it| user.name.starts_with(it));
+        let is_mark = [JOB_PREFIX, BREACH_PREFIX, SAVED, PROCESS_PREFIX]
+            .iter()
+            .any(|it| user.name.starts_with(it));
         is_mark || user.kept_user().is_some()
     };
     parse_users(users).filter(is_left).map(|user| delete_user(user.name)).collect()
@@ -405,6 +436,25 @@ impl<'a> User<'a> {
         let present = self.command_rules.iter().map(|&rule| rule.to_owned());
         present.chain(keeper.keyless_commands().map(|name| format!("+{name}"))).collect()
     }
+}
+
+/// The `kept` rules on keys or channels, with those that somebody has `added` to the fenced user.
+fn join_rules<'a>(kept: &[&'a str], added: &[&'a str]) -> Vec<&'a str> {
+    let (mut patterns, mut selectors) = (Vec::new(), Vec::new());
+    for words in [kept, added] {
+        let end = words.iter().position(|word| word.starts_with('(')).unwrap_or(words.len());
+        for &pattern in &words[..end] {
+            patterns.extend((!patterns.contains(&pattern)).then_some(pattern));
+        }
+        for selector in words[end..].chunk_by(|_, next| !next.starts_with('(')) {
+            selectors.extend((!selectors.contains(&selector)).then_some(selector));
+        }
+    }
+    // A server refuses any pattern after one that covers everything.
+    if let Some(all) = ["~*", "&*"].into_iter().find(|all| patterns.contains(all)) {
+        patterns.retain(|&rule| (rule == all) || (rule == "resetchannels"));
+    }
+    [patterns, selectors.concat()].concat()
 }
 
 fn keep(prefix: &str, name: &str, rules: &[impl AsRef<str>]) -> Words {

@@ -211,6 +211,9 @@ impl Survey {
         }
         record.replaced.retain(|it| self.is_silent(it) && shard.servers.contains(it));
 
+        record.past_masters.retain(|it| (it != address) && shard.servers.contains(it));
+        record.past_masters.push(address.clone());
+
         let id = info.lineage().id;
         record.histories.retain(|it| *it != id);
         record.histories.push(id);
@@ -240,6 +243,16 @@ impl Survey {
     fn is_silent(&self, address: &str) -> bool {
         self.silent.iter().any(|(it, _)| it == address)
     }
+}
+
+/// Whether only its address links a server to the `shard`. An unrelated Redis may have got that of a retired replica.
+pub fn may_be_stranger(shard: &SourceShard, address: &String, info: &ServerInfo) -> bool {
+    let (record, lineage) = (&shard.record, info.lineage());
+    let mut histories = [lineage.id].into_iter().chain(lineage.former.map(|(id, _)| id));
+    let is_related = record.past_masters.contains(address)
+        || histories.any(|id| record.histories.contains(&id))
+        || info.master().is_some_and(|master| shard.servers.contains(&master));
+    !is_related
 }
 
 fn is_present_master(record: &ShardRecord, info: &ServerInfo) -> bool {

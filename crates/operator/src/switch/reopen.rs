@@ -35,10 +35,15 @@ pub async fn reopen_source(from: &str, args: &GoBackArgs) -> anyhow::Result<()> 
     let unsaved = fence.lower()?;
     fence.end_move();
     check_reopened(&unsaved)?;
-    print_line(format!(
-        "{from} serves its clients again. If the Stripewell cluster still has its way back, do not start it \
-         again: it would close the source."
-    ));
+    let caution = match (map, phase) {
+        (Some(_), None) => {
+            "This cluster is in no move, and serves its own clients too: point them all at one side."
+        }
+        _ => {
+            "If the Stripewell cluster still has its way back, do not start it again: it would close the source."
+        }
+    };
+    print_line(format!("{from} serves its clients again. {caution}"));
     Ok(())
 }
 

@@ -174,7 +174,7 @@ fn a_cut_over_loses_nothing_at_whatever_step_the_source_fails() -> Result<()> {
             if it.source.figure(MASTER, "aof_enabled")? == 0 {
                 expected = it.source_contents()?;
             }
-            it.cluster.run(&["import"])?;
+            it.cluster.run(&["import", "--replace-copy"])?;
             switch(&it.cluster, "cut-over")?;
         }
         it.check_one_side_serves_at_most()?;

@@ -158,3 +158,25 @@ fn waiting_clients_subscribers_and_replicas_of_replicas_are_closed_too() -> Resu
     cluster.run(&["import", "--finish"])?;
     check_fenced(&source, last)
 }
+
+#[test]
+fn rules_that_are_added_to_a_fenced_user_join_those_that_it_had() -> Result<()> {
+    const ADDITION: &str = "~wish:* ~cart:* &offers (~sale:* +get)";
+    let source = SourceServers::single(redis_server::valkey_program(), "")?;
+    for user in ["app", "twin"] {
+        source.call(
+            0,
+            &format!("ACL SETUSER {user} on nopass ~cart:* &news +@all (%R~price:* +get)"),
+        )?;
+    }
+    source.call(0, &format!("ACL SETUSER twin {ADDITION}"))?;
+    let expected = source.call(0, "ACL GETUSER twin")?;
+    let cluster = TestCluster::start(small_plan())?;
+    cluster.run(&["import", "--from", &source.address(0)])?;
+    wait_for("cut-over", TEST_TIMEOUT, || cluster.run(&["cut-over", "--rewrite-config"]))?;
+    source.call(0, &format!("ACL SETUSER app {ADDITION}"))?;
+    source.wait_to_hear(0, "ACL DRYRUN app GET wish:1", "OK", 0)?;
+    switch(&cluster, "go-back")?;
+    ensure!(source.call(0, "ACL GETUSER app")? == expected);
+    Ok(())
+}

@@ -51,6 +51,51 @@ fn an_unsaved_fence_that_sentinel_saves_costs_no_transaction() -> Result<()> {
 }
 
 #[test]
+fn an_unsaved_fence_that_sentinel_saves_is_gone_from_the_file_after_going_back() -> Result<()> {
+    for restarts_while_fenced in [false, true] {
+        let mut source = SourceServers::single(redis_server::valkey_program(), "")?;
+        let cluster = TestCluster::start(small_plan())?;
+        cluster.run(&["import", "--from", &source.address(0)])?;
+        wait_for("cut-over", TEST_TIMEOUT, || cluster.run(&["cut-over", "--unsaved-fence"]))?;
+        source.call(0, "CONFIG REWRITE")?;
+        if restarts_while_fenced {
+            source.restart(0)?;
+        }
+        switch(&cluster, "go-back")?;
+        source.restart(0)?;
+        source.wait_to_hear(0, "SET key value", "OK", 1)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_unrelated_server_at_the_address_of_a_retired_replica_is_left_alone() -> Result<()> {
+    let source = SourceServers::single(redis_server::valkey_program(), "")?;
+    let mut other = SourceServers::single(redis_server::valkey_program(), "")?;
+    other.call(0, &format!("REPLICAOF {}", source.address(0).replace(':', " ")))?;
+    other.wait_to_hear(0, "INFO replication", "master_link_status:up", 1)?;
+    let cluster = moved_in(&source)?;
+    fs::write(other.configuration_file(0), "")?;
+    other.process(0).kill();
+    let port = other.address(0).replace("127.0.0.1:", "");
+    _ = fs::remove_file(other.configuration_file(0).with_file_name(format!("{port}.rdb")));
+    other.restart(0)?;
+    // Each look of a node asks for the users, so by the third the first has ended.
+    wait_for("three looks", TEST_TIMEOUT, || {
+        let statistics = other.call(0, "INFO commandstats")?;
+        let (_, calls) = statistics.split_once("cmdstat_acl|list:calls=").context("none")?;
+        ensure!(!calls.starts_with("1,") && !calls.starts_with("2,"));
+        Ok(())
+    })?;
+    source_faults::await_problem(&cluster, "say that they are the master")?;
+    other.call(0, "SET own key")?;
+    ensure!(fs::read(other.configuration_file(0))?.is_empty());
+    write_all(&cluster, "SET new key")?;
+    cluster.run(&["import", "--without", &other.address(0)])?;
+    go_back_and_compare(&cluster, &source, 0)
+}
+
+#[test]
 fn no_file_of_the_source_is_written_if_that_is_forbidden_or_would_expose_a_secret() -> Result<()> {
     let source = SourceServers::single("redis-server", "--masterauth a-secret")?;
     let is_untouched = || anyhow::Ok(fs::read(source.configuration_file(0))?.is_empty());

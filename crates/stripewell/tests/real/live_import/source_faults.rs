@@ -97,10 +97,13 @@ fn a_master_that_restarts_with_less_does_not_replace_the_copy_unasked() -> Resul
     source.restart(0)?;
     await_problem(&cluster, "the copy here is kept")?;
     expect_refusal(&cluster, &["cut-over"], &["has restarted"])?;
+    for words in [&["import"][..], &["import", "--from", &source.address(0)]] {
+        expect_refusal(&cluster, words, &["--replace-copy"])?;
+    }
     ensure!(source.figure(0, "sync_full")? == 0);
 
     source.call(0, "SET three 3")?;
-    cluster.run(&["import"])?;
+    cluster.run(&["import", "--replace-copy"])?;
     switch(&cluster, "cut-over")?;
     ensure!(contents_of_cluster(&cluster.target())?.into_keys().eq(["three"]));
     Ok(())
@@ -143,6 +146,7 @@ fn keys_that_the_source_has_evicted_are_reported_and_sent_again() -> Result<()> 
     source.wait_to_hear(0, "INFO stats", "evicted_keys:1\r", 1)?;
     await_problem(&cluster, "evicts keys")?;
     source.call(0, "CONFIG SET maxmemory 0")?;
+    source.call(0, "CONFIG RESETSTAT")?;
     go_back_and_compare(&cluster, &source, 0)
 }
 
