@@ -4,7 +4,8 @@
 //!
 //! - A node has said that it did not run, or it never left, or it changes nothing. A write whose fate is unknown gets
 //!   `UNCERTAIN`.
-//! - No later request of the client has run in its slot meanwhile, unless both only read.
+//! - No later request of the client has run in its slot meanwhile, unless both only read. The later one is then
+//!   sent again too.
 //!
 //! `commands/src/gateway_link.rs` tells how a node says so in words that no script can forge.
 
@@ -23,7 +24,11 @@ const OUT_OF_STEP: &str =
 const OVERTAKEN: &str =
     "TRYAGAIN a later request for this slot ran while its node changed; nothing was changed";
 const UNSETTLED: &str = "TRYAGAIN this key's slot keeps moving; nothing was changed";
+pub const ABANDONED: &str =
+    "TRYAGAIN this client hung up while its requests were held up; nothing was changed";
 const NO_SCRIPT: &str = "NOSCRIPT No matching script. Please use EVAL.";
+const ASKING: &[u8] = b"*1\r\n$6\r\nASKING\r\n";
+const MARK: &[u8] = b"*3\r\n$10\r\nSTRIPEWELL\r\n$7\r\nGATEWAY\r\n$4\r\nMARK\r\n";
 
 /// One request for one node. A transaction is one part, with many replies.
 pub struct Part {
@@ -39,6 +44,8 @@ pub struct Part {
     pub is_message: bool,
     /// Whether a node has found it too long for a shared link.
     pub is_long: bool,
+    /// Whether it is a `WATCH` that must leave a mark in its lane, or a transaction that must look for a lost one.
+    pub uses_mark: bool,
     pub next: NextTry,
     /// What the client gets if the part is not tried again.
     pub reply: Bytes,
@@ -106,6 +113,7 @@ impl Part {
             is_harmless_twice: is_repeatable,
             is_message: false,
             is_long: false,
+            uses_mark: false,
             next: NextTry::AtOwner,
             reply: Bytes::new(),
         }
@@ -140,7 +148,7 @@ impl Part {
         !matches!(self.next, NextTry::None | NextTry::GivenUp)
     }
 
-    pub fn is_asking(&self) -> bool {
+    fn is_asking(&self) -> bool {
         matches!(self.next, NextTry::Asking(_))
     }
 
@@ -156,12 +164,17 @@ impl Part {
     /// How many replies its next try gets.
     pub fn reply_count(&self) -> usize {
         let own = if let PartKind::Transaction { commands } = self.kind { commands + 2 } else { 1 };
-        own + usize::from(self.is_asking())
+        own + self.preface().count()
+    }
+
+    /// The requests that go before its own in the next try.
+    pub fn preface(&self) -> impl Iterator<Item = &[u8]> {
+        self.uses_mark.then_some(MARK).into_iter().chain(self.is_asking().then_some(ASKING))
     }
 
     /// Takes all the replies to one try.
     pub fn handle_replies(&mut self, replies: &[Bytes], release: NodeRelease) -> Option<Lesson> {
-        let replies = &replies[usize::from(self.is_asking())..];
+        let replies = &replies[self.preface().count()..];
         self.reply = replies.last().expect("a part has a reply").clone();
         self.next = NextTry::None;
         match self.kind {
@@ -295,6 +308,13 @@ fn parse_redirect(error: &[u8]) -> Option<(HashSlot, Address)> {
     Some((HashSlot(slot), join_address(host, port)))
 }
 
+/// Ends the tries of the writes that have not run, since their client has given up on them.
+pub fn refuse_writes(parts: &mut [Part]) {
+    for part in parts.iter_mut().filter(|part| part.is_open() && !part.is_repeatable) {
+        part.end(ABANDONED, NextTry::GivenUp);
+    }
+}
+
 /// Decides how the parts that have not run are tried next. `has_body` tells whether the gateway has the script of an
 /// `EVALSHA`. Returns whether any part had been skipped.
 pub fn plan_next_try(parts: &mut [Part], has_body: impl Fn(&Part) -> bool) -> bool {
@@ -313,12 +333,19 @@ pub fn plan_next_try(parts: &mut [Part], has_body: impl Fn(&Part) -> bool) -> bo
     }
     give_up_overtaken(parts);
     let (mut next_in_slot, mut has_skipped) = (FxHashMap::default(), false);
-    for part in parts.iter_mut().filter(|part| part.is_open()) {
-        if part.next == NextTry::Behind {
+    for part in parts.iter_mut() {
+        // A read that has overtaken another runs again behind it, or it could show an older state.
+        let has_overtaken = part.next == NextTry::None
+            && part.is_repeatable
+            && part.slot.is_some()
+            && next_in_slot.contains_key(&part.slot);
+        if part.next == NextTry::Behind || has_overtaken {
             part.next = next_in_slot.get(&part.slot).cloned().unwrap_or(NextTry::AtOwner);
             has_skipped = true;
         }
-        next_in_slot.insert(part.slot, part.next.clone());
+        if part.is_open() {
+            next_in_slot.insert(part.slot, part.next.clone());
+        }
     }
     has_skipped
 }

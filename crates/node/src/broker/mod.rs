@@ -33,7 +33,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use cluster::{KeyEventScope, LaneId, MapVersion, MonoTime, NodeId};
 use commands::{Message, MessageOrigin, Subscriptions, TopicKind, TopicName};
 
-pub use self::batches::{BatchId, Publication};
+pub use self::batches::{BatchId, OpenedTicket, Publication};
 use self::batches::{Batches, Step};
 use self::directory::{Directory, Listing};
 use self::event_order::EventOrder;
@@ -42,7 +42,7 @@ use self::interests::Interests;
 use self::lookups::{Asker, Lookups, Subject};
 pub use self::peers::Peers;
 use self::strangers::Strangers;
-use self::witnesses::WitnessedBacklogs;
+use self::witnesses::{WitnessedBacklogs, is_question_to_witness};
 use crate::ConnId;
 use crate::transport::PubSubMessage;
 
@@ -227,7 +227,7 @@ impl Broker {
     }
 
     /// The replies that need wait no longer.
-    pub fn take_opened_tickets(&mut self) -> Vec<(ConnId, BatchId)> {
+    pub fn take_opened_tickets(&mut self) -> Vec<OpenedTicket> {
         self.batches.take_opened_tickets()
     }
 
@@ -277,6 +277,11 @@ impl Broker {
                     peer,
                     PubSubMessage::Answer { question, version: None, nodes: Vec::new() },
                 );
+            }
+            PubSubMessage::Answer { question, .. } if is_question_to_witness(question) => {
+                let mut released = Vec::new();
+                self.feeds.handle_witness_answer(peer, question, &mut released, peers);
+                released.into_iter().for_each(|id| batches.complete(id));
             }
             PubSubMessage::Answer { question, nodes, .. } => {
                 if let Some(node) = self.lookups.reached_by(question, peers) {
