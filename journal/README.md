@@ -283,6 +283,8 @@ What was decided.
 - [990 Lists and streams in a lane](990-lists-and-streams-in-a-lane.md). A list and a stream's entries are one structure, a counted tree whose leaves have labels and whose elements have no keys.
 - [1003 Rows of the bits that differ](1003-rows-of-the-bits-that-differ.md). A leaf of a large set or sorted set stores only the bits in which its entries differ, which brings numbered ids under the promise. *Open.*
 - [1051 A small node with a backup](1051-a-small-node-with-a-backup.md). A small 4+2 cluster that is backed up under flat-out writes now peaks at 1.69x, where it took 1.72x; it pays with 30% of those writes.
+- [1211 A full queue is drained in smaller batches](1211-a-full-queue-is-drained-in-smaller-batches.md). `XREADGROUP` returns as many entries as its lane has room to make pending. A lane with no room at all still refuses it.
+- [1212 A removal keeps a set packed](1212-a-removal-keeps-a-set-packed.md). Removing members never turns a packed collection into trees.
 
 ## Speed
 
@@ -342,6 +344,7 @@ What was decided.
 - [1020 A quota for each visit](1020-a-quota-for-each-visit.md). An overloaded node runs only a quota of each connection's input and refuses the rest, because a limit on a request's age does not bound how long its refusal takes. *Open.*
 - [1021 RSA signatures](1021-rsa-signatures.md). AWS-LC makes the RSA signature of a handshake, and ring does everything else.
 - [1111 Goodput at fixed loads](1111-goodput-at-fixed-loads.md). `measure overload` now offers fixed loads on connections that began in calm, because its first form measured neither twice capacity nor a surge.
+- [1330 A queue of events closed every client](1330-a-queue-of-events-closed-every-client.md). A client is closed only for bytes that its close would free.
 
 ## Commands and clients
 
@@ -397,6 +400,16 @@ What was decided.
 - [1151 A refused EXEC stayed open](1151-a-refused-exec-stayed-open.md). Each path of a request cleaned up for itself and some forgot to, so every answered request now leaves through one exit that drops all that it holds.
 - [1152 An EXEC that waited for a lock stayed open at a stopping node](1152-an-exec-that-waited-for-a-lock-stayed-open-at-a-stopping-node.md). A stopping node refused a waiting `EXEC` and kept its queue, and a gateway then queued other clients' writes behind it and lost them.
 - [1200 A cursor that survives packing](1200-a-cursor-that-survives-packing.md). A cursor means "the members whose names hash to at least this" in both forms of a collection, and a draft refuses members that come out of order.
+- [1204 A request that has begun is resumed](1204-a-request-that-has-begun-is-resumed.md). A sliced request goes on from its saved place whatever its command's flags.
+- [1205 Waiters claim their keys](1205-waiters-claim-their-keys.md). A request that has waited for a locked key keeps later sliced commands off that key until it is answered.
+- [1206 Drafts live as long as their request](1206-drafts-live-as-long-as-their-request.md). A sliced request renews its drafts every second, and starts again at most eight times.
+- [1207 Large removals try in place first](1207-large-removals-try-in-place-first.md). `LREM` and the trims of sorted sets remove in place if one turn allows, and otherwise copy what is left in slices.
+- [1208 Locals are read when Redis reads them](1208-locals-are-read-when-redis-reads-them.md). A script gets Redis's result where a call changes a local in the same expression, and for `bit` on numbers over 2^51.
+- [1209 A reader's place must be saved](1209-a-readers-place-must-be-saved.md). A blocked `XREAD` gives up a place that it took from writes which were then rolled back.
+- [1213 A sample among expired fields](1213-a-sample-among-expired-fields.md). `HRANDFIELD` draws its fields in slices if one turn cannot find them.
+- [1214 The last batch of a trim may be short](1214-the-last-batch-of-a-trim-may-be-short.md). An approximate trim that covers a whole stream empties it.
+- [1216 A staged script keeps its time](1216-a-staged-script-keeps-its-time.md). `TIME` gives the same answer in every attempt of a request whose long strings are being staged.
+- [1217 A node returns the strings that it takes](1217-a-node-returns-the-strings-that-it-takes.md). The limit on the reply to `GET` is never below the longest string that the node can be sent.
 - [1300 A node tells a gateway what has run](1300-a-node-tells-a-gateway-what-has-run.md). A gateway declares its links, and a node then says what has run in words that no script can forge.
 - [1301 A refused MULTI let its commands run](1301-a-refused-multi-let-its-commands-run.md). On a gateway's link a refused `MULTI` still queues, and a polled pop needs no `MULTI`.
 - [1302 A write that timed out at a gateway undid a later one](1302-a-write-that-timed-out-at-a-gateway-undid-a-later-one.md). A gateway resets the link of a write whose client has waited and closed.
@@ -422,6 +435,12 @@ What was decided.
 - [1327 A former owner's events came behind later ones](1327-a-former-owners-events-came-behind-later-ones.md). Each event carries the version of its writer's map, and a subscriber that would get one out of order is closed.
 - [1328 A subscription that a home had not heard of](1328-a-subscription-that-a-home-had-not-heard-of.md). A subscription is refused at a node that takes no messages, and closed later if a living home could not be told of it.
 - [1329 An answered message ended with its node](1329-an-answered-message-ended-with-its-node.md). A node that owes another node messages says so to three witnesses, which tell of the gap if it ends.
+- [1331 A transaction ran without its watch after a gateway restarted](1331-a-transaction-ran-without-its-watch-after-a-gateway-restarted.md). A gateway has the nodes keep the same marks for ioredis's watches as they do for their own clients.
+- [1332 A waiter's hangup hid behind its pipeline at a gateway](1332-a-waiters-hangup-hid-behind-its-pipeline-at-a-gateway.md). A gateway reads a blocked client's input to its end.
+- [1333 A pipeline's reads ran out of order](1333-a-pipelines-reads-ran-out-of-order.md). When a gateway sends a read again, it sends the later reads of that slot again too.
+- [1334 A repeat ran after a pause of the gateway](1334-a-repeat-ran-after-a-pause-of-the-gateway.md). After a pause, a gateway looks for hangups before it takes new writes.
+- [1335 A long pipeline got round a gateway's guards](1335-a-long-pipeline-got-round-a-gateways-guards.md). Once requests have waited for 50 ms, a gateway reads up to 64 MiB ahead.
+- [1336 A gateway's probe did not pass a load balancer](1336-a-gateways-probe-did-not-pass-a-load-balancer.md). A gateway no longer probes: it stops the held writes of any client that hangs up late, and answers them with errors.
 - [1350 A late write needs evidence](1350-a-late-write-needs-evidence.md). A node drops the write of a client that has closed only if it has seen that write held up, since a silence alone proves nothing.
 - [1351 A lost mark is uncertain](1351-a-lost-mark-is-uncertain.md). A transaction that may have lost its watch gets `UNCERTAIN`, since it may repeat one that was saved.
 - [1352 A mark lasts until its reply arrives](1352-a-mark-lasts-until-its-reply-arrives.md). A watch's mark is cleared only once the client's kernel has acknowledged the reply to `EXEC`.
@@ -549,6 +568,9 @@ What was decided.
 - [1162 An exported stream crashed the server that loaded it](1162-an-exported-stream-crashed-the-server-that-loaded-it.md). Servers disagree on how to store an item of exactly 16,383 bytes, so `export` refuses such a stream by name until the operator says which layout to write.
 - [1174 The documented way back to 0.1.0 did not work](1174-the-documented-way-back-to-0-1-0-did-not-work.md). The way back to 0.1.0 goes by an export, since that release cannot read lanes that have newer records.
 - [1203 A list counts its elements](1203-a-list-counts-its-elements.md). A packed list's length is counted from its elements, and no longer worked out from a statistic that a far expiry drops.
+- [1210 Far expiries of fields are capped for Redis](1210-far-expiries-of-fields-are-capped-for-redis.md). A field that expires after the year 10889 is given to Redis with the latest time that Redis takes.
+- [1215 The version of a stream's payload](1215-the-version-of-a-streams-payload.md). `DUMP` of a stream still takes the oldest version that loses nothing, and the reference now says which that is.
+- [1269 The way back asks for the layout of streams](1269-the-way-back-asks-for-the-layout-of-streams.md). A stream with a value of 16,378 bytes crashed a Redis 8 source on the way back, so the sender now has the master show its own layout.
 
 ## Operating
 
@@ -647,6 +669,7 @@ What was decided.
 - [1110 Tests that starve each other](1110-tests-that-starve-each-other.md). The suite now runs one test for every four cores, because with one a core the tests' clusters gave each other failures that no test had planned.
 - [1121 Seeds of the last sweeps](1121-seeds-of-the-last-sweeps.md). The seeds that failed in the last sweeps were faults of the product, and most were in reshapes, whose seeds had been swept least.
 - [1173 The page's test failed on the browser's own complaints](1173-the-pages-test-failed-on-the-browsers-own-complaints.md). The test of the controller's page now ignores console lines whose source is a page of the browser itself.
+- [1270 Faults at every step of a switch](1270-faults-at-every-step-of-a-switch.md). Seeded tests strike a real source at each request of both switches, and a model of its servers checks who is taken for the master.
 
 ## Runs on separate machines
 

@@ -28,6 +28,9 @@ const DEFERRED_RECHECK: Duration = Duration::from_millis(2);
 /// It does so only this many times in a row. A called client may be stuck, for example behind unread replies.
 const MAX_DEFERRALS: u8 = 50;
 
+/// How soon a reader runs again, to learn that the writes which it took its ids from have been saved.
+const UNSAVED_RECHECK: Duration = Duration::from_millis(50);
+
 /// About what one waiter takes, and what each of its keys adds.
 const WAITER_BYTES: usize = 384;
 const PLACE_BYTES: usize = 160;
@@ -57,6 +60,14 @@ pub struct WaitRequest {
     pub after_ids: Vec<StreamId>,
 }
 
+/// The lane on which an attempt has found nothing.
+pub struct SeenLane {
+    pub lane: LaneId,
+    pub generation: Option<u64>,
+    /// Whether all that the attempt saw had been saved.
+    pub was_saved: bool,
+}
+
 /// Why a wait ends with no further look at its keys.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Release {
@@ -76,6 +87,10 @@ pub struct Attempt {
     /// Whether the command has let earlier clients go first.
     pub has_deferred: bool,
     pub request: Option<WaitRequest>,
+    /// The most entries of a stream that `XREADGROUP` may take, since the lane had no room to make more pending.
+    pub most_entries: Option<usize>,
+    /// What to try in place of that, if the command has just found no room.
+    pub fewer_entries: Option<usize>,
 }
 
 struct Waiter {
@@ -83,6 +98,9 @@ struct Waiter {
     lane: LaneId,
     key_hashes: Vec<u64>,
     request: WaitRequest,
+    /// The lane's generation, for as long as the request's ids may come from writes that are not saved. If that
+    /// generation ends, the streams may never have been so, and the ids are worked out again.
+    unsaved_generation: Option<u64>,
     ends_at: Option<MonoTime>,
     /// When it is to run next. It is absent from `due` from then until it has run.
     due_at: MonoTime,
@@ -129,14 +147,21 @@ impl BlockedClients {
     }
 
     /// Begins an attempt, unless the client's wait has been ended from outside.
-    pub fn begin_attempt(&mut self, client: ClientId, now: MonoTime) -> Result<(), Release> {
+    pub fn begin_attempt(
+        &mut self,
+        client: ClientId,
+        now: MonoTime,
+        generation_of: impl Fn(LaneId) -> Option<u64>,
+    ) -> Result<(), Release> {
         let mut attempt =
             Attempt { ticket: self.tickets.get(&client).copied(), ..Attempt::default() };
         if let Some(waiter) = attempt.ticket.map(|ticket| &self.waiters[&ticket]) {
             waiter.release.map_or(Ok(()), Err)?;
             attempt.is_last = waiter.ends_at.is_some_and(|ends_at| ends_at <= now);
             attempt.has_looked = waiter.has_looked;
-            attempt.after_ids.clone_from(&waiter.request.after_ids);
+            if waiter.unsaved_generation.is_none_or(|it| generation_of(waiter.lane) == Some(it)) {
+                attempt.after_ids.clone_from(&waiter.request.after_ids);
+            }
         }
         self.attempt = Some(attempt);
         Ok(())
@@ -162,14 +187,19 @@ impl BlockedClients {
         client: ClientId,
         (request, has_deferred): (WaitRequest, bool),
         keys: impl Iterator<Item = &'k [u8]>,
-        (lane, generation): (LaneId, Option<u64>),
+        SeenLane { lane, generation, was_saved }: SeenLane,
         watches: &mut WatchTable,
         now: MonoTime,
     ) {
         if self.generations.insert(lane, generation).is_some_and(|old| old != generation) {
             self.call_all_on(lane);
         }
-        if !self.contains(client) {
+        let unsaved_generation = generation.filter(|_| !was_saved && !request.after_ids.is_empty());
+        if let Some(&ticket) = self.tickets.get(&client) {
+            let waiter = self.waiter_mut(ticket);
+            waiter.request.after_ids = request.after_ids;
+            waiter.unsaved_generation = waiter.unsaved_generation.and(unsaved_generation);
+        } else {
             let ticket = self.next_ticket;
             let key_hashes =
                 Vec::from_iter(keys.take(request.keys).map(|key| watches.add_waiter(key)));
@@ -180,6 +210,7 @@ impl BlockedClients {
                 key_hashes,
                 ends_at: request.timeout.map(|timeout| now + timeout),
                 request,
+                unsaved_generation,
                 due_at: now,
                 is_called: false,
                 deferrals: 0,
@@ -196,7 +227,12 @@ impl BlockedClients {
         waiter.is_called = false;
         waiter.has_looked |= !has_deferred;
         waiter.deferrals = if has_deferred { waiter.deferrals + 1 } else { 0 };
-        let recheck_at = now + if has_deferred { DEFERRED_RECHECK } else { RECHECK_INTERVAL };
+        let recheck_at = now
+            + match waiter.unsaved_generation {
+                _ if has_deferred => DEFERRED_RECHECK,
+                Some(_) => UNSAVED_RECHECK,
+                None => RECHECK_INTERVAL,
+            };
         let due_at = waiter.ends_at.map_or(recheck_at, |ends_at| ends_at.min(recheck_at));
         self.set_due(ticket, due_at);
     }

@@ -104,6 +104,7 @@ impl CommandEngine {
         self.shared.lost_watches.handle_close(client, session.latest_us);
         let observers = &mut self.shared.observers;
         observers.long.locks.release(client, &mut observers.watches);
+        observers.long.forget_request(client);
         self.shared.observers.tracker.disable(client);
         self.shared.end_wait(client);
         self.shared.observers.pubsub.subscriptions.remove_client(client);

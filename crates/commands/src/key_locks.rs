@@ -1,6 +1,9 @@
 //! The keys that long requests are working on. A write to one of them waits until its request has ended.
 //!
 //! A locked key is also in the table of watches, so that a write to any other key pays for no further test.
+//!
+//! A request that has had to wait for a key *claims* it until it is answered, and no request that began to wait later
+//! may lock a claimed key. So a request waits for each of its keys at most once behind those that came before it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,32 +15,42 @@ use crate::watch::WatchTable;
 
 /// How often a request that waits for a lock tries again.
 pub const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(4);
-/// After a lock that others have waited for, they get this long to run before its keys can be locked again.
-const WAITERS_TURN: Duration = Duration::from_millis(10);
-/// A request that has not run for this long, as when its client has stopped reading, loses its locks.
+/// A request that has not run for this long, as when its client has stopped reading, loses its locks and claims.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Invariant: each key is held by one request at most, which took all its keys at once. So none can deadlock.
+/// Requests are numbered as they begin to wait.
+type Ticket = u64;
+
+/// Invariant: each key is held by one request at most, which took all its keys at once. A request waits only for
+/// holders and for earlier tickets. So none can deadlock.
 #[derive(Default)]
 pub struct KeyLocks {
     holders: BTreeMap<ClientId, LockHolder>,
     /// The holder of each key, by its hash in the table of watches.
     by_key: BTreeMap<u64, ClientId>,
-    /// The keys whose waiters are having their turn, and until when.
-    resting: BTreeMap<u64, MonoTime>,
+    claimants: BTreeMap<ClientId, Claimant>,
+    /// The claimants of each key, the earliest first.
+    claims: BTreeMap<(u64, Ticket), ClientId>,
+    last_ticket: Ticket,
     /// The holder whose request is running, and so may write its own keys.
     running: Option<ClientId>,
-    has_refused_write: bool,
+    /// The key that the running request was not let write or lock.
+    refused_key: Option<u64>,
 }
 
 struct LockHolder {
     keys: Vec<u64>,
     ran_at: MonoTime,
-    has_waiters: bool,
+}
+
+struct Claimant {
+    ticket: Ticket,
+    keys: Vec<u64>,
+    ran_at: MonoTime,
 }
 
 impl KeyLocks {
-    /// Locks all of `keys` for a `client` that holds none, or else none of them.
+    /// Locks all of `keys` for a `client` that holds none, or else none of them, which is a refusal.
     pub fn acquire<'k>(
         &mut self,
         client: ClientId,
@@ -45,26 +58,62 @@ impl KeyLocks {
         watches: &mut WatchTable,
         now: MonoTime,
     ) -> bool {
-        self.resting.retain(|_, until| now < *until);
         let mut keys = Vec::from_iter(keys.map(|key| watches.hash_of(key)));
-        if keys.iter().any(|key| self.by_key.contains_key(key) || self.resting.contains_key(key)) {
+        self.refused_key = keys
+            .iter()
+            .copied()
+            .find(|key| self.by_key.contains_key(key) || self.has_earlier_claim(*key, client, now));
+        if self.refused_key.is_some() {
             return false;
         }
         keys.retain(|&key| self.by_key.insert(key, client).is_none());
         keys.iter().for_each(|&key| watches.pin(key));
-        let former =
-            self.holders.insert(client, LockHolder { keys, ran_at: now, has_waiters: false });
+        let former = self.holders.insert(client, LockHolder { keys, ran_at: now });
         assert!(former.is_none(), "a client has one request at a time");
         true
     }
 
+    fn has_earlier_claim(&mut self, key: u64, client: ClientId, now: MonoTime) -> bool {
+        let ticket = self.claimants.get(&client).map_or(Ticket::MAX, |own| own.ticket);
+        while let Some((_, &earlier)) = self.claims.range((key, 0)..(key, ticket)).next() {
+            if now - self.claimants[&earlier].ran_at <= LOCK_TIMEOUT {
+                return true;
+            }
+            self.drop_claims(earlier);
+        }
+        false
+    }
+
+    /// Keeps later requests from locking `key`, for which `client` waits.
+    pub fn claim(&mut self, client: ClientId, key: u64, now: MonoTime) {
+        let claimant = self.claimants.entry(client).or_insert_with(|| {
+            self.last_ticket += 1;
+            Claimant { ticket: self.last_ticket, keys: Vec::new(), ran_at: now }
+        });
+        claimant.ran_at = now;
+        if self.claims.insert((key, claimant.ticket), client).is_none() {
+            claimant.keys.push(key);
+        }
+    }
+
+    #[inline]
+    pub fn has_claims(&self) -> bool {
+        !self.claimants.is_empty()
+    }
+
+    pub fn drop_claims(&mut self, client: ClientId) {
+        let Some(Claimant { ticket, keys, .. }) = self.claimants.remove(&client) else { return };
+        for key in keys {
+            self.claims.remove(&(key, ticket));
+        }
+    }
+
     pub fn release(&mut self, client: ClientId, watches: &mut WatchTable) {
-        let Some(LockHolder { keys, ran_at, has_waiters }) = self.holders.remove(&client) else {
+        let Some(LockHolder { keys, .. }) = self.holders.remove(&client) else {
             return;
         };
         for key in keys {
             self.by_key.remove(&key);
-            self.resting.extend(has_waiters.then_some((key, ran_at + WAITERS_TURN)));
             watches.end(key);
         }
     }
@@ -86,6 +135,9 @@ impl KeyLocks {
 
     /// Notes that `client` has not stalled, and returns whether it still has its keys.
     pub fn renew(&mut self, client: ClientId, now: MonoTime) -> bool {
+        if let Some(claimant) = self.claimants.get_mut(&client) {
+            claimant.ran_at = now;
+        }
         self.holders.get_mut(&client).map(|holder| holder.ran_at = now).is_some()
     }
 
@@ -96,16 +148,16 @@ impl KeyLocks {
     /// Whether the running request may write the key with this hash.
     #[cold]
     pub fn admit_write(&mut self, key: u64) -> bool {
-        let Some(&holder) = self.by_key.get(&key).filter(|&&it| Some(it) != self.running) else {
-            return true;
-        };
-        self.holders.get_mut(&holder).expect("a locked key has a holder").has_waiters = true;
-        self.has_refused_write = true;
-        false
+        let is_locked = self.by_key.get(&key).is_some_and(|&holder| Some(holder) != self.running);
+        if is_locked {
+            self.refused_key = Some(key);
+        }
+        !is_locked
     }
 
-    /// Whether a write has met a lock since the last call.
-    pub fn take_refusal(&mut self) -> bool {
-        std::mem::take(&mut self.has_refused_write)
+    /// The key of the latest refusal, if there has been one since the last call.
+    #[inline]
+    pub fn take_refusal(&mut self) -> Option<u64> {
+        self.refused_key.take()
     }
 }

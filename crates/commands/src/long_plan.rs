@@ -1,11 +1,13 @@
 //! What a command asks for when it has too much to do in one turn. `long_request` carries it out.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use cluster::HashSlot;
-use keyspace::{Direction, DraftKey, Value, ValueKind};
+use keyspace::{Direction, DraftKey, Member, Value, ValueKind};
 use rdb::{PayloadWriter, SuspendedReader};
 
+use crate::client_id::ClientId;
 use crate::key_locks::KeyLocks;
 
 /// About what it takes in one turn to read a member and reply with it, and to store one.
@@ -27,16 +29,30 @@ pub struct LongRequestState {
     /// The strings that the running request has written to drafts so far.
     pub staged_strings: Vec<StagedString>,
     pub finding: Option<Finding>,
+    /// When the running request took its locks, if it has any. `TIME` gives this, so that a script builds the same
+    /// strings as it has had staged.
+    pub locked_at_us: Option<u64>,
+    /// How often each unanswered request has had to start again, if at all.
+    pub restarts: BTreeMap<ClientId, u8>,
 }
 
 impl LongRequestState {
+    /// Forgets the waits and restarts of a request that is answered, blocked or abandoned.
+    #[inline]
+    pub fn forget_request(&mut self, client: ClientId) {
+        if self.locks.has_claims() || !self.restarts.is_empty() {
+            self.locks.drop_claims(client);
+            self.restarts.remove(&client);
+        }
+    }
+
     /// Forgets all that belongs to the running request, which has been stopped at some unknown point.
     pub fn end_attempt(&mut self) {
         self.locks.end_run();
-        self.locks.take_refusal();
         self.plan = None;
         self.staged_strings.clear();
         self.finding = None;
+        self.locked_at_us = None;
     }
 }
 
@@ -46,6 +62,8 @@ pub enum Finding {
     SoundPayload,
     /// The ranks that a [`ListSearch`] has found.
     Ranks(Vec<usize>),
+    /// The names that [`MemberOutput::Sample`] has drawn.
+    Sample(Vec<Vec<u8>>),
 }
 
 pub struct StagedString {
@@ -100,7 +118,12 @@ pub enum MemberInput {
 }
 
 pub enum PieceInput {
-    Key { source: Source, cursor: Option<u64> },
+    /// A stream, or a list without the elements whose ranks are `left_out`, in ascending order.
+    Key {
+        source: Source,
+        cursor: Option<u64>,
+        left_out: Vec<usize>,
+    },
     Payload(PayloadPieces),
 }
 
@@ -113,6 +136,8 @@ pub struct PayloadPieces {
 
 pub enum MemberOutput {
     Count,
+    /// Draws up to so many distinct names, and then runs the request again.
+    Sample(usize),
     Reply(ReplyShape),
     Store(StoreTarget),
 }
@@ -143,6 +168,8 @@ pub enum StoreAnswer {
     /// The number of members that were stored.
     Count,
     Number(usize),
+    /// The number of elements that `LREM` has removed, which is also an event.
+    RemovedElements(usize),
     Ok,
 }
 
@@ -185,11 +212,28 @@ pub struct Combination {
     pub aggregate: fn(f64, f64) -> f64,
     /// An intersection stops at this many members.
     pub limit: usize,
+    /// What a copy of one sorted set leaves out.
+    pub gap: Option<MemberGap>,
+}
+
+/// A range of a sorted set.
+pub struct MemberGap {
+    /// The sort keys of its first member and of its last.
+    pub ends: [(u64, Vec<u8>); 2],
+    /// The ranks after it, and those before it.
+    pub other_ranks: Vec<Range<usize>>,
+}
+
+impl MemberGap {
+    pub fn contains(&self, member: Member<'_>) -> bool {
+        let [first, last] = self.ends.each_ref().map(|(weight, name)| (*weight, &name[..]));
+        (first..=last).contains(&member.sort_key())
+    }
 }
 
 impl Combination {
     pub fn new(operation: Operation, sources: Vec<Source>) -> Self {
-        Self { operation, sources, aggregate: sum, limit: usize::MAX }
+        Self { operation, sources, aggregate: sum, limit: usize::MAX, gap: None }
     }
 }
 

@@ -66,6 +66,13 @@ impl RequestLimits {
         ..Self::MAX
     };
 
+    /// The longest reply of a command on one string. It can hold any string that the node has room to take.
+    #[inline]
+    pub(crate) fn string_reply_bytes(self) -> usize {
+        const FRAMING_BYTES: usize = 1024;
+        self.bytes.max(self.long_bytes.min(keyspace::MAX_STRING_BYTES) + FRAMING_BYTES)
+    }
+
     /// The longest `RESTORE`. The buffer that receives a request may grow to twice its length.
     pub(crate) fn restore_bytes(self) -> usize {
         MAX_REQUEST_BYTES.max(self.long_bytes / 2)

@@ -199,5 +199,11 @@ fn latest_clock_ms(master: &mut Connection) -> anyhow::Result<u64> {
 /// What is left of a key at `horizon_ms`, in a form that does not depend on the order of its members.
 fn lasting(stored: Option<&StoredValue>, horizon_ms: u64) -> Option<(Value, Option<u64>)> {
     let stored = stored.filter(|it| it.expires_at_ms.is_none_or(|at_ms| at_ms > horizon_ms))?;
-    Some((stored.value.clone().in_canonical_form(horizon_ms)?, stored.expires_at_ms))
+    let mut value = stored.value.clone();
+    if let Value::Hash(fields) = &mut value {
+        for at_ms in fields.iter_mut().filter_map(|field| field.expires_at_ms.as_mut()) {
+            *at_ms = rdb::LATEST_REDIS_FIELD_EXPIRY_MS.min(*at_ms);
+        }
+    }
+    Some((value.in_canonical_form(horizon_ms)?, stored.expires_at_ms))
 }

@@ -8,6 +8,9 @@ use crate::format::{self, Dialect};
 use crate::output::{write_length, write_string};
 use crate::stream_encode::{StreamLayout, revision_for, write_stream};
 
+/// Redis refuses a whole file in which a field expires later than this, in the year 10889. Valkey has no such limit.
+pub const LATEST_REDIS_FIELD_EXPIRY_MS: u64 = (1 << 48) - 1;
+
 pub fn stream_type_code(revision: u8) -> u8 {
     format::STREAMS[usize::from(revision) - 1]
 }
@@ -53,14 +56,16 @@ pub fn write_value(
 }
 
 fn write_hash(out: &mut impl Write, fields: &[HashField], code: u8) -> io::Result<()> {
-    let earliest_ms = fields.iter().filter_map(|field| field.expires_at_ms).min().unwrap_or(0);
+    let redis_expiry =
+        |field: &HashField| Some(field.expires_at_ms?.min(LATEST_REDIS_FIELD_EXPIRY_MS));
+    let earliest_ms = fields.iter().filter_map(redis_expiry).min().unwrap_or(0);
     if code == format::REDIS_EXPIRING_HASH {
         out.write_all(&earliest_ms.to_le_bytes())?;
     }
     write_length(out, fields.len() as u64)?;
-    for HashField { name, value, expires_at_ms } in fields {
+    for field @ HashField { name, value, expires_at_ms } in fields {
         if code == format::REDIS_EXPIRING_HASH {
-            write_length(out, expires_at_ms.map_or(0, |at_ms| at_ms - earliest_ms + 1))?;
+            write_length(out, redis_expiry(field).map_or(0, |at_ms| at_ms - earliest_ms + 1))?;
         }
         write_member(out, Member { name, value, score: 0.0, expires_at_ms: *expires_at_ms }, code)?;
     }

@@ -33,6 +33,7 @@ mod stream_encode;
 mod stream_probe;
 
 pub use checksum::RunningChecksum;
+pub use encode::LATEST_REDIS_FIELD_EXPIRY_MS;
 pub use error::RdbError;
 pub use file::{FileKey, FileReader, FileWriter};
 pub use format::Dialect;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use resp::RequestArgs;
 
 use crate::arg::ArgExt;
-use crate::blocked::{Attempt, Awaited, Release, WaitRequest};
+use crate::blocked::{Attempt, Awaited, Release, SeenLane, WaitRequest};
 use crate::failure::{CommandFailure, CommandResult, WRONG_TYPE, exceed, fail};
 use crate::observers::TxnObservers;
 use crate::request::{ClientId, CommandSpec, CommandTxn, RequestContext};
@@ -47,7 +47,7 @@ fn attempt(
         return Ok(());
     }
     blocked.handle_writes(watches);
-    match blocked.begin_attempt(client, now) {
+    match blocked.begin_attempt(client, now, |lane| context.host.lane_generation(lane)) {
         Ok(()) => {}
         Err(Release::WithError) => return fail("UNBLOCKED client unblocked via CLIENT UNBLOCK"),
         Err(Release::AsTimeout) => {
@@ -58,10 +58,16 @@ fn attempt(
     // A push calls its waiters before it is saved. One that was ordered before the push would sleep on.
     context.host.forbid_look_back();
     let slot = command.slot(args)?;
-    context.transact(slot, |txn| {
-        txn.keys.observers.blocked.attempt.as_mut().expect("it has just begun").request = None;
+    while let Err(failure) = context.transact(slot, |txn| {
+        let attempt = txn.keys.observers.blocked.attempt.as_mut().expect("it has just begun");
+        attempt.request = None;
+        attempt.fewer_entries = None;
         txn.run(command, args)
-    })?;
+    }) {
+        let attempt = context.shared.observers.blocked.attempt.as_mut().expect("it has just begun");
+        attempt.most_entries = Some(attempt.fewer_entries.take().ok_or(failure)?);
+        context.reply.rewind(start);
+    }
     let attempt = context.shared.observers.blocked.attempt.take();
     let Some((Attempt { request: Some(request), is_last, has_deferred, .. }, slot)) =
         attempt.zip(slot)
@@ -82,14 +88,16 @@ fn attempt(
     }
     let lane = context.lane_of(slot)?;
     let generation = context.host.lane_generation(lane);
-    let TxnObservers { blocked, watches, .. } = &mut context.shared.observers;
+    let was_saved = !context.host.has_seen_unsaved_writes();
+    let TxnObservers { blocked, watches, long, .. } = &mut context.shared.observers;
+    long.forget_request(client);
     let held_before = blocked.held_bytes();
     blocked.handle_writes(watches);
     blocked.park(
         client,
         (request, has_deferred),
         command.keys_in(args),
-        (lane, generation),
+        SeenLane { lane, generation, was_saved },
         watches,
         now,
     );

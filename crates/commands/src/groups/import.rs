@@ -315,7 +315,8 @@ fn read_under_lock(
         long.locks.release(client, watches);
         long.locks.release_stalled(watches, now);
         if !long.locks.acquire(client, [key].into_iter(), watches, now) {
-            return fail("TRYAGAIN another request has locked the key");
+            // The request then waits in line, as a write would.
+            return Err(CommandFailure::Yield);
         }
     } else if token != own_token.as_bytes() || !long.locks.renew(client, now) {
         long.locks.release(client, watches);

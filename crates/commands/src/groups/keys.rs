@@ -104,7 +104,10 @@ fn copy_value(txn: &mut CommandTxn, from: &[u8], to: &[u8]) -> CommandResult<boo
             StoreTarget { key: to.to_vec(), kind, expires_at_ms, answer: StoreAnswer::Number(1) };
         let plan = match kind.has_members() {
             true => LongPlan::Members(source.into_input(), MemberOutput::Store(target)),
-            false => LongPlan::Pieces(PieceInput::Key { source, cursor: Some(0) }, target),
+            false => LongPlan::Pieces(
+                PieceInput::Key { source, cursor: Some(0), left_out: Vec::new() },
+                target,
+            ),
         };
         return txn.keys.go_on_in_slices(from, plan);
     }

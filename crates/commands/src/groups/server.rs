@@ -52,7 +52,8 @@ const SLOWLOG: &[CommandSpec] = &[
 ];
 
 fn time(txn: &mut CommandTxn, _: RequestArgs) -> CommandResult {
-    txn.reply.bulks(&[txn.now_us / 1_000_000, txn.now_us % 1_000_000].map(|part| part.to_string()));
+    let now_us = txn.keys.observers.long.locked_at_us.unwrap_or(txn.now_us);
+    txn.reply.bulks(&[now_us / 1_000_000, now_us % 1_000_000].map(|part| part.to_string()));
     Ok(())
 }
 

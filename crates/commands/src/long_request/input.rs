@@ -68,6 +68,20 @@ impl MemberReader {
         }
     }
 
+    /// Whether [`Self::step_by_score`] can give the members once more, so that none need be kept.
+    pub fn can_repeat_by_score(&self) -> bool {
+        matches!(self.input, MemberInput::Combination(Combination { gap: Some(_), .. }))
+    }
+
+    /// Gives the next members in the order of their scores, or `None` at the end.
+    pub fn step_by_score(&mut self, slice: &mut Slice) -> SliceResult<Option<Chunk>> {
+        let MemberInput::Combination(Combination { sources, gap: Some(gap), .. }) = &mut self.input
+        else {
+            unreachable!("the caller has asked");
+        };
+        read_ranks(slice, &sources[0], &mut gap.other_ranks, Direction::Ascending)
+    }
+
     /// Does one step. It gives the next members, who may be none yet, or `None` at the end.
     pub fn step(&mut self, slice: &mut Slice) -> SliceResult<Option<Chunk>> {
         let loaded = match &mut self.input {
@@ -148,6 +162,7 @@ impl MemberReader {
             }
         }
         let is_kept = match &self.input {
+            MemberInput::Combination(Combination { gap: Some(gap), .. }) => !gap.contains(merged),
             MemberInput::Combination(Combination { operation, sources, .. }) => match operation {
                 Operation::Union => true,
                 Operation::Intersection => count == sources.len(),

@@ -1,7 +1,10 @@
 //! The steps of a long request that goes over the members of collections.
 //!
 //! The first pass takes the members as the input gives them. Those that are also needed in the order of their
-//! scores or expiries are kept, in sorted runs, and the second pass merges those.
+//! scores or expiries are kept, in sorted runs, and the second pass merges those. What is left of a trimmed set
+//! may be too much to keep, so the second pass reads it again.
+
+use std::collections::BTreeSet;
 
 use keyspace::{Member, ValueKind};
 use resp::RespVersion;
@@ -10,8 +13,10 @@ use super::chunk::{Chunk, OrderedMember};
 use super::input::MemberReader;
 use super::merge::Merge;
 use super::reply::LongReply;
+use super::reservoir::Reservoir;
 use super::slice::{Progress, Slice, SliceResult};
-use crate::long_plan::{MemberInput, MemberOutput, ReplyShape, StoreTarget};
+use crate::long_plan::{Finding, MemberInput, MemberOutput, ReplyShape, StoreTarget};
+use crate::random::SplitMix64;
 
 pub struct MemberJob {
     reader: MemberReader,
@@ -20,12 +25,15 @@ pub struct MemberJob {
     /// The members that are on their way to the sink, which may have had to wait.
     pending: Chunk,
     for_second_pass: Merge,
+    /// If the second pass reads the members again, the orders by name that twins have.
+    twin_orders: BTreeSet<u64>,
     /// How many members the first pass has had.
     count: usize,
 }
 
 enum Sink {
     Count,
+    Sample(Reservoir),
     /// A reply of a sorted set's members `needs_ranking` if they do not come by rank.
     Reply {
         reply: LongReply,
@@ -45,6 +53,7 @@ impl MemberJob {
     pub fn new(input: MemberInput, output: MemberOutput, protocol: RespVersion) -> Self {
         let sink = match output {
             MemberOutput::Count => Sink::Count,
+            MemberOutput::Sample(count) => Sink::Sample(Reservoir::new(count)),
             MemberOutput::Reply(shape) => Sink::Reply {
                 reply: LongReply::new(shape, protocol),
                 needs_ranking: matches!(
@@ -60,6 +69,7 @@ impl MemberJob {
             pass: Pass::First,
             pending: Chunk::default(),
             for_second_pass: Merge::default(),
+            twin_orders: BTreeSet::new(),
             count: 0,
         }
     }
@@ -67,6 +77,7 @@ impl MemberJob {
     pub fn held_bytes(&self) -> usize {
         let reply_bytes = match &self.sink {
             Sink::Reply { reply, .. } => reply.held_bytes(),
+            Sink::Sample(reservoir) => reservoir.held_bytes(),
             Sink::Count | Sink::Store(_) => 0,
         };
         self.reader.held_bytes()
@@ -83,6 +94,7 @@ impl MemberJob {
                 None => self.pass = Pass::Second,
             },
             (Pass::First, false) => self.deliver_first(slice)?,
+            (Pass::Second, true) if self.reader.can_repeat_by_score() => self.read_again(slice)?,
             (Pass::Second, true) => self.merge_some(slice.step_members()),
             (Pass::Second, false) => self.deliver_second(slice)?,
             (Pass::Over, _) => return self.answer(slice),
@@ -94,6 +106,11 @@ impl MemberJob {
         let (pending, mut kept) = (&self.pending, Chunk::default());
         match &mut self.sink {
             Sink::Count => {}
+            Sink::Sample(reservoir) => {
+                let random =
+                    &mut SplitMix64(slice.context.random_seed ^ ((self.count as u64) << 32));
+                pending.iter().for_each(|it| reservoir.offer(it.member.name, random));
+            }
             Sink::Reply { needs_ranking: true, .. } => {
                 pending.iter().for_each(|it| kept.push(it.member.sort_key().0, it.member, false));
             }
@@ -113,9 +130,11 @@ impl MemberJob {
                 slice.write_draft((self.count == 0).then_some(*kind), |drafts, draft| {
                     drafts.append_by_name(draft, pending.iter().map(|it| it.member))
                 })?;
-                for OrderedMember { member, has_twin, .. } in pending.iter() {
+                for OrderedMember { member, has_twin, order } in pending.iter() {
                     let by_score = (*kind == ValueKind::SortedSet).then(|| member.sort_key().0);
-                    if let Some(weight) = by_score.or(member.expires_at_ms) {
+                    if self.reader.can_repeat_by_score() {
+                        self.twin_orders.extend(has_twin.then_some(order));
+                    } else if let Some(weight) = by_score.or(member.expires_at_ms) {
                         kept.push(weight, Member { value: &[], ..member }, has_twin);
                     }
                 }
@@ -123,6 +142,16 @@ impl MemberJob {
         }
         self.for_second_pass.add_run(kept);
         self.count += std::mem::take(&mut self.pending).len();
+        Ok(())
+    }
+
+    fn read_again(&mut self, slice: &mut Slice) -> SliceResult {
+        match self.reader.step_by_score(slice)? {
+            Some(chunk) => chunk.iter().for_each(|OrderedMember { order, member, .. }| {
+                self.pending.push(order, member, self.twin_orders.contains(&order));
+            }),
+            None => self.pass = Pass::Over,
+        }
         Ok(())
     }
 
@@ -141,7 +170,7 @@ impl MemberJob {
     fn deliver_second(&mut self, slice: &mut Slice) -> SliceResult {
         let pending = &self.pending;
         match &mut self.sink {
-            Sink::Count => unreachable!("a count keeps no member"),
+            Sink::Count | Sink::Sample(_) => unreachable!("it keeps no member for a second pass"),
             Sink::Reply { reply, .. } => {
                 reply.write(pending.iter().map(|it| it.member), slice.context.meter)?
             }
@@ -159,6 +188,9 @@ impl MemberJob {
             Sink::Count => {
                 slice.conclude(sources, None)?;
                 slice.context.reply.count(self.count.min(self.reader.limit()));
+            }
+            Sink::Sample(reservoir) => {
+                return Ok(Progress::Prepared(Some(Finding::Sample(reservoir.take_names()))));
             }
             Sink::Reply { reply, .. } => return reply.release(slice, sources),
             Sink::Store(target) => _ = slice.conclude(sources, Some((target, self.count)))?,

@@ -6,7 +6,7 @@
 //! and links the draft or releases the reply. That is the request's moment, so a failure leaves the old value or
 //! the new.
 //!
-//! A lock does not stop expiry, a flush or the loss of the lane. The request then starts again.
+//! A lock does not stop expiry, a flush or the loss of the lane. The request then starts again, a few times at most.
 
 mod chunk;
 mod input;
@@ -14,12 +14,15 @@ mod members;
 mod merge;
 mod pieces;
 mod reply;
+mod reservoir;
 mod search;
 mod slice;
 mod streams;
 
-use cluster::HashSlot;
-use keyspace::DraftKey;
+use std::time::Duration;
+
+use cluster::{HashSlot, MonoTime};
+use keyspace::{DraftKey, Keyspace, TxnAbort};
 use probes::{PanicSite, RarePath, reach};
 use rdb::PayloadCheck;
 use resp::RequestArgs;
@@ -40,6 +43,11 @@ use crate::request::{CommandSpec, RequestContext};
 use crate::scan_progress::ScanProgress;
 
 const STOPPING: &str = "TRYAGAIN this node is stopping; nothing was changed";
+const TOO_MANY_RESTARTS: &str = "TRYAGAIN the request's keys kept expiring, moving or being flushed while it ran; nothing was changed";
+
+const MAX_RESTARTS: u8 = 8;
+/// How often a request puts off the expiry of its drafts, whether or not it has anything to add to them.
+const DRAFT_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Runs a request in the ordinary way.
 pub type OrdinaryRun = fn(&mut RequestContext<'_>, &CommandSpec, RequestArgs<'_>) -> CommandResult;
@@ -51,6 +59,8 @@ struct LongRequest {
     generation: Option<u64>,
     draft: DraftKey,
     staged_strings: Vec<StagedString>,
+    locked_at_us: u64,
+    drafts_renewed_at: MonoTime,
     has_waited: bool,
     /// The time of all its slices so far.
     took_us: u64,
@@ -74,29 +84,26 @@ pub fn handle_yield(
     context: &mut RequestContext,
     command: &CommandSpec,
     args: RequestArgs,
-    run: OrdinaryRun,
 ) -> CommandResult {
-    let has_met_lock = context.shared.observers.long.locks.take_refusal();
-    // A short request of a fast command is not looked for beforehand. It has been stopped by its own lock.
-    if let Some(request) = take_request(context) {
-        return request.run_slice(context, command, args, run);
-    }
     let (client, now) = (context.client, context.host.now());
     let TxnObservers { long, watches, .. } = &mut context.shared.observers;
     let plan = long
         .plan
         .take()
         .filter(|plan| context.meter.may_slice() || matches!(plan.1, LongPlan::String(_)));
+    let refused_key = long.locks.take_refusal();
     let link = &context.shared.sessions[&client].gateway_link;
-    if (has_met_lock || plan.is_some()) && link.as_ref().is_some_and(|link| link.is_shared) {
+    if (refused_key.is_some() || plan.is_some()) && link.as_ref().is_some_and(|link| link.is_shared)
+    {
         return fail(LONG_REQUEST);
     }
-    if has_met_lock {
-        return await_lock(context);
+    if let Some(key) = refused_key {
+        return await_lock(context, key);
     }
     let Some((slot, plan)) = plan.map(|plan| *plan) else { return Err(CommandFailure::Yield) };
     if !long.locks.acquire(client, command.keys_in(args), watches, now) {
-        return await_lock(context);
+        let key = long.locks.take_refusal().expect("some key was refused");
+        return await_lock(context, key);
     }
     reach(RarePath::RequestSliced);
     let generation = slice::generation_of(context, slot);
@@ -106,6 +113,8 @@ pub fn handle_yield(
         generation,
         draft: new_draft_key(context),
         staged_strings: Vec::new(),
+        locked_at_us: context.now_us,
+        drafts_renewed_at: now,
         has_waited: false,
         took_us: 0,
     };
@@ -113,7 +122,7 @@ pub fn handle_yield(
     Err(CommandFailure::Yield)
 }
 
-/// Runs a slice of the client's long request, if it has one. Call it for each request that may be costly.
+/// Runs a slice of the client's long request, if it has one. Call it for each request that may be costly, or has begun.
 #[inline]
 pub fn resume(
     context: &mut RequestContext,
@@ -135,11 +144,12 @@ fn take_request(context: &mut RequestContext) -> Option<Box<LongRequest>> {
 }
 
 /// A lock is held for as long as its request takes, as a whole Redis would be. So this wait has no deadline.
-fn await_lock(context: &mut RequestContext) -> CommandResult {
+fn await_lock(context: &mut RequestContext, key: u64) -> CommandResult {
     reach(RarePath::WaitedForKeyLock);
     let now = context.host.now();
     let TxnObservers { long, watches, .. } = &mut context.shared.observers;
     long.locks.release_stalled(watches, now);
+    long.locks.claim(context.client, key, now);
     if context.host.hold_for_pause(now + LOCK_RETRY_INTERVAL) {
         Err(CommandFailure::Wait)
     } else {
@@ -184,6 +194,7 @@ impl LongRequest {
             Job::Entries(job) => job.held_bytes(),
             Job::StreamPayload(job) => job.held_bytes(),
             Job::RunAgain(Some(Finding::Ranks(ranks))) => size_of_val(&ranks[..]),
+            Job::RunAgain(Some(Finding::Sample(names))) => names.iter().map(Vec::len).sum(),
             Job::Checksum(_) | Job::RunAgain(_) => 0,
         };
         job_bytes + self.staged_strings.iter().map(|it| it.bytes.len()).sum::<usize>()
@@ -226,12 +237,12 @@ impl LongRequest {
         };
         context.shared.observers.long.locks.end_run();
         self.took_us += context.meter.elapsed_us();
-        let has_met_lock = context.shared.observers.long.locks.take_refusal();
+        let refused_key = context.shared.observers.long.locks.take_refusal();
         match outcome {
             // A script has written a key that it had not declared. It must not wait while it holds others.
-            Err(_) if has_met_lock => {
+            Err(_) if let Some(key) = refused_key => {
                 self.end(context, true);
-                await_lock(context)
+                await_lock(context, key)
             }
             Err(Interruption::Failure(
                 failure @ (CommandFailure::Wait | CommandFailure::Yield),
@@ -242,7 +253,14 @@ impl LongRequest {
             }
             Err(Interruption::Stale) => {
                 self.end(context, is_current);
-                Err(CommandFailure::Yield)
+                let restarts =
+                    context.shared.observers.long.restarts.entry(context.client).or_default();
+                *restarts += 1;
+                if *restarts > MAX_RESTARTS {
+                    fail(TOO_MANY_RESTARTS)
+                } else {
+                    Err(CommandFailure::Yield)
+                }
             }
             Err(Interruption::Failure(failure)) => {
                 self.record(context, command, args);
@@ -266,6 +284,11 @@ impl LongRequest {
         args: RequestArgs,
         run: OrdinaryRun,
     ) -> SliceResult {
+        let now = context.host.now();
+        if now >= self.drafts_renewed_at + DRAFT_RENEWAL_INTERVAL {
+            self.for_each_draft(context, |drafts, draft| drafts.renew_draft(draft))?;
+            self.drafts_renewed_at = now;
+        }
         loop {
             context.meter.check_long_size(self.held_bytes())?;
             if !matches!(self.job, Job::RunAgain(_)) {
@@ -322,8 +345,10 @@ impl LongRequest {
     ) -> CommandResult {
         context.shared.observers.long.plan = None;
         context.shared.observers.long.staged_strings = std::mem::take(&mut self.staged_strings);
+        context.shared.observers.long.locked_at_us = Some(self.locked_at_us);
         let outcome = run(context, command, args);
         let long = &mut context.shared.observers.long;
+        long.locked_at_us = None;
         self.staged_strings = std::mem::take(&mut long.staged_strings);
         // The request may have to wait, and then needs the finding once more.
         self.job = Job::RunAgain(long.finding.take());
@@ -355,10 +380,19 @@ impl LongRequest {
         let TxnObservers { long, watches, .. } = &mut context.shared.observers;
         long.locks.release(context.client, watches);
         if drops_drafts {
-            let drafts = || self.staged_strings.iter().map(|it| &it.draft).chain([&self.draft]);
-            _ = context.transact(Some(self.slot), |txn| {
-                Ok(drafts().try_for_each(|draft| txn.keys.drafts().remove(draft).map(drop))?)
-            });
+            _ = self.for_each_draft(context, |drafts, draft| drafts.remove(draft));
         }
+    }
+
+    /// Runs one transaction, in which `change` sees each name that may be a draft of this request.
+    fn for_each_draft(
+        &self,
+        context: &mut RequestContext,
+        change: fn(&mut Keyspace<'_>, &DraftKey) -> Result<bool, TxnAbort>,
+    ) -> CommandResult {
+        let drafts = || self.staged_strings.iter().map(|it| &it.draft).chain([&self.draft]);
+        context.transact(Some(self.slot), |txn| {
+            Ok(drafts().try_for_each(|draft| change(txn.keys.drafts(), draft).map(drop))?)
+        })
     }
 }

@@ -54,7 +54,11 @@ impl PieceJob {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.pending.as_ref().map_or(0, Value::raw_bytes)
+        let rank_bytes = match &self.input {
+            PieceInput::Key { left_out, .. } => size_of_val(&left_out[..]),
+            PieceInput::Payload(_) => 0,
+        };
+        rank_bytes + self.pending.as_ref().map_or(0, Value::raw_bytes)
     }
 
     pub fn step(&mut self, slice: &mut Slice) -> SliceResult<Progress> {
@@ -69,10 +73,21 @@ impl PieceJob {
                 self.pending = next_piece(pieces, slice)?;
                 &[][..]
             }
-            PieceInput::Key { source, cursor } => {
+            PieceInput::Key { source, cursor, left_out } => {
                 if let Some(start) = *cursor {
-                    let piece = slice.transact(|txn, _| txn.keys.read_piece(&source.key, start))?;
+                    let mut piece =
+                        slice.transact(|txn, _| txn.keys.read_piece(&source.key, start))?;
                     *cursor = piece.next_cursor;
+                    if let Value::List(elements) = &mut piece.value {
+                        // A list's cursor is a rank.
+                        let mut ranks = start as usize..;
+                        elements.retain(|_| {
+                            ranks.next().is_some_and(|it| left_out.binary_search(&it).is_err())
+                        });
+                        if elements.is_empty() {
+                            return Ok(Progress::Unfinished);
+                        }
+                    }
                     self.pending = Some(piece.value);
                 }
                 std::slice::from_ref(source)

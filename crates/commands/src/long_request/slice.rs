@@ -111,6 +111,10 @@ fn store(
     match target.answer {
         StoreAnswer::Count => txn.reply.count(count),
         StoreAnswer::Number(number) => txn.reply.count(number),
+        StoreAnswer::RemovedElements(number) => {
+            txn.name_event("lrem", &target.key);
+            txn.reply.count(number);
+        }
         StoreAnswer::Ok => txn.reply.ok(),
     }
     if count == 0 {

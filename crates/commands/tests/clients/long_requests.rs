@@ -9,20 +9,24 @@ const MEMBERS: usize = 40_000;
 const UNION: &[u8] = b"zunionstore {t}week 1 {t}board\r\n";
 
 /// On this clock a slice has a few steps.
-fn clients_with_a_board() -> TestClients {
+pub fn clients_with_a_board() -> TestClients {
     let mut clients = TestClients::with_clocks(clocks::stepping(0, 0));
-    for first in (0..MEMBERS).step_by(1000) {
-        let members =
-            String::from_iter((first..first + 1000).map(|it| format!(" {it} player:{it}")));
-        clients.ask(&format!("zadd {{t}}board{members}"));
-    }
+    clients.fill("zadd {t}board", MEMBERS, |it| format!("{it} player:{it}"));
     clients.ask("set {t}week old");
     clocks::set_steps(100, 1);
     clients
 }
 
 impl TestClients {
-    fn offer(&mut self, client: usize, request: &[u8]) -> StepResult {
+    /// Sends `request` with the words of so many members, a thousand at a time.
+    pub fn fill(&mut self, request: &str, count: usize, words: impl Fn(usize) -> String) {
+        for first in (0..count).step_by(1000) {
+            let members = Vec::from_iter((first..count.min(first + 1000)).map(&words)).join(" ");
+            self.send(&Vec::from_iter(request.split(' ').chain(members.split(' '))));
+        }
+    }
+
+    pub fn offer(&mut self, client: usize, request: &[u8]) -> StepResult {
         self.clients.step(self.ids[client], request, &mut self.host, &mut Vec::new())
     }
 

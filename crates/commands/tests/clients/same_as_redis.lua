@@ -50,7 +50,7 @@ return cjson.encode({[0] = 1})
 local t, members = cjson.decode('{"a":[1,2.5,null,{"b":"\\u00e9"}],"c":false,"d":-3e2}'), {} for k, v in pairs(t) do table.insert(members, cjson.encode({[k] = v})) end table.sort(members) return {members, #cjson.encode(t)}
 return cjson.encode(cjson.decode('{"a":[1,2.5,null,{"b":"\\u00e9"}],"d":-3e2,"c":false}'))
 return {(pcall(cjson.decode, '{')), (pcall(cjson.encode, {[100] = 1})), (pcall(cjson.encode, 0/0)), (pcall(cjson.encode, type))}
-return {bit.band(255, 15, 6), bit.bor(1, 2), bit.bxor(5, 1), bit.bnot(0), bit.lshift(1, 31), bit.rshift(-1, 28)}
+return {bit.band(255, 15, 6), bit.bor(1, 2), bit.bxor(5, 1), bit.bnot(0), bit.lshift(1, 31), bit.rshift(-1, 28), bit.band(2^52 + 123, 0xfff), bit.tobit(-2^53 - 2), bit.tobit(2^70), bit.tobit(2.5)}
 return {bit.arshift(-256, 4), bit.rol(1, 33), bit.ror(1, 1), bit.bswap(1), bit.tobit(2^32 + 5), bit.tohex(255), bit.tohex(255, -2)}
 return {string.find('a.b', '.', 1, true), ('key:12'):match('(%a+):(%d+)'), (('abc'):gsub('%w', '%0%0')), ('x'):rep(3)}
 local words = {} for word in ('one two'):gmatch('%S+') do table.insert(words, 1, word) end return words

@@ -142,7 +142,13 @@ impl Keyspace<'_> {
             }
             Content::Packed(stored, run) => {
                 let members = merged_members(packed_members(stored, run), &changes);
-                plan_whole(kind, members, seed, meter)?
+                // Members that were added one by one may be more than a new run would take. Trees need room.
+                if only_removes {
+                    let (kind, run) = pack(kind, members.into_iter());
+                    CollectionWrite::Packed(kind, run)
+                } else {
+                    plan_whole(kind, members, seed, meter)?
+                }
             }
             Content::Large(large, ..) => {
                 let changes = new_members.map(|(change, new)| (change.found, new));

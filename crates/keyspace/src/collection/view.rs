@@ -282,7 +282,43 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
             }
             return Ok(());
         }
-        let mut members = self.to_vec()?;
+        self.draw(
+            if count == 0 { Vec::new() } else { self.to_vec()? },
+            count,
+            repeats,
+            below,
+            visit,
+        )
+    }
+
+    /// Like [`Self::sample`], given the `names` of a larger sample. It reads no other member, unless too many of
+    /// those have gone.
+    pub fn sample_among(
+        &self,
+        names: &[Vec<u8>],
+        count: usize,
+        repeats: bool,
+        below: impl FnMut(usize) -> usize,
+        visit: impl FnMut(Member<'a>) -> Result<(), M::Error>,
+    ) -> Result<(), M::Error> {
+        let (mut members, mut names) = (Vec::new(), names.iter().map(Vec::as_slice));
+        while let Some(name) = names.next() {
+            members.extend(self.live(self.find_one_of_many(name, names.by_ref())?));
+        }
+        if members.len() < count.min(self.len()) {
+            return self.sample(count, repeats, below, visit);
+        }
+        self.draw(members, count, repeats, below, visit)
+    }
+
+    fn draw(
+        &self,
+        mut members: Vec<Member<'a>>,
+        count: usize,
+        repeats: bool,
+        mut below: impl FnMut(usize) -> usize,
+        mut visit: impl FnMut(Member<'a>) -> Result<(), M::Error>,
+    ) -> Result<(), M::Error> {
         for shown in 0..count {
             self.meter.charge(VISIT_NS)?;
             let (first, length) = (if repeats { 0 } else { shown }, members.len());

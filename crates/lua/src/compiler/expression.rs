@@ -33,6 +33,7 @@ pub enum Expression {
     /// The table and the key are on the stack.
     Index {
         table: Option<Variable>,
+        key: Option<Variable>,
     },
 }
 
@@ -103,7 +104,7 @@ impl Compiler<'_> {
             Expression::Field { table, name } => {
                 (Instruction::GetField(name), table, named(VariableKind::Field, name))
             }
-            Expression::Index { table } => {
+            Expression::Index { table, .. } => {
                 let unknown = self.string_constant(b"?");
                 (Instruction::GetIndex, table, named(VariableKind::Field, unknown))
             }
@@ -130,6 +131,39 @@ impl Compiler<'_> {
     fn operand(&mut self, priority: u8) -> CompileResult<Option<Variable>> {
         let expression = self.expression(priority)?;
         self.push(expression)
+    }
+
+    /// Compiles an instruction's second operand. Its `first` is on top of the stack.
+    fn operand_after(
+        &mut self,
+        first: Option<Variable>,
+        priority: u8,
+    ) -> CompileResult<Option<Variable>> {
+        let (copy, calls) = (self.current.height - 1, self.current.calls);
+        let second = self.operand(priority)?;
+        if let Some(local) = self.local_slot(first)?.filter(|_| self.current.calls > calls) {
+            self.copy_again(local, copy)?;
+        }
+        Ok(second)
+    }
+
+    /// The slot of an operand that is nothing but a local.
+    pub(super) fn local_slot(
+        &mut self,
+        operand: Option<Variable>,
+    ) -> CompileResult<Option<StackSlot>> {
+        let Some(Variable { kind: VariableKind::Local, name }) = operand else { return Ok(None) };
+        Ok(match self.resolve(name)? {
+            Some(UpvalueSource::Local(slot)) => Some(slot),
+            _ => None,
+        })
+    }
+
+    /// Brings the `copy` of a local up to date, after a call that may have changed the local. Redis's Lua makes no
+    /// copy of such an operand, so `n + f()` adds to what `f` has left in `n`.
+    pub(super) fn copy_again(&mut self, local: StackSlot, copy: StackSlot) -> CompileResult {
+        self.emit(Instruction::GetLocal(local))?;
+        self.emit(Instruction::SetLocal(copy)).map(drop)
     }
 
     /// Compiles as far as the first operator that binds no more tightly than `priority`.
@@ -164,11 +198,11 @@ impl Compiler<'_> {
                 Ok(())
             }
             Operator::Compare(comparison) => {
-                self.operand(priority)?;
+                self.operand_after(left, priority)?;
                 self.emit(Instruction::Compare(comparison)).map(drop)
             }
             Operator::Arithmetic(arithmetic) => {
-                let right = self.operand(priority)?;
+                let right = self.operand_after(left, priority)?;
                 self.emit_with_names(Instruction::Arithmetic(arithmetic), &[left, right])
             }
             // A whole chain is one instruction, so that its start is not copied again and again.
@@ -281,7 +315,7 @@ impl Compiler<'_> {
     /// Compiles `[key]` after a table. A key that is a plain string names a field, as `.key` does.
     fn index(&mut self, table: Option<Variable>) -> CompileResult<Expression> {
         let start = self.next_address() as usize;
-        self.bracketed_key()?;
+        let key = self.bracketed_key(table)?;
         let function = &mut self.current.function;
         match function.instructions[start..] {
             [Instruction::Constant(name)]
@@ -292,14 +326,14 @@ impl Compiler<'_> {
                 self.current.height -= 1;
                 Ok(Expression::Field { table, name })
             }
-            _ => Ok(Expression::Index { table }),
+            _ => Ok(Expression::Index { table, key }),
         }
     }
 
-    fn bracketed_key(&mut self) -> CompileResult {
+    fn bracketed_key(&mut self, table: Option<Variable>) -> CompileResult<Option<Variable>> {
         self.expect("[")?;
-        self.value()?;
-        self.expect("]")
+        let key = self.operand_after(table, 0)?;
+        self.expect("]").map(|()| key)
     }
 
     /// Compiles the arguments of the function in `slot`, and the call.
@@ -324,6 +358,7 @@ impl Compiler<'_> {
         let last_line = std::mem::replace(&mut self.previous_line, line);
         self.emit_with_names(Instruction::Call(slot, ResultCount::One), &[function])?;
         self.previous_line = last_line;
+        self.current.calls += 1;
         Ok(Expression::Call)
     }
 
@@ -354,16 +389,17 @@ impl Compiler<'_> {
 
     /// Compiles a field that has a key, or returns an item that has none.
     fn constructor_field(&mut self, table: StackSlot) -> CompileResult<Option<Expression>> {
-        match self.token {
-            Token::Symbol("[") => self.bracketed_key()?,
+        let key = match self.token {
+            Token::Symbol("[") => self.bracketed_key(None)?,
             Token::Name(_) if self.lexer.clone().next_token()? == Token::Symbol("=") => {
                 let name = self.name()?;
                 self.emit(Instruction::Constant(name))?;
+                None
             }
             _ => return self.expression(0).map(Some),
-        }
+        };
         self.expect("=")?;
-        self.value()?;
+        self.operand_after(key, 0)?;
         self.emit(Instruction::AddEntry(table)).map(|_| None)
     }
 

@@ -85,6 +85,8 @@ struct FunctionScope {
     /// The name of each upvalue.
     upvalues: Vec<ConstantId>,
     height: StackSlot,
+    /// How many calls have been compiled so far.
+    calls: usize,
     /// For each loop around this point, the jumps that leave it.
     loop_exits: Vec<Vec<InstructionIndex>>,
 }

@@ -5,9 +5,9 @@ use super::lexer::Token;
 use super::{CompileResult, Compiler, HIDDEN, MAX_HEIGHT};
 use crate::code::{ConstantId, Instruction, InstructionIndex, ResultCount, StackSlot, Variable};
 
-/// The instruction that stores to one target of an assignment, and the variable that errors name
-/// for its table, if any.
-type AssignmentTarget = (Instruction, Option<Variable>);
+/// The instruction that stores to one target of an assignment, and the variables that are its table
+/// and its key, if any.
+type AssignmentTarget = (Instruction, [Option<Variable>; 2]);
 
 impl Compiler<'_> {
     /// Compiles statements up to the end of their block. The locals that they declare stay in
@@ -247,7 +247,7 @@ impl Compiler<'_> {
         if is_method {
             target = self.field(target)?;
         }
-        let (store, table) = self.prepare_store(target)?;
+        let (store, [table, _]) = self.prepare_store(target)?;
         self.function_body(is_method)?;
         self.previous_line = line;
         self.emit_with_names(store, &[table])?;
@@ -269,7 +269,7 @@ impl Compiler<'_> {
 
     /// Every table, key and value of an assignment is evaluated before anything is stored.
     fn call_or_assignment(&mut self) -> CompileResult {
-        let height = self.current.height;
+        let (height, calls) = (self.current.height, self.current.calls);
         let first = self.suffixed_expression()?;
         if !matches!(first, Expression::Call) {
             let mut stores = vec![self.prepare_store(first)?];
@@ -279,23 +279,46 @@ impl Compiler<'_> {
             }
             self.expect("=")?;
             self.exactly(stores.len())?;
-            for (store, table) in stores.into_iter().rev() {
-                self.emit_with_names(store, &[table])?;
-            }
+            self.store_all(stores, self.current.calls > calls)?;
         }
         self.drop_above(height)
     }
 
+    /// Emits an assignment's stores, the last first. A table or a key that is a local is read after any call in the
+    /// assignment, but never after a store to that local.
+    fn store_all(&mut self, stores: Vec<AssignmentTarget>, has_calls: bool) -> CompileResult {
+        let mut assigned = Vec::new();
+        for (store, operands) in stores.into_iter().rev() {
+            match store {
+                Instruction::SetLocal(local) => assigned.push(local),
+                Instruction::SetIndex(table) if has_calls => {
+                    for (operand, copy) in operands.into_iter().zip(table..) {
+                        if let Some(local) =
+                            self.local_slot(operand)?.filter(|it| !assigned.contains(it))
+                        {
+                            self.copy_again(local, copy)?;
+                        }
+                    }
+                }
+                _ => {}
+            }
+            self.emit_with_names(store, &operands[..1])?;
+        }
+        Ok(())
+    }
+
     fn prepare_store(&mut self, target: Expression) -> CompileResult<AssignmentTarget> {
         Ok(match target {
-            Expression::Local(slot, _) => (Instruction::SetLocal(slot), None),
-            Expression::Upvalue(index, _) => (Instruction::SetUpvalue(index), None),
-            Expression::Global(_) => (Instruction::SetGlobal, None),
+            Expression::Local(slot, _) => (Instruction::SetLocal(slot), [None; 2]),
+            Expression::Upvalue(index, _) => (Instruction::SetUpvalue(index), [None; 2]),
+            Expression::Global(_) => (Instruction::SetGlobal, [None; 2]),
             Expression::Field { table, name } => {
                 self.emit(Instruction::Constant(name))?;
-                (Instruction::SetIndex(self.current.height - 2), table)
+                (Instruction::SetIndex(self.current.height - 2), [table, None])
             }
-            Expression::Index { table } => (Instruction::SetIndex(self.current.height - 2), table),
+            Expression::Index { table, key } => {
+                (Instruction::SetIndex(self.current.height - 2), [table, key])
+            }
             Expression::Value(_) | Expression::Call | Expression::Vararg => {
                 return self.fail("syntax error");
             }

@@ -18,8 +18,10 @@ pub const FUNCTIONS: &[NativeFunction] = &[
     native("tohex", tohex),
 ];
 
+/// As in Redis, the result is the low bits of a sum's mantissa. Those are the number's own only up to 2^51.
 fn bits(call: &mut NativeCall, index: usize) -> VmResult<i32> {
-    Ok(call.number(index)?.round_ties_even() as i64 as i32)
+    const BIAS: f64 = (3_u64 << 51) as f64;
+    Ok((call.number(index)? + BIAS).to_bits() as i32)
 }
 
 fn unary(call: &mut NativeCall, operation: fn(i32) -> i32) -> VmResult {

@@ -61,3 +61,15 @@ for offset = 4090, 4100 do
   local s = ('a'):rep(offset) .. 'needle' .. ('a'):rep(9000) .. 'b'
   p(s:find('needle'), s:find(('a'):rep(4200) .. 'b'), s:find('le' .. ('a'):rep(9001)), s:find('b', -1, true))
 end
+
+local n = 0 local function take() n = n + 1 return 10 end
+n = n + take() p(n, (n) * take(), n - 1 + take(), n .. take(), n and take(), n, take(), n)
+n = 9 p(n == take(), n < take() + 1, n >= take() + 2, next({[n] = take()}))
+
+local at, out = 1, {} local first = out
+local function read() at = at + 1 return at end
+local function renew() out = {7} return 1 end
+out[at] = read() p(out[1], out[2])
+out[at], at = read(), 9 p(out[2], out[3], at)
+at, out[at] = 20, read() p(out[9], out[10], at)
+p(out[renew()]) out = first out.x = renew() p(first.x, out.x)

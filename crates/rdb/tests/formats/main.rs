@@ -11,7 +11,7 @@ use keyspace::{
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
 use stripewell_rdb::{
-    Dialect, FileReader, FileWriter, HashField, PayloadReader, RdbError, Value, dump,
+    Dialect, FileReader, FileWriter, HashField, PayloadReader, RdbError, Value, dump, dump_for,
 };
 
 /// What `samples/write.sh` had each server write.
@@ -288,4 +288,20 @@ proptest! {
     fn no_bytes_cause_a_panic(code in 0..38u8, rest in vec(prop_oneof![0..20u8, any::<u8>()], 0..64)) {
         any_input::read(&[&[code], &rest[..]].concat());
     }
+}
+
+/// Redis 8.8 takes the first of these times, and refuses a payload or a whole file for the second.
+#[test]
+fn a_field_is_given_to_redis_with_no_later_expiry_than_it_takes() {
+    let hash = |expiries: [u64; 2]| {
+        let field = |(name, at_ms)| HashField {
+            name: vec![name],
+            value: Vec::new(),
+            expires_at_ms: Some(at_ms),
+        };
+        Value::Hash((0..).zip(expiries).map(field).collect())
+    };
+    let (latest_ms, far) = ((1 << 48) - 1, hash([1 << 48, i64::MAX as u64]));
+    assert_eq!(dump_for(&far, Dialect::Redis), dump_for(&hash([latest_ms; 2]), Dialect::Redis));
+    assert_ne!(dump_for(&far, Dialect::Valkey), dump_for(&hash([latest_ms; 2]), Dialect::Valkey));
 }

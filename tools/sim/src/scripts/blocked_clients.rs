@@ -4,6 +4,7 @@ use super::cluster;
 use crate::actor::ActorId;
 use crate::direct_client::DirectClient;
 use crate::faults::Fault;
+use crate::network::MachineState;
 use crate::time::millis;
 use crate::world::World;
 
@@ -160,4 +161,25 @@ fn a_crowd_of_waiters_with_requests_behind_them_is_no_overload() {
     }
     assert!(waiters.iter().all(|waiter| waiter.take_replies(&mut world).is_empty()));
     assert!(ask(&mut world, reader, "INFO clients").contains("blocked_clients:100\r"));
+}
+
+/// With no controller, the owner retracts the write that a dead parity keeps from being saved.
+#[test]
+fn a_reader_keeps_no_place_that_it_took_from_a_write_which_was_never_saved() {
+    for unsaved in ["XADD s 9-0 lost write", "DEL s"] {
+        let mut world = cluster("4+2", 8, |it| it.controllers = 1);
+        world.stop_clients().unwrap();
+        ask_owner(&mut world, "s", "XADD s 1-0 old entry");
+        world.inject(Fault::End(ActorId::Controller(0), MachineState::Stopped));
+        world.inject(Fault::End(world.holder(5), MachineState::PoweredOff));
+        assert_eq!(ask_owner(&mut world, "s", unsaved), "");
+        let reader = blocked_in(&mut world, "s", "XREAD BLOCK 0 STREAMS s $");
+        world.wait(5000);
+        world.inject(Fault::Start(ActorId::Controller(0)));
+        world.await_recovery().unwrap();
+
+        assert_eq!(reader.take_replies(&mut world), "");
+        assert_eq!(ask_owner(&mut world, "s", "XADD s 2-0 winner ada"), "$3\r\n2-0\r\n");
+        assert!(reader.take_replies(&mut world).ends_with("ada\r\n"));
+    }
 }

@@ -7,6 +7,7 @@ mod field_expiry;
 mod hashes;
 mod multi_pop;
 pub(super) mod ranges;
+mod samples;
 mod sets;
 mod sorted_sets;
 
@@ -14,8 +15,8 @@ use keyspace::{Member, MemberUpdate, ValueKind};
 use resp::{ReplyWriter, RequestArgs, RespVersion};
 
 pub use self::multi_pop::MultiPop;
+use self::samples::random_members;
 use super::scan::{MAX_SCAN_BYTES, ScanOptions, parse_cursor};
-use crate::arg::ArgExt;
 use crate::failure::{CommandResult, SYNTAX, fail};
 use crate::long_plan::{
     LongPlan, MemberOutput, READ_MEMBER_NS, ReplyShape, Source, StoreAnswer, StoreTarget,
@@ -232,51 +233,6 @@ fn scan(txn: &mut CommandTxn, args: RequestArgs, kind: ValueKind) -> CommandResu
     txn.reply.array(count);
     txn.reply.raw(&matching);
     Ok(())
-}
-
-/// `HRANDFIELD`, `SRANDMEMBER` and `ZRANDMEMBER`.
-fn random_members(txn: &mut CommandTxn, args: RequestArgs, kind: ValueKind) -> CommandResult {
-    if kind == ValueKind::Set && args.len() > 3 {
-        return fail(SYNTAX);
-    }
-    let options = args.get(2).map(|count| parse_sample(count, args.skip(3), kind)).transpose()?;
-    let collection = txn.keys.collection(&args[1], kind)?;
-    let (wanted, format) = options.unwrap_or((1, MemberFormat::Name));
-    let repeats = wanted < 0 && !collection.is_empty();
-    let count =
-        (wanted.unsigned_abs() as usize).min(if repeats { usize::MAX } else { collection.len() });
-    match options {
-        Some(_) => format.begin(&mut txn.reply, count),
-        None if count == 0 => txn.reply.null(),
-        None => {}
-    }
-    let below = |bound| txn.random.below(bound);
-    collection
-        .sample(count, repeats, below, |member| format.write(&mut txn.reply, member, txn.meter))
-}
-
-/// The count, which is negative if members may repeat, and the format.
-fn parse_sample(
-    count: &[u8],
-    options: RequestArgs,
-    kind: ValueKind,
-) -> CommandResult<(i64, MemberFormat)> {
-    let count = count.integer()?;
-    if count == i64::MIN {
-        let bounds = format!("{} and {}", -i64::MAX, i64::MAX);
-        return fail(format!("ERR value is out of range, value must between {bounds}"));
-    }
-    let (keyword, format) = match kind {
-        ValueKind::Hash => ("withvalues", MemberFormat::WithValue),
-        _ => ("withscores", MemberFormat::WithScore),
-    };
-    match options.len() {
-        0 => Ok((count, MemberFormat::Name)),
-        1 if !options[0].is_keyword(keyword) => fail(SYNTAX),
-        1 if count.abs() > i64::MAX / 2 => fail("ERR value is out of range"),
-        1 => Ok((count, format)),
-        _ => fail(SYNTAX),
-    }
 }
 
 /// An integer of at least `least`. Anything else gets `error`.

@@ -9,10 +9,10 @@ use resp::RequestArgs;
 use self::RangeKind::{Name, Rank, Score};
 use super::{MemberFormat, OwnedMember, store, store_in, work_ns};
 use crate::arg::ArgExt;
-use crate::failure::{CommandResult, SYNTAX, fail};
+use crate::failure::{CommandFailure, CommandResult, SYNTAX, fail};
 use crate::long_plan::{
-    LongPlan, MemberInput, MemberOutput, READ_MEMBER_NS, ReplyShape, STORE_MEMBER_NS, Source,
-    StoreAnswer, StoreTarget,
+    Combination, LongPlan, MemberGap, MemberInput, MemberOutput, Operation, READ_MEMBER_NS,
+    ReplyShape, STORE_MEMBER_NS, Source, StoreAnswer, StoreTarget,
 };
 use crate::meter::RequestMeter;
 use crate::request::CommandFlag::{Fast, Grows, Read, Write};
@@ -55,6 +55,8 @@ const MAX_SINGLE_REMOVALS: usize = 500;
 const MIN_TRIMMED_MEMBERS: usize = 64;
 /// A trim's share of freeing a leaf. It is set low, since the other way is far slower, and needs room.
 const TRIM_MEMBER_NS: usize = 5;
+/// A trim may be this many times as long as other work that is not sliced, which is about the limit on a request.
+const LONGEST_TRIM_RATIO: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum RangeKind {
@@ -265,7 +267,7 @@ fn list(
     let set = txn.keys.collection(&args[1], SortedSet)?;
     let (ranks, format) = (query.ranks(&set)?, MemberFormat::with_scores_if(query.with_scores));
     if txn.meter.calls_for_slices(work_ns(&set, ranks.len(), READ_MEMBER_NS)) {
-        let input = ranks_of(&args[1], &set, [ranks], query.direction);
+        let input = ranks_of(&args[1], &set, ranks, query.direction);
         let output = MemberOutput::Reply(ReplyShape::Ranked { with_scores: query.with_scores });
         return txn.keys.go_on_in_slices(&args[1], LongPlan::Members(input, output));
     }
@@ -280,7 +282,7 @@ fn zrangestore(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let (set, mut members) = (txn.keys.collection(&args[2], SortedSet)?, Vec::new());
     let ranks = query.ranks(&set)?;
     if txn.meter.calls_for_slices(work_ns(&set, ranks.len(), STORE_MEMBER_NS)) {
-        let input = ranks_of(&args[2], &set, [ranks], Ascending);
+        let input = ranks_of(&args[2], &set, ranks, Ascending);
         return txn
             .keys
             .go_on_in_slices(&args[1], LongPlan::Members(input, store_in(&args[1], SortedSet)));
@@ -307,17 +309,44 @@ fn remove(txn: &mut CommandTxn, args: RequestArgs, kind: RangeKind) -> CommandRe
         if !txn.meter.calls_for_slices(ranks.len() * TRIM_MEMBER_NS) {
             return txn.keys.trim(key, ranks);
         }
-        // Even to free their leaves would take too long, so the other members are copied to a new set.
-        let input = ranks_of(key, &set, [0..ranks.start, ranks.end..set.len()], Ascending);
-        let (expires_at_ms, answer) =
-            (txn.keys.expiry(key)?.flatten(), StoreAnswer::Number(ranks.len()));
-        let target = StoreTarget { key: key.to_vec(), kind: SortedSet, expires_at_ms, answer };
-        return txn
-            .keys
-            .go_on_in_slices(key, LongPlan::Members(input, MemberOutput::Store(target)));
+        drop(set);
+        return trim_or_copy(txn, key, ranks);
     }
     set.for_each_in(ranks, Ascending, OwnedMember::collector(&mut members, txn.meter))?;
     txn.keys.remove_members(key, SortedSet, members.iter().map(|member| &*member.name)).map(drop)
+}
+
+/// Removes very many `ranks` for a request that may run in slices. A trim needs no room and no lock, so it is tried
+/// first. If even to free the leaves takes too long for one turn, the other members are copied to a new set.
+#[cold]
+fn trim_or_copy(txn: &mut CommandTxn, key: &[u8], ranks: Range<usize>) -> CommandResult {
+    // The plan is made first, since a request that has run out of time can read no more.
+    let expires_at_ms = txn.keys.expiry(key)?.flatten();
+    let answer = StoreAnswer::Number(ranks.len());
+    let target = StoreTarget { key: key.to_vec(), kind: SortedSet, expires_at_ms, answer };
+    let input = all_but(key, &txn.keys.collection(key, SortedSet)?, &ranks)?;
+    if !txn.meter.calls_for_slices(ranks.len() * TRIM_MEMBER_NS / LONGEST_TRIM_RATIO) {
+        match txn.keys.trim(key, ranks) {
+            Err(CommandFailure::LimitExceeded(_)) => {}
+            outcome => return outcome,
+        }
+    }
+    txn.keys.go_on_in_slices(key, LongPlan::Members(input, MemberOutput::Store(target)))
+}
+
+fn all_but(key: &[u8], set: &Collection<'_>, ranks: &Range<usize>) -> CommandResult<MemberInput> {
+    let sort_key_at = |rank: usize| {
+        let mut sort_key = (0, Vec::new());
+        set.for_each_in(rank..rank + 1, Ascending, |member| {
+            sort_key = (member.sort_key().0, member.name.to_vec());
+            Ok(())
+        })
+        .map(|()| sort_key)
+    };
+    let ends = [sort_key_at(ranks.start)?, sort_key_at(ranks.end - 1)?];
+    let gap = Some(MemberGap { ends, other_ranks: vec![ranks.end..set.len(), 0..ranks.start] });
+    let sources = vec![Source::new(key, SortedSet, set.len())];
+    Ok(MemberInput::Combination(Combination { gap, ..Combination::new(Operation::Union, sources) }))
 }
 
 /// Whether to remove so many `members` from a large set of this `length` by a trim, after which maintenance goes
@@ -326,15 +355,15 @@ pub fn is_worth_a_sweep(members: usize, length: usize) -> bool {
     members > MAX_SINGLE_REMOVALS || members > (length / 100).max(MIN_TRIMMED_MEMBERS)
 }
 
-fn ranks_of<const N: usize>(
+fn ranks_of(
     key: &[u8],
     set: &Collection<'_>,
-    ranks: [Range<usize>; N],
+    ranks: Range<usize>,
     direction: Direction,
 ) -> MemberInput {
     MemberInput::Ranks {
         source: Source::new(key, SortedSet, set.len()),
-        ranks: ranks.into(),
+        ranks: vec![ranks],
         direction,
     }
 }

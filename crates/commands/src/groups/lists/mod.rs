@@ -4,15 +4,16 @@ mod ends;
 
 use std::ops::{ControlFlow, Range};
 
-use keyspace::Direction;
+use keyspace::{Direction, ValueKind};
 use resp::RequestArgs;
 
 use super::collections::parse_at_least;
 use crate::arg::ArgExt;
-use crate::failure::{CommandResult, SYNTAX, fail};
+use crate::failure::{CommandFailure, CommandResult, SYNTAX, fail};
 use crate::list_search::search_list;
 use crate::long_plan::{
-    Finding, ListSearch, LongPlan, MemberInput, MemberOutput, READ_MEMBER_NS, ReplyShape, Source,
+    Finding, ListSearch, LongPlan, MemberInput, MemberOutput, PieceInput, READ_MEMBER_NS,
+    ReplyShape, Source, StoreAnswer, StoreTarget, byte_work_ns,
 };
 use crate::request::CommandFlag::{Fast, Grows, Read, Write};
 use crate::request::{CommandSpec, CommandTxn, data};
@@ -62,20 +63,24 @@ fn lrange(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let (first, last) = (args[2].integer()?, args[3].integer()?);
     let list = txn.keys.list(&args[1])?;
     let ranks = ranks_of(first, last, list.len());
-    if txn.meter.calls_for_slices(ranks.len() * READ_MEMBER_NS) {
-        let source = Source::new(&args[1], keyspace::ValueKind::List, list.len());
-        let input =
-            MemberInput::Ranks { source, ranks: vec![ranks], direction: Direction::Ascending };
-        return txn.keys.go_on_in_slices(
-            &args[1],
-            LongPlan::Members(input, MemberOutput::Reply(ReplyShape::Names)),
-        );
-    }
+    // Elements may be of any length, so the reply is begun, and given up if it proves long.
+    let mut work_ns = ranks.len() * READ_MEMBER_NS;
     txn.reply.array(ranks.len());
-    list.for_each(ranks, Direction::Ascending, |_, element| {
+    list.for_each(ranks.clone(), Direction::Ascending, |_, element| {
+        work_ns += byte_work_ns(element.len());
+        if txn.meter.calls_for_slices(work_ns) {
+            return Ok(ControlFlow::Break(()));
+        }
         txn.reply.bulk(element);
         txn.meter.check_reply(&txn.reply).map(ControlFlow::Continue)
-    })
+    })?;
+    if !txn.meter.calls_for_slices(work_ns) {
+        return Ok(());
+    }
+    let source = Source::new(&args[1], ValueKind::List, list.len());
+    let input = MemberInput::Ranks { source, ranks: vec![ranks], direction: Direction::Ascending };
+    txn.keys
+        .go_on_in_slices(&args[1], LongPlan::Members(input, MemberOutput::Reply(ReplyShape::Names)))
 }
 
 /// The ranks of up to `count` elements that equal `wanted`, among the first `within` from one end of the list in
@@ -107,7 +112,7 @@ fn find(
     if (found.len() == count) || (searched == ranks.len()) {
         return Ok(found);
     }
-    let source = Source::new(key, keyspace::ValueKind::List, list.len());
+    let source = Source::new(key, ValueKind::List, list.len());
     let search = ListSearch { source, wanted: wanted.to_vec(), ranks, direction, count };
     txn.keys.go_on_in_slices(key, LongPlan::Search(search))
 }
@@ -200,11 +205,26 @@ fn lrem(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     if direction == Direction::Descending {
         ranks.reverse();
     }
-    let (removed, left) = txn
-        .keys
-        .edit_list(&args[1], |list| list.remove_each(&ranks).map(|()| (ranks.len(), list.len())))?;
+    let (key, removed, mut length) = (&args[1], ranks.len(), 0);
+    let expires_at_ms = txn.keys.expiry(key)?.flatten();
+    let outcome = txn.keys.edit_list(key, |list| {
+        length = list.len();
+        list.remove_each(&ranks)
+    });
+    // Each removal may rewrite a leaf. If that is too much for one turn, the other elements are copied to a new list.
+    if matches!(outcome, Err(CommandFailure::LimitExceeded(_)))
+        && (removed < length)
+        && txn.meter.calls_for_slices(usize::MAX)
+    {
+        let (kind, answer) = (ValueKind::List, StoreAnswer::RemovedElements(removed));
+        let source = Source::new(key, kind, length);
+        let input = PieceInput::Key { source, cursor: Some(0), left_out: ranks };
+        let target = StoreTarget { key: key.to_vec(), kind, expires_at_ms, answer };
+        return txn.keys.go_on_in_slices(key, LongPlan::Pieces(input, target));
+    }
+    outcome?;
     if removed > 0 {
-        txn.name_removal("lrem", &args[1], left);
+        txn.name_removal("lrem", key, length - removed);
     }
     txn.reply.count(removed);
     Ok(())

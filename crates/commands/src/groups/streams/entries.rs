@@ -112,7 +112,10 @@ impl TrimOptions {
             if self.limit != Some(0) {
                 count = count.min(self.limit.unwrap_or(DEFAULT_LIMIT));
             }
-            count -= count % batch;
+            // The last batch may be short.
+            if count < stream.len() {
+                count -= count % batch;
+            }
         }
         if count > 0 {
             stream.trim(count)?;

@@ -86,17 +86,18 @@ fn first_of(ranks: Range<usize>, count: usize) -> Range<usize> {
     ranks.start..ranks.start + count.min(ranks.len())
 }
 
-/// About what it takes to reply with so many of a stream's entries, if they are like the first.
+/// About what it takes to reply with so many of a stream's entries, if they are like the longest of a few.
 fn reply_work_ns(stream: &Stream, ranks: &Range<usize>) -> CommandResult<usize> {
     /// Fewer entries are not worth the look.
     const FEW_ENTRIES: usize = 16;
     const ENTRY_NS: usize = 200;
     let mut entry_bytes = 0;
     if ranks.len() > FEW_ENTRIES {
-        stream.for_each(ranks.start..ranks.start + 1, Direction::Ascending, |entry| {
-            entry_bytes = entry.fields().map(|(name, value)| name.len() + value.len()).sum();
-            Ok(())
-        })?;
+        for rank in [ranks.start, ranks.start.midpoint(ranks.end), ranks.end - 1] {
+            let fields = stream.entry_at(rank)?.into_iter().flat_map(|entry| entry.fields());
+            entry_bytes =
+                entry_bytes.max(fields.map(|(name, value)| name.len() + value.len()).sum());
+        }
     }
     Ok(ranks.len() * (ENTRY_NS + byte_work_ns(entry_bytes)))
 }

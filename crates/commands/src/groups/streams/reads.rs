@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use keyspace::{Consumer, Delivery, Direction, Group, GroupChanges, StreamId};
+use keyspace::{Consumer, Delivery, Direction, Group, GroupChanges, StreamId, TxnAbort};
 use resp::{ReplyWriter, RequestArgs, RespVersion};
 
 use super::lag::StreamOutline;
@@ -27,7 +27,7 @@ pub const COMMANDS: &[CommandSpec] = &[
         .keys(KeySpec::Streams).category(Blocking).with_difference(BLOCKING_NOTE),
     data("xreadgroup", -7, &[Write], xreadgroup, "Gives a group's next entries to one of its consumers, or waits for some.")
         .keys(KeySpec::Streams).category(Blocking)
-        .with_difference("With no `COUNT`, or one of over 10,000, it returns at most 5,000 entries of a stream. Like every change to a group, it breaks a `WATCH` of the stream and invalidates cached reads of it."),
+        .with_difference("With no `COUNT`, or one of over 10,000, it returns at most 5,000 entries of a stream. In a full cluster it may return fewer than `COUNT`. Like every change to a group, it breaks a `WATCH` of the stream and invalidates cached reads of it."),
 ];
 
 /// One request has no time to make more entries pending.
@@ -206,6 +206,19 @@ fn xreadgroup(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     if request.count > MAX_GROUP_READ_ENTRIES {
         request.count = UNCOUNTED_GROUP_READ_ENTRIES;
     }
+    let attempt = txn.keys.observers.blocked.attempt.as_ref();
+    request.count = attempt.and_then(|it| it.most_entries).unwrap_or(request.count);
+    let outcome = read_for_group(txn, &request);
+    // Workers delete only what they have read. So in a full lane they get as many entries as it has room for.
+    if let Err(CommandFailure::Abort(TxnAbort::Full)) = outcome
+        && let Some(attempt) = &mut txn.keys.observers.blocked.attempt
+    {
+        attempt.fewer_entries = (request.count > 1).then(|| request.count.div_ceil(4));
+    }
+    outcome
+}
+
+fn read_for_group(txn: &mut CommandTxn, request: &ReadRequest) -> CommandResult {
     let (group_name, consumer_name) =
         request.reader.ok_or("ERR Missing GROUP option for XREADGROUP")?;
     let mut history_ids = Vec::new();
@@ -225,7 +238,7 @@ fn xreadgroup(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
             let group = named_group(stream, key, group_name, NO_GROUP_CONTEXT)?;
             let (consumer, is_new) = seen_consumer(stream, &group, consumer_name, now_ms)?;
             let changes = GroupChanges::new(&group);
-            let mut read = GroupRead { request: &request, key, group, consumer, changes, now_ms };
+            let mut read = GroupRead { request, key, group, consumer, changes, now_ms };
             let is_served = match history_id {
                 Some(id) => read.give_again(stream, id, &mut txn.reply).map(|()| true)?,
                 None => read.give_new(stream, &mut txn.reply)?,
