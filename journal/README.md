@@ -559,6 +559,12 @@ What was decided.
 - [1266 A switch outlasts the source's timeout](1266-a-switch-outlasts-the-sources-timeout.md). `cut-over` always failed if its comparison outlasted the source's `timeout`, so it now connects again.
 - [1267 Keys are copied in place of a command](1267-keys-are-copied-in-place-of-a-command.md). One command on a large value stopped an import, so a command that a lane refuses now has its keys copied from the master.
 - [1268 A range of names among different scores](1268-a-range-of-names-among-different-scores.md). `ZREMRANGEBYLEX` removed other members than at the source, so a name is now sought over the ranks, and an import copies such a set.
+- [1271 A fence that Sentinel has saved](1271-a-fence-that-sentinel-has-saved.md). `go-back` left an unsaved fence in a file that Sentinel had rewritten, so it now saves wherever somebody else may have.
+- [1272 A stranger at a replica's address](1272-a-stranger-at-a-replicas-address.md). The nodes fenced an unrelated Redis that had got a retired replica's address, so an address alone no longer makes a server ours.
+- [1273 Replacing a kept copy takes a flag](1273-replacing-a-kept-copy-takes-a-flag.md). Any run of `import` replaced a kept copy with a restarted master's keys, so that now takes `--replace-copy`.
+- [1274 A count of evictions can be reset](1274-a-count-of-evictions-can-be-reset.md). `CONFIG RESETSTAT` cancelled the resend after an eviction, so the sender now voids the logs itself.
+- [1275 Rules that are added to a fenced user](1275-rules-that-are-added-to-a-fenced-user.md). A pattern that was added to a fenced user replaced its kept rules, so the two are now joined.
+- [1276 Opening a source after the move has ended](1276-opening-a-source-after-the-move-has-ended.md). After `--finish`, `go-back --from` opens the source while Stripewell serves, and we have kept that.
 
 ## Stored formats and upgrades
 
@@ -613,9 +619,9 @@ What was decided.
 - [1156 A scrub vouched for pages that it had skipped](1156-a-scrub-vouched-for-pages-that-it-had-skipped.md). `scrub` now begins again if any node took its lanes back during the round.
 - [1160 accept-loss found no loss when there was no map](1160-accept-loss-found-no-loss-when-there-was-no-map.md). `accept-loss` now fails while no controller has the map.
 - [1161 A restarted controller forgot which loss had been listed](1161-a-restarted-controller-forgot-which-loss-had-been-listed.md). A controller that has not seen a loss begin now assumes that a shorter list was shown, so a command with no `--list` shows the new list and refuses.
-- [1163 An interrupted flush held up every later reshape](1163-an-interrupted-flush-held-up-every-later-reshape.md). A finished flush or restore whose command has gone now leaves the map when a reshape has waited 5 s for it.
+- [1163 An interrupted flush held up every later reshape](1163-an-interrupted-flush-held-up-every-later-reshape.md). A finished flush or restore whose command has gone now stays in the map beside a reshape, and holds nothing up.
 - [1168 A server with a wrong name was given keys](1168-a-server-with-a-wrong-name-was-given-keys.md). A new node now joins only if the controller can look its name up, and no member that is heard has its address for clients.
-- [1169 A server ignored its advertised name for the peers' port](1169-a-server-ignored-its-advertised-name-for-the-peers-port.md). Peers now dial `--advertise-host` unless that name stands for another address, and a node refuses a certificate that lacks what its peers dial.
+- [1169 A server ignored its advertised name for the peers' port](1169-a-server-ignored-its-advertised-name-for-the-peers-port.md). Peers now dial `--advertise-host` if that name stands for their address, and a node refuses a certificate that lacks what its peers dial.
 - [1170 A server's defaults overrode its nodes' settings](1170-a-servers-defaults-overrode-its-nodes-settings.md). `stripewell server` now reads what its nodes have been given, and passes them a default only where they have nothing.
 - [1175 accept-loss gave up the lanes of a node that was running](1175-accept-loss-gave-up-the-lanes-of-a-node-that-was-running.md). `accept-loss` and `restore --lost` now call each node that the operator says has stopped, and refuse if it answers.
 - [1176 Three suspected losses that are still there](1176-three-suspected-losses-that-are-still-there.md). A tester showed three losses that the journal had suspected: one is an open bug, and no check can prevent the other two.

@@ -3,7 +3,7 @@
 use cluster::*;
 use stripewell_controller::*;
 
-use crate::loss::requests;
+use crate::loss::{default_consent, requests};
 use crate::rig::ProcessState::Killed;
 use crate::rig::*;
 
@@ -26,14 +26,25 @@ fn each_setting_of_the_backup_changes_if_it_is_given_and_stays_if_it_is_not() {
     }
 }
 
-/// What a command with `--silent-nodes-are-stopped` and no `--list` would agree to.
-fn default_consent(cluster: &mut TestCluster) -> LossList {
-    match cluster.admin_request(AdminRequest::ListLoss) {
-        AdminReply::LossListed { list, shown, closed_nodes, .. } => {
-            list.by_default(shown.as_deref(), &closed_nodes)
-        }
-        reply => panic!("{reply:?}"),
-    }
+fn first_stripes_holders_first(cluster: &TestCluster) -> Vec<usize> {
+    let holders = Vec::from_iter(cluster.map().stripes[0].nodes());
+    let mut nodes = Vec::from_iter(0..cluster.nodes.len());
+    nodes.sort_by_key(|&node| !holders.contains(&NodeId(node as u64)));
+    nodes
+}
+
+#[test]
+#[should_panic(expected = "more than was listed")]
+fn known_bug_a_controller_that_a_listing_did_not_reach_agrees_to_a_longer_list() {
+    let mut cluster = TestCluster::of(12);
+    let victims = first_stripes_holders_first(&cluster);
+    cluster.set(victims[..3].iter().copied(), Killed);
+    cluster.run(ms(5000));
+    let listed = cluster.list_loss().slots;
+    cluster.set([victims[3]], Killed);
+    cluster.run(ms(5000));
+    let agreed = default_consent(&mut cluster).slots;
+    assert!(agreed.iter().all(|it| listed.contains(it)), "it agrees to more than was listed");
 }
 
 #[test]
@@ -41,9 +52,7 @@ fn a_controller_that_may_have_forgotten_a_list_lets_nothing_be_given_up_without_
     // With seven of twelve gone, the loss cannot even be stored.
     for first_deaths in [3, 7] {
         let mut cluster = TestCluster::of(12);
-        let holders = Vec::from_iter(cluster.map().stripes[0].placed().map(|(_, it)| it.node));
-        let mut victims = Vec::from_iter(0..12);
-        victims.sort_by_key(|&node| !holders.contains(&NodeId(node as u64)));
+        let victims = first_stripes_holders_first(&cluster);
         cluster.set(victims[..first_deaths].iter().copied(), Killed);
         cluster.run(ms(5000));
         let first = cluster.list_loss();
@@ -107,9 +116,8 @@ fn a_finished_flush_whose_command_has_gone_holds_no_reshape_up() {
 
     let request = AdminRequest::Reshape { code: Some(ErasureCode { k: 5, m: 2 }), stripes: None };
     assert_eq!(cluster.admin_request(request), AdminReply::Done);
-    assert!(cluster.map().settings.restore.is_some(), "a command may be about to see its end");
     cluster.until("the reshape to begin", |it| it.map().stripes.len() > map.stripes.len());
-    assert_eq!(cluster.map().settings.restore, None);
+    assert!(cluster.map().settings.restore.is_some(), "a second run of its command must find it");
 }
 
 #[test]
