@@ -25,6 +25,6 @@ A client that closes with an earlier reply unread sends a reset, and the node us
 |Probe only libraries that close after a timeout.|Older libraries give no name.|
 |Read the request's age from TCP's timestamps.|A packet that is sent again gets a new timestamp.|
 
-**Cost.** Each client costs one `getsockopt` a period, and an idle one two small packets. The period grows by a second for each 1,000 clients. An outage that falls between two keepalives is no longer caught. In return, the first write after a silence no longer waits for a probe. These costs are reasoned, not measured.
+**Cost.** Each client costs one `getsockopt` a second, and an idle one two small packets. An outage that falls between two keepalives is no longer caught. In return, the first write after a silence no longer waits for a probe. These costs are reasoned, not measured.
 
 **Tests.** `a_client_may_idle_write_and_close_without_reading`, `a_write_that_waits_is_dropped_only_if_its_client_has_waited_too_before_it_closes` and `a_broken_connection_still_writes_but_pops_nothing`. The tests of late writes in `hangups.rs` now lose packets, where they only slept.

@@ -99,7 +99,7 @@ pub use pubsub::{
     InterestChange, KEYEVENT_PREFIX, Message, MessageOrigin, PubSubAction, Subscriptions,
     TopicKind, TopicMatch, TopicName, TopicTable,
 };
-pub use resends::{AbandonedWrites, AppliedWrites};
+pub use resends::{AbandonedWrites, AppliedWrites, MIN_PATIENCE};
 pub use route::{Route, route};
 pub use screening::ScreeningResult;
 pub use settings::{CommandSettings, MAX_REQUEST_BYTES, REDIS_VERSION, RequestLimits};

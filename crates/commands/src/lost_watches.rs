@@ -109,6 +109,7 @@ pub struct LostWatches {
     /// The lanes whose bytes have marks of watches that are no longer open.
     outdated: BTreeSet<LaneId>,
     answered: BTreeMap<ClientId, AnsweredMarks>,
+    has_new_answer: bool,
 }
 
 /// The watches of one generation of a lane.
@@ -212,6 +213,12 @@ impl LostWatches {
         self.answered.keys().copied().collect()
     }
 
+    /// Whether an `EXEC` with a mark has run since the last call.
+    #[inline]
+    pub fn take_new_answer(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_answer)
+    }
+
     pub(crate) fn awaits_receipt(&self, client: ClientId) -> bool {
         self.answered.contains_key(&client)
     }
@@ -233,6 +240,7 @@ impl LostWatches {
     /// An `EXEC` has ended the client's watches. Their marks stay until it has the reply.
     pub(crate) fn handle_exec(&mut self, client: ClientId, own: SessionMarks) {
         for (slot, mark) in own.by_slot {
+            self.has_new_answer = true;
             if let Some(earlier) = self.answered.entry(client).or_default().later.insert(slot, mark)
             {
                 self.end(earlier, &SessionMarks::default());

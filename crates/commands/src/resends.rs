@@ -23,6 +23,10 @@ const MAX_ANSWERED_WRITES: usize = 1 << 12;
 const ABANDONED_WRITE_LIFETIME_S: u8 = 5;
 /// redis-py sends the requests again one at a time, and each may time out in its turn.
 const SLOWLY_RESENT_WRITE_LIFETIME_S: u8 = 60;
+/// A client that hangs up this long after its last request has waited for the reply, and given up.
+pub const MIN_PATIENCE: Duration = Duration::from_millis(200);
+/// One that hangs up sooner has not timed out. It sends its requests again at once, if at all.
+const CANCELLED_WRITE_LIFETIME_S: u8 = 2;
 /// A client may have timed out on a reply that took this long, even though the reply was sent.
 const SLOW_REPLY_TIME: Duration = Duration::from_millis(500);
 /// The reset of such a client follows the reply within this time.
@@ -64,6 +68,9 @@ pub struct AppliedWrites {
     /// A client times its pipeline from its last byte, and may have sent the first long before.
     waiting_since: MonoTime,
     answered_at: MonoTime,
+    hung_up_at: Option<MonoTime>,
+    /// The slots in which a write of the latest piece has been refused as a repeat, in ascending order.
+    refused_slots: Vec<HashSlot>,
 }
 
 impl AppliedWrites {
@@ -95,9 +102,33 @@ impl AppliedWrites {
             self.piece = self.piece.wrapping_add(1);
             self.piece_bytes = 0;
             self.has_counted = false;
+            self.refused_slots = Vec::new();
         }
         self.waiting_since = now;
         self.piece_bytes += bytes;
+    }
+
+    /// The client has hung up, and nothing shows that its requests were held up before they were read.
+    pub fn handle_hangup(&mut self, now: MonoTime) {
+        self.hung_up_at = Some(now);
+    }
+
+    /// A write of this connection has been refused as a repeat.
+    pub fn handle_refused_repeat(&mut self, slot: HashSlot) {
+        if let Err(index) = self.refused_slots.binary_search(&slot) {
+            self.refused_slots.insert(index, slot);
+        }
+    }
+
+    /// Whether the latest piece has had such a refusal.
+    #[inline]
+    pub fn has_refused_repeat(&self) -> bool {
+        !self.refused_slots.is_empty()
+    }
+
+    /// Whether it has had one in `slot`.
+    pub fn has_refused_repeat_in(&self, slot: HashSlot) -> bool {
+        self.refused_slots.binary_search(&slot).is_ok()
     }
 
     /// A request is slow by design: it blocks, is paused, or runs in slices.
@@ -211,8 +242,11 @@ impl AbandonedWrites {
 
     /// A connection ends before its pipeline has been answered.
     pub fn take_over(&mut self, applied: &mut AppliedWrites) {
+        let is_cancelled =
+            applied.hung_up_at.is_some_and(|at| at < applied.waiting_since + MIN_PATIENCE);
         let seconds_left = match applied.library() {
             None => return,
+            Some(_) if is_cancelled => CANCELLED_WRITE_LIFETIME_S,
             Some(ResendingLibrary::RedisPy) => SLOWLY_RESENT_WRITE_LIFETIME_S,
             Some(_) => ABANDONED_WRITE_LIFETIME_S,
         };

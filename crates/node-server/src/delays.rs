@@ -17,12 +17,12 @@ use crate::tcp::tcp_info;
 
 /// A connection that ends sooner costs no system call.
 const FIRST_LOOK_DELAY: Duration = Duration::from_millis(500);
-/// Keepalives are a second apart, and a second more for each so many clients, which bounds their cost.
-const CLIENTS_PER_SECOND_OF_PERIOD: usize = 1000;
-/// The most unanswered keepalives that Linux allows before it closes the connection.
-const MAX_KEEPALIVES: u32 = 127;
+/// No outage that outlasts the guide's timeout can fall between two keepalives.
+const KEEPALIVE_PERIOD: Duration = Duration::from_secs(1);
+/// The kernel drops a client that has been out of reach for this long. One that only listens would not notice.
+const MAX_OUTAGE: Duration = Duration::from_secs(3600);
 /// How late the kernel may send a keepalive: an eighth of its period, by the grain of its timers.
-const KEEPALIVE_SLACK_DIVISOR: u32 = 8;
+const KEEPALIVE_SLACK: Duration = Duration::from_millis(125);
 const ANSWER_SLACK: Duration = Duration::from_millis(30);
 /// Linux waits no longer than this to send a lost packet again.
 const MAX_RESEND_DELAY: Duration = Duration::from_secs(120);
@@ -32,8 +32,7 @@ const MAX_RESEND_DELAY: Duration = Duration::from_secs(120);
 pub struct Look {
     due_at: MonoTime,
     pub token: Token,
-    /// How far apart its keepalives are, once they have been turned on.
-    period: Option<Duration>,
+    is_first: bool,
 }
 
 /// Watches the paths to all clients.
@@ -44,7 +43,7 @@ pub struct PathWatch {
 
 impl PathWatch {
     pub fn add(&mut self, token: Token, now: MonoTime) {
-        self.looks.push(Reverse(Look { due_at: now + FIRST_LOOK_DELAY, token, period: None }));
+        self.looks.push(Reverse(Look { due_at: now + FIRST_LOOK_DELAY, token, is_first: true }));
     }
 
     /// Takes a look that is due. Its connection is watched no further unless it is passed to [`Self::look`].
@@ -56,21 +55,16 @@ impl PathWatch {
     }
 
     /// If the path is broken, returns until when a request that it has held up may arrive.
-    pub fn look(
-        &mut self,
-        look: Look,
-        socket: BorrowedFd<'_>,
-        clients: usize,
-        now: MonoTime,
-    ) -> Option<MonoTime> {
-        let period = look.period.unwrap_or_else(|| start_keepalives(socket, clients));
+    pub fn look(&mut self, look: Look, socket: BorrowedFd<'_>, now: MonoTime) -> Option<MonoTime> {
+        if look.is_first {
+            _ = start_keepalives(socket);
+        }
         let info = tcp_info(&socket).ok()?;
         let silence = Duration::from_millis(info.tcpi_last_ack_recv.into());
         let round_trip = Duration::from_micros(info.tcpi_rtt.into());
-        let overdue_after =
-            period + period / KEEPALIVE_SLACK_DIVISOR + 2 * round_trip + ANSWER_SLACK;
-        let due_at = now + overdue_after.checked_sub(silence).unwrap_or(period);
-        self.looks.push(Reverse(Look { due_at, period: Some(period), ..look }));
+        let overdue_after = KEEPALIVE_PERIOD + KEEPALIVE_SLACK + 2 * round_trip + ANSWER_SLACK;
+        let due_at = now + overdue_after.checked_sub(silence).unwrap_or(KEEPALIVE_PERIOD);
+        self.looks.push(Reverse(Look { due_at, is_first: false, ..look }));
 
         let is_keepalive_lost = (info.tcpi_probes > 0) && (silence >= overdue_after);
         let is_reply_lost = info.tcpi_retransmits > 0;
@@ -85,13 +79,14 @@ impl PathWatch {
     }
 }
 
-/// Returns their period. If the kernel refuses them, only lost replies show a broken path.
-fn start_keepalives(socket: BorrowedFd<'_>, clients: usize) -> Duration {
-    let period = Duration::from_secs(1 + (clients / CLIENTS_PER_SECOND_OF_PERIOD) as u64);
-    let keepalive =
-        TcpKeepalive::new().with_time(period).with_interval(period).with_retries(MAX_KEEPALIVES);
-    let _ = SockRef::from(&socket).set_tcp_keepalive(&keepalive);
-    period
+/// If the kernel refuses them, only lost replies show a broken path.
+fn start_keepalives(socket: BorrowedFd<'_>) -> std::io::Result<()> {
+    let socket = SockRef::from(&socket);
+    // This takes the place of the count of unanswered keepalives, which cannot pass 127.
+    socket.set_tcp_user_timeout(Some(MAX_OUTAGE))?;
+    socket.set_tcp_keepalive(
+        &TcpKeepalive::new().with_time(KEEPALIVE_PERIOD).with_interval(KEEPALIVE_PERIOD),
+    )
 }
 
 /// Whether a client that has just been seen to hang up had waited after its last request. The node may have been
@@ -103,4 +98,28 @@ pub fn has_waited_before_hangup(socket: BorrowedFd<'_>, is_reset: bool) -> bool 
         let waited_ms = info.tcpi_last_data_recv.saturating_sub(hangup_age_ms);
         Duration::from_millis(waited_ms.into()) >= MIN_PATIENCE
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{TcpListener, TcpStream};
+    use std::os::fd::AsFd;
+
+    use super::*;
+
+    #[test]
+    fn a_client_in_a_crowd_is_tested_every_second_and_outlasts_a_long_outage() -> std::io::Result<()>
+    {
+        let listener = TcpListener::bind("127.0.0.1:0")?;
+        let stream = TcpStream::connect(listener.local_addr()?)?;
+        let (mut paths, now) = (PathWatch::default(), MonoTime::default() + FIRST_LOOK_DELAY);
+        (0..10_000).for_each(|number| paths.add(Token(number), MonoTime::default()));
+        let look = paths.next_due(now).unwrap();
+        assert_eq!(paths.look(look, stream.as_fd(), now), None);
+
+        let socket = SockRef::from(&stream);
+        assert_eq!(socket.tcp_keepalive_time()?, Duration::from_secs(1));
+        assert!(socket.tcp_user_timeout()? > Some(Duration::from_secs(600)));
+        Ok(())
+    }
 }

@@ -44,8 +44,10 @@ const PEER_SESSION_BYTES: usize = 8 << 10;
 
 /// How many clients of the read queue are prefetched together.
 const PREFETCHED_CLIENTS: usize = 8;
-/// Each look at the path to a client is a system call.
-const MAX_LOOKS_PER_TURN: usize = 256;
+/// Each look at the path to a client is a system call, so a turn takes only this share of the clients. Even an
+/// idle node has more turns than that in a second.
+const TURNS_PER_ROUND_OF_LOOKS: usize = 8;
+const MIN_LOOKS_PER_TURN: usize = 256;
 
 /// The queues in which authenticated connections wait to be read.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -197,6 +199,9 @@ impl SocketTable {
             node.handle_hangup(id, now);
             if is_reset {
                 node.handle_reset(id, now);
+                if let Some(bytes) = self.unacknowledged_bytes(id) {
+                    node.handle_last_receipt(id, bytes);
+                }
             }
         }
         while let Some(token) = self.gone.pop() {
@@ -262,10 +267,7 @@ impl SocketTable {
             self.probe(id, probe, node);
         }
         while let Some(id) = node.poll_wanted_receipt() {
-            let connection = self.tokens.get(&id).and_then(|token| self.connections.get(token));
-            if let Some(Ok(bytes)) =
-                connection.map(|it| tcp::unacknowledged_bytes(it.channel.socket()))
-            {
+            if let Some(bytes) = self.unacknowledged_bytes(id) {
                 node.handle_receipt(id, bytes);
             }
         }
@@ -306,16 +308,19 @@ impl SocketTable {
         });
     }
 
+    fn unacknowledged_bytes(&self, id: ConnId) -> Option<u64> {
+        let connection = self.connections.get(self.tokens.get(&id)?)?;
+        tcp::unacknowledged_bytes(connection.channel.socket()).ok()
+    }
+
     /// Tells the node of the clients to which the path is broken.
     #[inline]
     pub fn watch_paths(&mut self, node: &mut Node, now: MonoTime) {
-        for _ in 0..MAX_LOOKS_PER_TURN {
+        for _ in 0..MIN_LOOKS_PER_TURN.max(self.tokens.len() / TURNS_PER_ROUND_OF_LOOKS) {
             let Some(look) = self.paths.next_due(now) else { return };
-            let clients = self.tokens.len().saturating_sub(self.peers.len());
             if let Some(connection) = self.connections.get(&look.token)
                 && let Some(id) = connection.open()
-                && let Some(until) =
-                    self.paths.look(look, connection.channel.socket(), clients, now)
+                && let Some(until) = self.paths.look(look, connection.channel.socket(), now)
             {
                 node.handle_delay(id, until);
             }

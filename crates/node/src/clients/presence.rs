@@ -14,9 +14,8 @@ use std::time::Duration;
 
 use cluster::MonoTime;
 use cluster::timeouts::REQUEST_HOLD_TIMEOUT;
+pub use commands::MIN_PATIENCE;
 
-/// A client that hangs up this long after its last request has waited for the reply, and given up.
-pub const MIN_PATIENCE: Duration = Duration::from_millis(200);
 /// What the two kernels may take over a probe, besides two round trips.
 const ACKNOWLEDGE_SLACK: Duration = Duration::from_micros(200);
 const URGENT_BYTE_SLACK: Duration = Duration::from_millis(20);
@@ -104,9 +103,10 @@ impl Presence {
         }
     }
 
-    /// `has_waiting_request` says whether a complete request has yet to run.
-    pub fn handle_hangup(&mut self, has_waiting_request: bool, now: MonoTime) {
-        let has_waited = has_waiting_request && (now - self.heard_at >= MIN_PATIENCE);
+    /// If a complete request has yet to run, `unanswered_since` is when the oldest unanswered one arrived.
+    pub fn handle_hangup(&mut self, unanswered_since: Option<MonoTime>, now: MonoTime) {
+        let has_waited =
+            unanswered_since.is_some_and(|since| now - since.min(self.heard_at) >= MIN_PATIENCE);
         if has_waited || now < self.suspect_until {
             self.may_have_given_up = true;
             self.state = State::InDoubt(Probe::UrgentByte);
@@ -173,7 +173,7 @@ mod tests {
         assert!(presence.is_in_doubt(arrival + ROUND_TRIP));
         assert!(!presence.is_in_doubt(arrival + 3 * ROUND_TRIP));
 
-        presence.handle_hangup(true, arrival + ROUND_TRIP);
+        presence.handle_hangup(Some(arrival), arrival + ROUND_TRIP);
         assert!(presence.is_in_doubt(arrival + 3 * ROUND_TRIP));
         assert_eq!(presence.request_probe(), Some(Probe::UrgentByte));
     }
@@ -194,7 +194,7 @@ mod tests {
     fn a_hangup_after_a_silence_raises_doubt_only_if_a_request_has_waited_through_it() {
         for has_waiting_request in [false, true] {
             let (mut presence, later) = (Presence::new(MonoTime(0)), MonoTime(5_000_000));
-            presence.handle_hangup(has_waiting_request, later);
+            presence.handle_hangup(has_waiting_request.then_some(later), later);
             presence.handle_input(later);
             assert_eq!(presence.is_in_doubt(later), has_waiting_request);
         }

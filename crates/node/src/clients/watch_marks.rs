@@ -13,9 +13,16 @@ pub struct Receipt {
     written_bytes: u64,
     /// How many must have been acknowledged, if any are awaited.
     awaited_bytes: Option<u64>,
+    /// How many cover the reply to the latest `EXEC` with a mark.
+    latest_exec_bytes: u64,
 }
 
 impl Receipt {
+    /// An `EXEC` with a mark has run, and so many bytes of replies have yet to be written.
+    pub fn handle_exec(&mut self, unwritten_bytes: usize) {
+        self.latest_exec_bytes = self.written_bytes + unwritten_bytes as u64;
+    }
+
     #[inline]
     pub fn handle_written(&mut self, bytes: usize) {
         self.written_bytes += bytes as u64;
@@ -49,7 +56,7 @@ impl ClientConns {
         for client in self.runner.engine.lost_watches().answered_clients() {
             let conn = self.conn_ids[&client];
             let client_conn = self.conns.get(&conn).expect("a client has its connection");
-            if client_conn.is_broken {
+            if client_conn.broken_at.is_some() {
                 continue;
             }
             if can_ask && client_conn.receipt.awaited_bytes.is_some() {
@@ -79,6 +86,15 @@ impl ClientConns {
         let client = client_conn.pipeline.client;
         let has_later_marks = self.runner.engine.lost_watches().handle_receipt(client);
         receipt.awaited_bytes = has_later_marks.then_some(all_bytes);
+    }
+
+    /// A connection that has been reset loses no mark whose reply had arrived.
+    pub fn handle_last_receipt(&mut self, conn: ConnId, unacknowledged_bytes: u64) {
+        let Some(client_conn) = self.conns.get(&conn) else { return };
+        let receipt = &client_conn.receipt;
+        if receipt.written_bytes.saturating_sub(unacknowledged_bytes) >= receipt.latest_exec_bytes {
+            while self.runner.engine.lost_watches().handle_receipt(client_conn.pipeline.client) {}
+        }
     }
 
     #[inline(never)]

@@ -198,6 +198,28 @@ fn a_watch_counts_as_lost_if_a_reset_takes_the_reply_to_its_exec() -> Result<()>
     Ok(())
 }
 
+#[test]
+fn a_reset_loses_no_watch_whose_exec_has_been_answered() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let mut client = RawClient::connect(cluster.address(0))?;
+    let key = client.own_key()?;
+    for round in 0..10 {
+        let mut program = RawClient::connect(cluster.address(0))?;
+        if round % 2 == 0 {
+            assert_eq!(program.call(&["watch", &key])?, "OK");
+        }
+        assert_eq!(program.call(&["multi"])?, "OK");
+        assert_eq!(program.call(&["set", &key, "v"])?, "QUEUED");
+        assert_eq!(program.exchange(b"exec\r\n")?.escape_ascii().to_string(), r"*1\r\n+OK\r\n");
+        // This request acknowledges that reply.
+        assert_eq!(program.call(&["ping"])?, "PONG");
+        SockRef::from(&program.stream).set_linger(Some(Duration::ZERO))?;
+        drop(program);
+        await_only_client(&mut client)?;
+    }
+    Ok(())
+}
+
 /// Has a socket lose every packet that carries data, and keep bare acknowledgements.
 fn lose_replies(socket: &TcpStream) -> Result<()> {
     use libc::{BPF_ABS, BPF_ALU, BPF_B, BPF_JGT, BPF_JMP, BPF_LD, BPF_LEN, BPF_MISC, BPF_RET};

@@ -89,6 +89,32 @@ fn a_transaction_whose_message_may_yet_be_sent_is_not_called_refused() {
 }
 
 #[test]
+fn the_writes_of_a_broken_connection_outlast_no_pause() {
+    let mut world = calm_cluster();
+    let [writer, other] = [(); 2].map(|()| connect(&mut world, "any"));
+    assert_eq!(exchange(&mut world, other, "CLIENT PAUSE 600 WRITE", 10), "+OK");
+    let key = format!("{{{}}}a", world.key_at(0));
+    writer.send_pipeline(&mut world, [vec!["PING"], vec!["SET", &key, "old"]].into_iter());
+    world.wait(100);
+    writer.hang_up(&mut world);
+    world.wait(1000);
+    assert_eq!(exchange(&mut world, other, "EXISTS @a", 50), ":0");
+}
+
+#[test]
+fn a_client_that_sends_until_it_closes_has_still_waited_for_its_oldest_request() {
+    let mut world = calm_cluster();
+    let [writer, other] = [(); 2].map(|()| connect(&mut world, "any"));
+    hold_requests(&mut world);
+    for _ in 0..60 {
+        exchange(&mut world, writer, "SET @a old", 10);
+    }
+    writer.hang_up(&mut world);
+    world.wait(2000);
+    assert_eq!(exchange(&mut world, other, "EXISTS @a", 50), ":0");
+}
+
+#[test]
 fn valkey_go_gets_a_transactions_ask_as_its_commands_are_queued() {
     const TRANSACTION: &str = "MULTI; GET @a; INCR @a; EXEC";
     let mut world = calm_cluster();

@@ -111,6 +111,21 @@ fn no_write_of_a_repeated_pipeline_undoes_a_later_one_that_is_refused() {
     }
 }
 
+#[test]
+fn a_cancelled_pipeline_is_soon_forgotten_and_makes_no_other_run_by_half() {
+    for (pause_ms, replies, list) in [(100, "-UNCERTAIN -UNCERTAIN", "old"), (2500, ":1 :1", "new")]
+    {
+        let mut world = calm_cluster();
+        let [first, second] = [(); 2].map(|()| connect(&mut world, "redis-py"));
+        assert_eq!(exchange(&mut world, second, "RPUSH @a first", 50), ":1");
+        exchange(&mut world, first, "DEL @a; RPUSH @a old", 0);
+        first.hang_up(&mut world);
+        world.wait(pause_ms);
+        assert_eq!(exchange(&mut world, second, "DEL @a; RPUSH @a new", 50), replies);
+        assert_eq!(exchange(&mut world, second, "LRANGE @a 0 9", 50), format!("*1 $3 {list}"));
+    }
+}
+
 /// redis-py writes a long pipeline in pieces, and a node may answer each before the next comes.
 #[test]
 fn the_earlier_pieces_of_a_pipeline_are_refused_only_if_its_repeat_begins_with_them() {
