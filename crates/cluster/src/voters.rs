@@ -132,6 +132,19 @@ fn count_places(map: &ClusterMap) -> BTreeMap<NodeId, usize> {
 }
 
 impl ClusterMap {
+    /// Whether the `missing` members may have a later version of release 0.1.0, and some stripe cannot do without them.
+    ///
+    /// That release held no vote, so a majority may never have seen its last version. Once the majority has gone on,
+    /// those who have seen it are turned away (`journal/1408`). Only a converted member has its socket for a vote id.
+    pub fn may_have_unvoted_successor(&self, missing: &BTreeSet<NodeId>) -> bool {
+        let mut profiles = self.members.values().map(|member| &member.profile);
+        profiles.all(|it| it.vote_id == it.socket_id)
+            && self.stripes_with_ids().any(|(_, stripe)| {
+                let away = stripe.placed().filter(|(_, it)| it.whole && missing.contains(&it.node));
+                away.count() > stripe.code.m.into()
+            })
+    }
+
     /// The members that may be running out of reach, since none of these `processes` has their socket.
     pub fn unaccounted_members<'a>(
         &self,

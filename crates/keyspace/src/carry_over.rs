@@ -4,6 +4,7 @@
 use compression::{Dictionary, DictionaryId};
 
 use crate::block::DictionarySlot;
+use crate::compressor::TrainedDictionary;
 use crate::dictionaries::DictionaryEntry;
 use crate::memory::TxnAbort;
 use crate::operations::Keyspace;
@@ -43,9 +44,45 @@ impl Keyspace<'_> {
     /// Compresses later writes with `dictionary`, whose age starts now. Nothing changes if the lane
     /// has no key, or no slot or room for another dictionary.
     pub fn use_dictionary(&mut self, dictionary: &Dictionary) -> Result<(), TxnAbort> {
+        self.activate(dictionary, None)
+    }
+
+    /// The active dictionary, if a copy in each of so many `lanes` would take less than compression saves here.
+    pub fn dictionary_to_pass_on(
+        &mut self,
+        lanes: usize,
+    ) -> Result<Option<TrainedDictionary>, TxnAbort> {
+        let saved_bytes = self.usage()?.saved_bytes;
+        let Some(slot) = self.open()?.heap.header.compression.active_slot() else {
+            return Ok(None);
+        };
+        let entry = DictionaryEntry::read(self.memory, slot)?;
+        if saved_bytes <= u64::from(entry.block().size()) * lanes as u64 {
+            return Ok(None);
+        }
+        let dictionary = entry.load(self.memory)?;
+        Ok(Some(TrainedDictionary { dictionary, trained_ms: entry.trained_ms }))
+    }
+
+    /// Takes up another lane's dictionary with its age, unless this lane has an active one. Returns false if
+    /// that must wait for the lane's first key.
+    pub fn inherit_dictionary(&mut self, inherited: &TrainedDictionary) -> Result<bool, TxnAbort> {
+        let header = self.open()?.heap.header;
+        if header.compression.active_slot().is_none() {
+            self.activate(&inherited.dictionary, Some(inherited.trained_ms))?;
+        }
+        Ok(header.keys > 0)
+    }
+
+    fn activate(
+        &mut self,
+        dictionary: &Dictionary,
+        trained_ms: Option<u64>,
+    ) -> Result<(), TxnAbort> {
         self.with_table(|table| {
+            let trained_ms = trained_ms.unwrap_or(table.now_ms);
             if table.heap.header.keys > 0
-                && let Some(slot) = table.heap.add_dictionary(dictionary, table.now_ms)?
+                && let Some(slot) = table.heap.add_dictionary(dictionary, trained_ms)?
             {
                 table.heap.header.compression.set_active(Some(slot));
             }

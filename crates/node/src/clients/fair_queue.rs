@@ -55,6 +55,8 @@ pub struct VirtualTime(u64);
 #[derive(Default)]
 pub struct FairQueue {
     now: VirtualTime,
+    /// The time that has yet to advance the clock. Beside thousands of connections, a run is worth under a microsecond.
+    remainder_us: u64,
     queue: BinaryHeap<Reverse<QueuedConn>>,
 }
 
@@ -78,7 +80,9 @@ impl FairQueue {
     /// Charges a connection for a run. A connection earns no credit for having been idle.
     pub fn charge(&mut self, charged: &mut VirtualTime, took_us: u64) {
         charged.0 = self.now.max(*charged).0 + took_us;
-        self.now.0 += took_us / (self.queue.len() as u64 + 1);
+        let (total_us, sharers) = (self.remainder_us + took_us, self.queue.len() as u64 + 1);
+        self.now.0 += total_us / sharers;
+        self.remainder_us = total_us % sharers;
     }
 
     pub fn push(&mut self, conn: ConnId, charged: VirtualTime, expected_us: u64) {

@@ -52,6 +52,10 @@ impl Holding {
         account
     }
 
+    pub fn state_file_bytes(&self) -> u64 {
+        self.state_dir.as_ref().map_or(0, |dir| dir.used_bytes())
+    }
+
     /// Forgets the memory of lanes that have shrunk or gone.
     pub fn recount_reservations(&self, lanes: &mut LaneTable) {
         let held = Vec::from_iter(lanes.iter().map(|(id, lane)| (id, lane.reserved_bytes())));

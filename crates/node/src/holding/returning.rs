@@ -118,6 +118,7 @@ impl Holding {
             self.dormant.clear(lanes.deferred_free_mut());
         }
         self.save_tenancy();
+        self.save_unheard_heirs();
     }
 
     /// Notes that the node has been set back, so that the next [`Self::reset`] keeps no lane.

@@ -41,6 +41,9 @@ impl Holding {
         }
         let tenancy_record = state.dir.load_tenancy();
         if let Some(mut tenancy) = tenancy_record.as_deref().and_then(Tenancy::decode) {
+            if let Some(record) = state.dir.load_unheard_heirs() {
+                self.unheard_heirs.recover(&record, tenancy.node());
+            }
             tenancy.pass_to(self.tenancy.node());
             self.tenancy = tenancy;
         } else if self.recovered_cluster.is_some() {
@@ -54,6 +57,7 @@ impl Holding {
             self.adopt_converted_vote_id();
         }
         self.save_tenancy();
+        self.save_unheard_heirs();
         // The lanes that never had room for their files are empty, and are offered like the others.
         let tenancy = self.tenancy;
         let is_ours = |map: &ClusterMap| {

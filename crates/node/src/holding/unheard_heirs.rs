@@ -7,8 +7,10 @@
 //! whole holders have revoked, and a holder revokes only once it has heard from every heir of the stripe. If the
 //! holders of m other places have never heard from an heir, no epoch of its time has been confirmed. Its layer then
 //! has no saved write, and no lease rests on its grants (`journal/830`).
+//!
+//! The list is kept in the state directory, so that a holder can still testify after a restart (`journal/1407`).
 
-use cluster::{ClusterMap, LaneId, MapVersion, NodeId};
+use cluster::{ClusterMap, LaneId, MapVersion, NodeId, StripeId};
 use lease::LeaseMessage;
 
 use super::Holding;
@@ -39,18 +41,31 @@ struct UnheardHeir {
 impl Holding {
     /// Looks for new heirs in a map, whether or not that lists this node. Call it before the lanes follow the map.
     pub fn note_heirs(&mut self, map: &ClusterMap) {
+        let had_any = !self.unheard_heirs.heirs.is_empty();
         self.unheard_heirs.handle_map(map, self.tenancy.version());
+        if had_any || !self.unheard_heirs.heirs.is_empty() {
+            self.save_unheard_heirs();
+        }
+    }
+
+    /// Saves the list under the node's present id.
+    pub(super) fn save_unheard_heirs(&self) {
+        if let Some(dir) = &self.state_dir {
+            dir.save_unheard_heirs(self.unheard_heirs.encode(self.tenancy.node()).as_deref());
+        }
     }
 
     /// Notes that `peer` has entered an `epoch` of some stripe, and sends the revocations that have waited for that.
     pub fn handle_epoch_notice(&mut self, lanes: &mut LaneTable, peer: NodeId, epoch: MapVersion) {
-        let UnheardHeirs { heirs, withheld, .. } = &mut self.unheard_heirs;
+        let heirs = &mut self.unheard_heirs.heirs;
         let count_before = heirs.len();
         // The heir of a halted stripe sends another notice when the halt ends.
         heirs.retain(|it| it.holder != Some(peer) || epoch < it.origin || it.is_halted);
         if heirs.len() == count_before {
             return;
         }
+        self.save_unheard_heirs();
+        let UnheardHeirs { heirs, withheld, .. } = &mut self.unheard_heirs;
         for (to, revocation) in withheld.extract_if(.., |(_, message)| !must_wait(heirs, message)) {
             lanes.outbox_mut().send(to, &PeerMessage::Lease(revocation));
         }
@@ -64,9 +79,31 @@ impl Holding {
 }
 
 impl UnheardHeirs {
+    /// The record is the id of its `author`, and then each heir's stripe, place and origin, as 64-bit words.
+    fn encode(&self, author: NodeId) -> Option<Vec<u8>> {
+        let words_of =
+            |it: &UnheardHeir| [it.lane.stripe.0.into(), it.lane.place.into(), it.origin.0];
+        let words = std::iter::once(author.0).chain(self.heirs.iter().flat_map(words_of));
+        (!self.heirs.is_empty()).then(|| words.flat_map(u64::to_le_bytes).collect())
+    }
+
+    /// Takes up a saved list, if the directory's `last_tenant` wrote it. A release that keeps no list may have
+    /// run here since any other was written, and have heard from those heirs.
+    pub fn recover(&mut self, record: &[u8], last_tenant: NodeId) {
+        let Some(rest) = record.strip_prefix(&last_tenant.0.to_le_bytes()) else { return };
+        let words = Vec::from_iter(rest.as_chunks().0.iter().copied().map(u64::from_le_bytes));
+        let heirs = words.as_chunks().0.iter().map(|&[stripe, place, origin]| UnheardHeir {
+            lane: LaneId { stripe: StripeId(stripe as u16), place: place as u8 },
+            origin: MapVersion(origin),
+            holder: None,
+            is_halted: false,
+        });
+        self.heirs = heirs.collect();
+    }
+
     /// Follows a new map. The node's lanes have `followed` that version so far, perhaps in an earlier process.
     fn handle_map(&mut self, map: &ClusterMap, followed: MapVersion) {
-        // An earlier process may have heard from any heir of the map that it has left behind.
+        // An earlier process may have heard from any heir of its last map that it has not listed.
         let known = self.version.replace(map.version()).unwrap_or(map.version()).max(followed);
         let former = std::mem::take(&mut self.heirs);
         for (id, stripe) in map.stripes_with_ids().filter(|(_, it)| !it.layers.is_empty()) {

@@ -8,6 +8,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use cluster::timeouts::REQUEST_HOLD_TIMEOUT;
+
 use crate::ConnId;
 
 /// A backlog of this size makes an efficient batch.
@@ -88,6 +90,8 @@ pub struct BacklogSigns {
     pub is_pressing: bool,
     /// An interactive client's backlog is late and growing, or has filled its socket and grows unseen.
     pub is_flooded: bool,
+    /// Its first request has waited for the thread for longer than a request may be held.
+    pub is_starved: bool,
     pub round: RoundLength,
 }
 
@@ -119,6 +123,8 @@ pub struct Backlog {
     hot_until: u64,
     late_since: Option<Duration>,
     full_since: Option<Duration>,
+    /// The offset of the first request, and since when that has waited for the thread.
+    unserved: Option<(u64, Duration)>,
     /// Whether an overloaded node refuses all its input. The requests that have queued in the client look
     /// new when they arrive, however old they are.
     is_flushed: bool,
@@ -195,6 +201,10 @@ impl Backlog {
         self.looks_bulky |=
             sample.bytes >= BATCH_BYTES && !sample.is_interactive(MAX_SINGLE_WRITE_BYTES);
 
+        let unserved = self.unserved.filter(|&(offset, _)| offset == sample.offset);
+        self.unserved =
+            (sample.cause == BacklogCause::Cpu).then(|| unserved.unwrap_or((sample.offset, clock)));
+
         let is_delayed = if has_hot_slot { hot.is_some() } else { surplus.is_some() };
         // A pooled connection has one request at a time, so its backlog never grows. Its queue is in the
         // client, and a refusal lets the next request through. That gains nothing unless the links are full.
@@ -206,6 +216,9 @@ impl Backlog {
             is_pressing: self.late_since.is_some() && (may_be_pooled || has_grown),
             is_flooded: sample.is_interactive(BATCH_BYTES)
                 && (self.is_flushed || (is_refusable && has_grown)),
+            is_starved: self
+                .unserved
+                .is_some_and(|(_, since)| clock - since >= REQUEST_HOLD_TIMEOUT),
             round: if is_refusable && overdue.is_some() {
                 RoundLength::Overdue
             } else if self.late_since.is_some() {

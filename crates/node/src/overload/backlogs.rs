@@ -5,11 +5,13 @@
 //!
 //! A late connection is not enough, since a refusal is an error that few clients retry. A burst drains by
 //! itself, and a bulk loader or a benchmark only sends more when it is served. So an overload begins only
-//! on one of three kinds of evidence:
+//! on one of four kinds of evidence:
 //!
 //! - For a second, a crowd of late connections has been *pressing*: sending faster than it is served, or
 //!   waiting for the links with a few requests. The queue as a whole is not draining.
 //! - For a second, a few interactive clients have been *flooded*: their backlogs grow, or their sockets stay full.
+//! - A crowd is *starved*: none of its requests has run for as long as a request may be held. Costly requests
+//!   make such a queue with few bytes (`journal/1406`).
 //! - Several clients have given up on connections that had long been late.
 
 use std::collections::VecDeque;
@@ -156,6 +158,7 @@ impl Backlogs {
                 findings.needs_refusals |= signs.needs_refusals;
                 findings.pressing_conns += usize::from(signs.is_pressing);
                 findings.flooded_conns += usize::from(signs.is_flooded);
+                findings.starved_conns += usize::from(signs.is_starved);
                 findings.rounds.push(signs.round);
             }
             self.conns.insert(sample.conn, backlog);
@@ -180,6 +183,7 @@ impl Backlogs {
         self.average_bytes = (7 * self.average_bytes + findings.bytes) / 8;
 
         let begins = (self.pressure == MAX_BURST && !is_draining)
+            || findings.starved_conns >= CROWD_CONNS
             || self.abandoned_at.len() >= MIN_ABANDONED_CONNS;
         let has_refused = std::mem::take(&mut self.has_refused);
         if begins || (self.is_overloaded() && (findings.needs_refusals || has_refused)) {
@@ -206,6 +210,7 @@ struct Findings {
     needs_refusals: bool,
     pressing_conns: usize,
     flooded_conns: usize,
+    starved_conns: usize,
     rounds: Vec<RoundLength>,
 }
 

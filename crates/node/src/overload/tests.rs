@@ -162,6 +162,18 @@ fn a_burst_is_served_however_long_it_takes_to_drain() {
 }
 
 #[test]
+fn a_crowd_whose_lone_requests_get_no_turn_is_refused_before_it_times_out() {
+    let starved =
+        |conns, cause| Queues { bytes: 100, served_bytes: 0, cause, ..Queues::new(conns) };
+    let mut crowd = starved(3000, BacklogCause::Cpu);
+    assert!(!crowd.refuses_in(1400, 0));
+    assert!(crowd.refuses_in(300, 0));
+
+    assert!(!starved(10, BacklogCause::Cpu).refuses_in(5000, 0));
+    assert!(!starved(100, BacklogCause::Recovery).refuses_in(5000, 0));
+}
+
+#[test]
 fn clients_that_send_only_as_fast_as_they_are_served_are_not_refused() {
     let mut queues = Queues { bytes: 100_000, ..Queues::new(100) };
     assert!(!queues.refuses_in(20_000, 100));

@@ -1,7 +1,8 @@
 //! What the owners of a reshape's lanes say to each other. `jobs/reshape` has the protocol.
 
 use cluster::{LaneId, MapVersion, Proposal, ReshapeBatchId, VoteAnswer};
-use keyspace::KeyCopy;
+use compression::{Dictionary, MAX_DICTIONARY_BYTES};
+use keyspace::{KeyCopy, TrainedDictionary};
 use serde::{Deserialize, Serialize};
 
 /// The two lanes that a message is between.
@@ -20,6 +21,30 @@ pub enum ReshapeMessage {
     Saved { bytes: u64, added_keys: i64 },
     /// The target will save no more.
     Failed { lacks_room: bool },
+    /// What the source compresses its values with. It comes before any key, since keys travel expanded.
+    #[serde(with = "cluster::wire::AddedVariant::<3>")]
+    Dictionary(SourceDictionary),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SourceDictionary {
+    #[serde(with = "serde_bytes")]
+    bytes: Vec<u8>,
+    trained_ms: u64,
+}
+
+impl SourceDictionary {
+    pub fn of(trained: &TrainedDictionary) -> Self {
+        Self { bytes: trained.dictionary.bytes().to_vec(), trained_ms: trained.trained_ms }
+    }
+
+    /// Returns `None` if no dictionary has such a length.
+    pub fn load(&self) -> Option<TrainedDictionary> {
+        (1..=MAX_DICTIONARY_BYTES).contains(&self.bytes.len()).then(|| TrainedDictionary {
+            dictionary: Dictionary::new(&self.bytes),
+            trained_ms: self.trained_ms,
+        })
+    }
 }
 
 /// A vote that a node holds in place of a controller. `reopening` has the protocol.

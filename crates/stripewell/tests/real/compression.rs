@@ -150,3 +150,18 @@ fn noise_gets_no_dictionary_and_a_change_to_noise_is_warned_of() -> Result<()> {
     ensure!(!metrics.contains("_projected_fill 0.0\n"), "{metrics}");
     Ok(())
 }
+
+#[test]
+fn a_reshape_compresses_the_values_that_it_copies() -> Result<()> {
+    const KEYS: u64 = 12_000;
+    let cluster = TestCluster::start(plan(""))?;
+    bench(&cluster, "--phases load --values json")?;
+    await_share(&cluster, KEYS, |share| share < 0.37)?;
+
+    // These lanes are too small for a node to give them the dictionary that it trained for the old ones.
+    cluster.run(&["set", "stripes", "24"])?;
+    let status = await_share(&cluster, KEYS, |_| true)?;
+    let share = status.compression.stored_share;
+    ensure!(share < Some(0.45), "values take {share:?} of their size");
+    Ok(())
+}

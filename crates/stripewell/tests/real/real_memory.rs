@@ -123,3 +123,27 @@ fn keys_that_expire_in_a_slow_rebuild_leave_real_memory() -> Result<()> {
     const EXPIRE: &str = "for _, key in ipairs(KEYS) do redis.call('PEXPIRE', key, 1000) end";
     shrink_in_a_rebuild(|keys| cmd("EVAL").arg(EXPIRE).arg(keys.len()).arg(keys).clone())
 }
+
+/// The values are a twentieth of the size that would give each node 180 MB. Lanes are as uneven at any size.
+#[test]
+#[should_panic(expected = "parity leaves no room under 1.7x")]
+fn known_bug_a_few_keys_in_each_lane_take_too_much_parity() {
+    const KEYS: u64 = 1350;
+    let cluster =
+        TestCluster::start(ClusterPlan { nodes: 8, k: 6, ..ClusterPlan::new(BINARY) }).unwrap();
+    let mut client = ClusterClient::new(&cluster.target(), TEST_TIMEOUT);
+    let mut random = fastrand::Rng::with_seed(1);
+    for number in 0..KEYS {
+        let slot = Slot(random.u16(..Slot::COUNT));
+        let mut value = vec![0; random.usize(5_000..100_000)];
+        random.fill(&mut value);
+        let write = cmd("SET").arg(slot.key(&format!("guild{number}"))).arg(value).clone();
+        wait_for("a write", TEST_TIMEOUT, || Ok(client.ask(slot, &write)?)).unwrap();
+    }
+    let status = await_status(&cluster, "every key to be counted", |it| it.traffic.keys == KEYS);
+    let memory = status.unwrap().memory;
+    // A cluster that is dropped in a panic leaves its logs behind.
+    drop(cluster);
+    let share = memory.parity as f64 / memory.raw as f64;
+    assert!(share < 0.45, "parity leaves no room under 1.7x: it takes {share:.2} of the raw data");
+}

@@ -178,7 +178,8 @@ fn cheap_requests_go_ahead_of_a_crowd_that_only_looks_cheap() -> Result<()> {
             ensure!(answered < hogs.len() / 4, "a PING waited for {answered} of {}", costly[0]);
             for hog in &mut hogs {
                 let reply = hog.reply()?;
-                ensure!(reply.starts_with("-ERR"), "{} gave {reply:.80}", costly[0]);
+                let has_failed = reply.starts_with("-ERR") || reply.starts_with("-OVERLOADED");
+                ensure!(has_failed, "{} gave {reply:.80}", costly[0]);
             }
             ensure!(error_replies(&cheap.call(&["INFO", "stats"])?)? - before == hogs.len());
         }
@@ -213,16 +214,22 @@ fn a_get_overtakes_a_crowd_that_has_waited(crowd: usize, head_start: usize) -> R
     std::thread::sleep(Duration::from_secs(2));
     cluster.resume(ProcessId::Node(0));
     hogs.iter().try_for_each(|hog| hog.stream.set_nonblocking(true))?;
-    let answered = || hogs.iter().filter(|hog| hog.stream.peek(&mut [0]).is_ok()).count();
+    let count = |start: &[u8; 4]| {
+        let mut seen = [0; 4];
+        hogs.iter().filter(|hog| hog.stream.peek(&mut seen).is_ok() && seen == *start).count()
+    };
+    // The scripts that have waited too long are refused, and take no time.
+    let (answered, is_refusing) = (|| count(b"-ERR"), || count(b"-OVE") > 0);
     wait_for("some scripts to end", TEST_TIMEOUT, || {
-        ensure!(answered() >= head_start);
+        ensure!(answered() >= head_start || is_refusing());
         Ok(())
     })?;
 
     let before = answered();
     let reply = cheap.call(&["GET", &key])?;
     let overtaken = answered() - before;
-    assert!(!reply.starts_with('-') && before < hogs.len() / 2, "{reply}, after {before} scripts");
+    let is_proper = !reply.starts_with('-') || (reply.starts_with("-OVERLOADED") && is_refusing());
+    assert!(is_proper && before < hogs.len() / 2, "{reply}, after {before} scripts");
     assert!(overtaken < hogs.len() / 4, "a GET waited for {overtaken} scripts");
     Ok(())
 }

@@ -3,6 +3,7 @@
 //! Each of those puts an heir over a holder that has not failed. The steps are timed by the map's changes, so that
 //! they fall between a replacement and its confirmation.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use controller::AdminRequest;
@@ -150,4 +151,29 @@ fn play(seed: u64) {
 #[test]
 fn chains_of_brief_absences_and_covered_failures_heal_with_no_operator() {
     play_seeds(0..12, play);
+}
+
+/// Nothing is written meanwhile, so the first zone's pages would still do (`journal/1409`).
+#[test]
+#[should_panic(expected = "keys are refused")]
+fn known_bug_a_zone_whose_lanes_were_rebuilt_does_not_help_when_a_second_is_lost() {
+    let mut world = cluster("4+2", 9, |it| {
+        it.layout.racks = Some(3);
+        it.keeps_lanes = true;
+    });
+    world.stop_clients().unwrap();
+    world.repeat_admin_request(&AdminRequest::RebuildLostRacks(true)).unwrap();
+    let map = world.map();
+    let racks =
+        Vec::from_iter(BTreeSet::from_iter(map.members.values().map(|it| &it.profile.rack)));
+    let [first, second] = [racks[0], racks[1]].map(|rack| {
+        let members = map.members.iter().filter(|(_, it)| it.profile.rack == *rack);
+        Vec::from_iter(members.map(|(&node, _)| ActorId::Node(NodeAddress::of(node, &map))))
+    });
+    world.end_all(&first, MachineState::Stopped);
+    world.wait(20_000);
+    world.end_all(&second, MachineState::PoweredOff);
+    world.start_all(&first);
+    world.wait(10_000);
+    assert!(world.ask_status().lost_slots.is_empty(), "keys are refused");
 }

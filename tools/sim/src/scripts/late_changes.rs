@@ -93,6 +93,32 @@ fn holders_that_are_restarted_before_a_replacement_lands_still_show_that_its_hei
     );
 }
 
+#[test]
+fn holders_that_are_restarted_after_a_replacement_still_show_that_its_heir_saved_nothing() {
+    for restarts in 1..=2 {
+        let mut world = stripe_with_a_spare("4+2", 7);
+        let (witnesses, doomed) = (world.holders(1..4), world.holders(4..6));
+        let spare = world.spares()[0];
+        world.inject(Fault::Pause(vec![world.holder(0)], millis(1000)));
+        world.wait_until(|it| it.holder(0) == spare);
+        world.end_all(&[spare], MachineState::PoweredOff);
+        world.wait(20);
+        world.end_all(&CONTROLLERS[..1], MachineState::PoweredOff);
+        world.wait(2000);
+        for _ in 0..restarts {
+            world.restart_all(&witnesses);
+            world.wait(100);
+        }
+        world.end_all(&doomed, MachineState::PoweredOff);
+
+        world.start_all(&CONTROLLERS[..1]);
+        world.wait(10_000);
+        for place in 0..4 {
+            assert_eq!(ask(&mut world, place, None), "$4\r\nkept\r\n", "place {place}");
+        }
+    }
+}
+
 /// The owner and both parities could save the write among themselves, and the others would never know.
 #[test]
 fn no_write_is_saved_with_an_heir_that_m_holders_have_not_heard_from() {

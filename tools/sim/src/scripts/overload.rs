@@ -224,3 +224,8 @@ fn the_slot_that_causes_an_overload_is_refused_first() {
         crowd.assert_status_warns(&format!("Slot {} gets", slot.0));
     }
 }
+
+#[test]
+fn a_pipeline_that_is_overdue_stays_so_when_one_of_its_requests_yields() {
+    assert_eq!(crate::run(1_000_080_018_538, None).violation, None);
+}

@@ -339,3 +339,14 @@ fn a_key_with_an_unsaved_write_is_read_while_the_map_stands() {
         assert!(reply.starts_with('$'), "{reply:?}, with an expiry of {expiry_ms} ms");
     }
 }
+
+/// The controller cannot tell this from a power cut of the other side (`journal/1410`).
+#[test]
+#[should_panic(expected = "FalseStatus")]
+fn known_bug_a_controller_on_the_lesser_side_calls_served_keys_refused() {
+    let mut world = cluster("4+2", 9, |it| it.controllers = 1);
+    let greater = world.holders(0..6);
+    let lesser = [world.nodes_except(&greater), vec![ActorId::Controller(0)]].concat();
+    world.cut(&greater, &lesser, 20_000);
+    world.wait(15_000);
+}

@@ -12,12 +12,14 @@
 //! 5. Scrubs, and the answers to them.
 //!
 //! What a node asks for is bounded by its one window (`window.rs`), and what it sends by the operator's
-//! rate limit (`rate_limiter.rs`).
+//! rate limit (`rate_limiter.rs`). Both yield to clients, down to a floor (`floor.rs`).
 
+mod floor;
 mod hurry;
 mod index_first;
 mod pacer;
 mod postponed;
+mod rest_audit;
 mod window;
 
 use std::time::Duration;
@@ -26,6 +28,7 @@ use cluster::timeouts::HEARTBEAT_INTERVAL;
 use cluster::{ClusterMap, LaneId, MonoTime, NodeId, Stripe};
 use stripe::{Geometry, RepairScope, SpanAllowance};
 
+use self::floor::RepairFloor;
 use self::hurry::RebuildHurrier;
 use self::index_first::decode_indexes;
 use self::postponed::PostponedRepairs;
@@ -49,6 +52,7 @@ pub struct RepairScheduler {
     /// Until this time, only stripes with no slack are repaired.
     urgent_until: MonoTime,
     window: BackgroundWindow,
+    floor: RepairFloor,
     hurrier: RebuildHurrier,
     postponed: PostponedRepairs,
     /// Whether another node of this host is taking in a lane, over the link that they share.
@@ -61,6 +65,7 @@ impl RepairScheduler {
             lanes: Vec::new(),
             urgent_until: MonoTime(0),
             window: BackgroundWindow::new(geometry),
+            floor: RepairFloor::default(),
             hurrier: RebuildHurrier::default(),
             postponed: PostponedRepairs::default(),
             is_neighbour_filling: false,
@@ -72,7 +77,11 @@ impl RepairScheduler {
         let has_slack = self.lanes.first().is_none_or(|&(slack, _)| slack > 0);
         let is_urgent = !has_slack || table.options.now - self.urgent_until < HEARTBEAT_INTERVAL;
         let clients_need_room = table.outbox_mut().take_clients_need_room();
-        table.rate_limiter_mut().tick(clients_need_room && !is_urgent);
+        self.floor.tick(|id| table.get(id).map_or(0, |lane| lane.reserved_bytes()));
+        let least_sent = self.floor.sources.least_bytes_per_s(is_urgent);
+        table.rate_limiter_mut().tick(clients_need_room && !is_urgent, least_sent);
+        let least_asked = self.floor.heirs.least_bytes_per_s(is_urgent);
+        self.window.set_floor(least_asked >> table.limits().geometry.page_shift);
         self.window.tick(table.outbox().round_trip(), !self.is_idle(scrub));
         self.hurrier.tick();
         let cold_lanes = table.data_lanes().filter(|(_, data)| data.lacks_pages()).count();
@@ -92,6 +101,7 @@ impl RepairScheduler {
     /// Every lane is now dirty, so the next flush queues the repairs again by their new slack.
     pub fn handle_map(&mut self, map: &ClusterMap, node: NodeId, now: MonoTime) {
         self.lanes.clear();
+        self.floor.handle_map(map, node);
         self.postponed.handle_map(map, node, now);
         self.is_neighbour_filling = is_neighbour_filling(map, node);
     }

@@ -93,6 +93,11 @@ impl SpanPacer {
         }
     }
 
+    /// A copy that is timing no span, and so can be resumed later.
+    pub fn between_spans(&self) -> Self {
+        Self { phase: Phase::Ready, ..*self }
+    }
+
     /// Begins or ends a rest, if that is due. With no link full, a span may be late by up to `margin`.
     pub fn handle_turn(&mut self, has_pages_in_flight: bool, margin: Duration, now: MonoTime) {
         if let Phase::Awaiting { since } = self.phase

@@ -8,13 +8,16 @@
 //!
 //! Nodes that share a link, as those of one host do, see the same queue. So they share it with no
 //! message, as flows do under LEDBAT (RFC 6817). All of them yield to clients, whose pages need no window.
+//! But a repair that falls under its floor (`floor.rs`) keeps as large a window as it needs to reach that.
 
 use std::time::Duration;
 
 use cluster::MonoTime;
+use cluster::timeouts::HEARTBEAT_INTERVAL;
 use stripe::{Geometry, SpanAllowance};
 
 use super::pacer::SpanPacer;
+use super::rest_audit::RestAudit;
 use crate::transport::PathDelay;
 
 /// How many lanes share the window, with at least a span each. One lane's sources are too few to keep a
@@ -58,6 +61,11 @@ const CORE_WAITS_PER_ANSWER: u32 = 2;
 /// A node whose waits for a core are this long is *crowded*, and never rests. Its clients already wait longer for
 /// cores than for one span, so a rest would only put off protection (`journal/1060`).
 const CROWDED_CORE_WAIT: Duration = Duration::from_millis(4);
+/// What a tick under the floor multiplies the least window by.
+const FLOOR_STEP: f32 = 1.1;
+/// The floor enlarges the window only while the paths' delay is under this, beyond a round trip. If a link cannot
+/// carry the floor at all, a longer queue would gain nothing, and living nodes would be taken for silent.
+const MAX_FLOOR_DELAY: Duration = Duration::from_millis(50);
 
 pub struct BackgroundWindow {
     full_span_pages: u32,
@@ -65,6 +73,14 @@ pub struct BackgroundWindow {
     /// See [`UNIT_INTERVAL`].
     unit_pages: f32,
     pacer: SpanPacer,
+    rest_audit: RestAudit,
+    /// The pages that the repair's floor asks for in each tick, and those that have been asked for in this one.
+    floor_pages_per_tick: u32,
+    tick_pages: u32,
+    /// The window that it takes to reach the floor. A node with under one span of this may still rest.
+    floor_pages: f32,
+    /// How far the last round's longest delay was over a calm round trip.
+    excess_delay: Duration,
     /// What a round trip to the median peer takes in calm.
     round_trip: Duration,
     /// The highest target of the paths that answered in the last round.
@@ -89,6 +105,11 @@ impl BackgroundWindow {
             pages: full_span_pages.div_ceil(MIN_SPAN_DIVISOR) as f32,
             unit_pages: full_span_pages.div_ceil(UNIT_DIVISOR) as f32,
             pacer: SpanPacer::resting(full_span_pages.div_ceil(MIN_SPAN_DIVISOR)),
+            rest_audit: RestAudit::default(),
+            floor_pages_per_tick: 0,
+            tick_pages: 0,
+            floor_pages: 0.0,
+            excess_delay: Duration::ZERO,
             round_trip: Duration::ZERO,
             highest_target: Duration::ZERO,
             core_wait: Duration::ZERO,
@@ -105,9 +126,13 @@ impl BackgroundWindow {
         self.pages as u32
     }
 
+    pub fn set_floor(&mut self, pages_per_s: u64) {
+        self.floor_pages_per_tick = (pages_per_s as f32 * HEARTBEAT_INTERVAL.as_secs_f32()) as u32;
+    }
+
     pub fn begin_turn(&mut self, in_flight: u32, core_wait: Duration, now: MonoTime) {
         self.core_wait = core_wait;
-        if self.is_crowded() {
+        if !self.may_rest() {
             self.pacer = SpanPacer::at_full_speed(self.min_span_pages());
         }
         // A span waits for the slowest of k sources, and so is allowed a round trip more than a ping.
@@ -142,6 +167,7 @@ impl BackgroundWindow {
         if pages > 0 {
             self.pacer.handle_request(self.holds_one_span(), now);
         }
+        self.tick_pages = self.tick_pages.saturating_add(pages);
         self.round_pages = self.round_pages.saturating_add(pages);
         self.round_pages >= self.pages()
     }
@@ -165,7 +191,7 @@ impl BackgroundWindow {
         let most_pages = self.pages.max(most_spans * self.full_span_pages as f32);
         let step = MAX_STEP.powf((1.0 - ratio / tolerance).max(-1.0));
         let fair_pages = FAIRNESS_SHARE * self.full_span_pages.div_ceil(UNIT_DIVISOR) as f32;
-        let may_rest = !self.is_crowded();
+        let may_rest = self.may_rest();
         let gain = if may_rest && self.holds_one_span() { SINGLE_SPAN_GAIN } else { 1.0 };
         let least_pages = self.min_span_pages() as f32;
         let leeway = self.pacer.leeway().div_duration_f32(target);
@@ -181,7 +207,8 @@ impl BackgroundWindow {
         } else {
             self.pages + gain * (self.pages * (step - 1.0) + fair_pages)
         };
-        self.pages = pages.clamp(least_pages, most_pages);
+        self.pages = pages.clamp(least_pages, most_pages).max(self.floor_pages);
+        self.excess_delay = target.mul_f32(ratio).saturating_sub(self.round_trip);
         self.is_urgent = is_urgent;
         self.highest_target = target;
         let share = if self.tight_since.is_some() {
@@ -191,6 +218,9 @@ impl BackgroundWindow {
         };
         let is_tight = ratio > share * tolerance;
         self.tight_since = is_tight.then(|| self.tight_since.unwrap_or(now));
+        if is_tight {
+            self.rest_audit.handle_queue();
+        }
         self.round_began = now;
         self.round_pages = 0;
     }
@@ -207,7 +237,12 @@ impl BackgroundWindow {
             self.pages += self.min_span_pages() as f32;
             self.pacer = SpanPacer::at_full_speed(self.min_span_pages());
         }
+        let pages = std::mem::take(&mut self.tick_pages);
+        self.rest_audit.tick(pages, &mut self.pacer);
+        self.follow_floor(pages);
         if !is_in_use {
+            self.rest_audit = RestAudit::default();
+            self.floor_pages = 0.0;
             self.pages = (self.unit_pages * INITIAL_UNITS).max(self.min_span_pages() as f32);
             self.pacer = if self.holds_one_span() {
                 SpanPacer::resting(self.min_span_pages())
@@ -219,8 +254,27 @@ impl BackgroundWindow {
         }
     }
 
-    fn is_crowded(&self) -> bool {
-        self.core_wait >= CROWDED_CORE_WAIT
+    /// Steers the least window by the `pages` that the last tick asked for.
+    fn follow_floor(&mut self, pages: u32) {
+        let span_pages = self.min_span_pages() as f32;
+        if self.excess_delay > MAX_FLOOR_DELAY {
+            self.floor_pages /= MAX_STEP;
+        } else if pages >= self.floor_pages_per_tick {
+            // It falls more slowly than it rises, so that most ticks are above the floor.
+            self.floor_pages /= FLOOR_STEP.sqrt();
+        } else if pages > 0 {
+            // A repair that asks for nothing waits for something other than its window.
+            let most_pages = WAITING_SPANS * self.full_span_pages as f32;
+            self.floor_pages = (self.floor_pages * FLOOR_STEP).clamp(span_pages, most_pages);
+        }
+        self.pages = self.pages.max(self.floor_pages);
+    }
+
+    fn may_rest(&self) -> bool {
+        let is_held_up_by_floor = self.floor_pages >= self.min_span_pages() as f32;
+        (self.core_wait < CROWDED_CORE_WAIT)
+            && !self.rest_audit.is_in_trial()
+            && !is_held_up_by_floor
     }
 
     fn holds_one_span(&self) -> bool {

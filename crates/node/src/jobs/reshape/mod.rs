@@ -150,13 +150,13 @@ impl Reshaper {
         let source = self.sources.get_mut(&flow.source).filter(|it| it.batch() == flow.batch);
         match (message, source) {
             (ReshapeMessage::Keys(copies), _) => {
-                let Some(data) = table.data(flow.target) else { return };
-                let stripe = map.stripe(flow.target.stripe);
-                if stripe.stage.batch() == Some(flow.batch) && !stripe.has_slots() {
-                    let inflow = self.inflows.entry(flow);
-                    inflow
-                        .or_insert_with(|| Inflow::new(flow, peer, data.generation()))
-                        .handle_keys(copies);
+                if let Some(inflow) = self.inflow(table, (peer, flow), map) {
+                    inflow.handle_keys(copies);
+                }
+            }
+            (ReshapeMessage::Dictionary(dictionary), _) => {
+                if let Some(inflow) = self.inflow(table, (peer, flow), map) {
+                    inflow.handle_dictionary(&dictionary);
                 }
             }
             (ReshapeMessage::Saved { bytes, added_keys }, Some(source)) => {
@@ -170,6 +170,21 @@ impl Reshaper {
             }
             (_, None) => {}
         }
+    }
+
+    /// Finds or begins a flow into one of this node's lanes, unless its batch has ended.
+    fn inflow(
+        &mut self,
+        table: &LaneTable,
+        (peer, flow): (NodeId, CopyFlow),
+        map: &ClusterMap,
+    ) -> Option<&mut Inflow> {
+        let generation = table.data(flow.target)?.generation();
+        let stripe = map.stripe(flow.target.stripe);
+        let is_open = stripe.stage.batch() == Some(flow.batch) && !stripe.has_slots();
+        is_open.then(|| {
+            self.inflows.entry(flow).or_insert_with(|| Inflow::new(flow, peer, generation))
+        })
     }
 
     fn run(&mut self, table: &mut JobTable<'_>, slice: Duration) {

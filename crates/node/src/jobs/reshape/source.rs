@@ -14,7 +14,7 @@ use crate::jobs::JobTable;
 use crate::lanes::data::DataLane;
 use crate::lanes::rate_limiter::RepairRateLimiter;
 use crate::lanes::{LaneHandle, TxnDenial, TxnOptions};
-use crate::transport::{CopyFlow, PeerMessage, ReshapeMessage};
+use crate::transport::{CopyFlow, PeerMessage, ReshapeMessage, SourceDictionary};
 
 /// The most steps for one message. A step may only have passed over expired keys.
 const MAX_STEPS_PER_MESSAGE: usize = 256;
@@ -29,6 +29,7 @@ pub struct SourceCopy {
     /// The present epoch of the lane's stripe.
     epoch: MapVersion,
     is_closed: bool,
+    has_sent_dictionary: bool,
     has_sent_watch_marks: bool,
     /// The lanes that get this one's slots, in order, with their owners.
     targets: Vec<(SlotRange, NodeId)>,
@@ -61,6 +62,7 @@ impl SourceCopy {
             batch,
             epoch: batch.began,
             is_closed: false,
+            has_sent_dictionary: false,
             has_sent_watch_marks: false,
             targets,
             generation: data.generation(),
@@ -146,6 +148,7 @@ impl SourceCopy {
         limits: CopyLimits,
         pace: &mut RepairRateLimiter,
     ) -> bool {
+        self.send_dictionary(table);
         // Changes are not held to the rate, or a busy lane would never catch up. Nor is a lane whose clients wait.
         let mut has_advanced = self
             .send_message(table, limits, CopyBacklog::has_stale_keys, CopyBacklog::take_stale)
@@ -160,6 +163,23 @@ impl SourceCopy {
         has_advanced
     }
 
+    /// Without the lane's dictionary, a target would store values whole until it had been repacked (`journal/1405`).
+    fn send_dictionary(&mut self, table: &mut JobTable<'_>) {
+        let (options, lanes) = (table.options, self.targets.len());
+        let Some(mut lane) = table.lane(self.id).filter(|_| !self.has_sent_dictionary) else {
+            return;
+        };
+        let Ok(trained) = lane.run_for_copy(options, |keys| Ok(keys.dictionary_to_pass_on(lanes)?))
+        else {
+            return;
+        };
+        self.has_sent_dictionary = true;
+        let Some(dictionary) = trained.as_ref().map(SourceDictionary::of) else { return };
+        for target in 0..lanes {
+            self.send_to(target, ReshapeMessage::Dictionary(dictionary.clone()), table);
+        }
+    }
+
     /// Sends every target the marks of the closed lane's watches, so that it refuses a transaction which has lost one.
     fn send_watch_marks(&mut self, table: &mut JobTable<'_>) {
         let options = table.options;
@@ -171,14 +191,14 @@ impl SourceCopy {
         let Some(copy) = copy else { return };
         for target in 0..self.targets.len() {
             self.unsaved_bytes += copy.size_bytes();
-            self.send_to(target, vec![copy.clone()], table);
+            self.send_to(target, ReshapeMessage::Keys(vec![copy.clone()]), table);
         }
     }
 
-    fn send_to(&self, target: usize, copies: Vec<KeyCopy>, table: &mut JobTable<'_>) {
+    fn send_to(&self, target: usize, message: ReshapeMessage, table: &mut JobTable<'_>) {
         let (range, owner) = self.targets[target];
         let flow = CopyFlow { batch: self.batch, source: self.id, target: range.lane };
-        table.outbox_mut().send(owner, &PeerMessage::Reshape(flow, ReshapeMessage::Keys(copies)));
+        table.outbox_mut().send(owner, &PeerMessage::Reshape(flow, message));
     }
 
     /// Whether only the rate keeps the copy from going on.
@@ -286,7 +306,7 @@ impl SourceCopy {
         }
         self.unsaved_bytes += bytes;
         for (target, copies) in parts {
-            self.send_to(target, copies, table);
+            self.send_to(target, ReshapeMessage::Keys(copies), table);
         }
         (steps > 0).then_some(bytes)
     }

@@ -3,12 +3,12 @@
 use std::collections::VecDeque;
 
 use cluster::{CopyState, MonoTime, NodeId};
-use keyspace::{KeyCopy, TxnAbort};
+use keyspace::{KeyCopy, TrainedDictionary, TxnAbort};
 
 use super::ROOM_TIMEOUT;
 use crate::jobs::JobTable;
 use crate::lanes::{GateState, ReplyGate, TxnDenial};
-use crate::transport::{CopyFlow, PeerMessage, ReshapeMessage};
+use crate::transport::{CopyFlow, PeerMessage, ReshapeMessage, SourceDictionary};
 
 /// One message of a source.
 struct Delivery {
@@ -24,6 +24,8 @@ pub struct Inflow {
     source_owner: NodeId,
     /// The lane's generation when the flow began. In any other, unsaved writes may have been retracted.
     generation: u64,
+    /// The source's dictionary, until the lane has one.
+    dictionary: Option<TrainedDictionary>,
     unapplied: VecDeque<Delivery>,
     unsaved: VecDeque<(Delivery, ReplyGate)>,
     full_since: Option<MonoTime>,
@@ -37,6 +39,7 @@ impl Inflow {
             flow,
             source_owner,
             generation,
+            dictionary: None,
             unapplied,
             unsaved,
             full_since: None,
@@ -46,6 +49,10 @@ impl Inflow {
 
     pub fn buffer_bytes(&self) -> usize {
         self.unapplied.iter().map(|it| it.bytes + it.copies.len() * size_of::<KeyCopy>()).sum()
+    }
+
+    pub fn handle_dictionary(&mut self, dictionary: &SourceDictionary) {
+        self.dictionary = dictionary.load();
     }
 
     pub fn handle_keys(&mut self, copies: Vec<KeyCopy>) {
@@ -75,6 +82,11 @@ impl Inflow {
             }
             self.full_since = None;
             delivery.copies.pop_front();
+            self.dictionary.take_if(|dictionary| {
+                let outcome =
+                    lane.run_for_copy(options, |keys| Ok(keys.inherit_dictionary(dictionary)?));
+                matches!(outcome, Ok(true))
+            });
         }
         let gate = lane.gate_of_all_writes();
         self.unsaved.extend(self.unapplied.pop_front().map(|delivery| (delivery, gate)));

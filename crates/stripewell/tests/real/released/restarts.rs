@@ -138,6 +138,36 @@ fn the_upgrade_takes_the_map_from_the_nodes_if_the_store_is_emptied() {
     });
 }
 
+/// Only the last four hosts get the release's last map, and the other five are a majority.
+#[test]
+fn an_upgrade_with_an_emptied_store_waits_for_the_hosts_that_may_have_a_later_map() {
+    let Some(plan) = released_plan() else { return };
+    with_cluster(ClusterPlan { nodes: 9, k: 4, m: 2, ..plan }, |cluster, oracle| {
+        let nodes = Vec::from_iter(cluster.nodes().map(ProcessId::Node));
+        let (first, last) = nodes.split_at(5);
+        let version = cluster.status()?["version"].take();
+        cluster.kill_at_once(first);
+        wait_for("the release to change its map", TEST_TIMEOUT, || {
+            ensure!(cluster.status()?["version"] != version);
+            Ok(())
+        })?;
+        kill_all(cluster)?;
+        fs::remove_dir_all(cluster.dir().join("map"))?;
+
+        start_with(BINARY, cluster, &[&[CONTROLLER], first].concat())?;
+        wait_for("the controller to hear all five, and wait", TEST_TIMEOUT, || {
+            let status = cluster.status()?;
+            ensure!(status["waiting"].as_array().is_some_and(|it| it.len() == 5), "{status}");
+            ensure!(status["suspended_reason"].to_string().contains("is the latest"), "{status}");
+            Ok(())
+        })?;
+        start_with(BINARY, cluster, last)?;
+        cluster.wait_until("protected")?;
+        oracle.disconnect();
+        oracle.check()
+    });
+}
+
 const CHANGED_REPAIR_RATE: u64 = 77 << 20;
 
 /// Changes the map, and upgrades with these `files` set back to before the change. The change must last.

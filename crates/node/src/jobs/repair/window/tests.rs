@@ -25,6 +25,8 @@ struct SharedLink {
     source_wait: Duration,
     /// Whether the nodes' spans arrive at random, so that pings now and then meet no queue.
     is_bursty: bool,
+    /// How long one source holds up three spans in ten, which find it in the middle of a pipeline.
+    busy_turn: Duration,
     is_urgent: bool,
     clients_need_room: bool,
     nodes: Vec<Heir>,
@@ -51,6 +53,7 @@ impl SharedLink {
             core_wait: Duration::ZERO,
             source_wait: Duration::ZERO,
             is_bursty: false,
+            busy_turn: Duration::ZERO,
             is_urgent: false,
             clients_need_room: false,
             nodes: Vec::new(),
@@ -107,15 +110,16 @@ impl SharedLink {
         let allowance = window.allowance(in_flight);
         let pages = allowance.spans() as u32 * allowance.span_pages;
         let sending = MS.mul_f32(pages as f32 / self.pages_per_ms);
-        let source_wait = |source: u8| {
-            let lot =
-                BuildHasherDefault::<DefaultHasher>::new().hash_one((now.0, node, source)) % 200;
-            self.source_wait * (lot as u32).saturating_sub(100) / 100
+        let lot = |source: u8| {
+            BuildHasherDefault::<DefaultHasher>::new().hash_one((now.0, node, source)) % 200
         };
+        let source_wait =
+            |source: u8| self.source_wait * (lot(source) as u32).saturating_sub(100) / 100;
         for _ in 0..allowance.spans() {
             let saved_since = MonoTime(now.0.saturating_sub(self.burst.as_micros() as u64));
             self.free_at = self.free_at.max(saved_since) + sending / allowance.spans() as u32;
-            let slowest = (0..6).map(source_wait).max().unwrap();
+            let busy_turn = self.busy_turn * u32::from(lot(6) < 60);
+            let slowest = (0..6).map(source_wait).max().unwrap().max(busy_turn);
             requests
                 .push_back((self.free_at.max(now) + self.delay + slowest, allowance.span_pages));
             // With several spans in flight, a ping meets the queue at its usual length.
@@ -205,6 +209,36 @@ fn sources_that_wait_for_cores_leave_a_repair_within_two_and_a_half_times_the_li
             assert!(used > 1.0 / 2.5, "{source_wait:?}, {core_wait:?}, {pages_per_ms}: {used}");
         }
     }
+}
+
+#[test]
+fn a_source_that_is_busy_in_bursts_is_not_taken_for_a_full_link() {
+    for busy_turn in [5 * MS, 10 * MS] {
+        let mut link = SharedLink { busy_turn, ..SharedLink::new(100.0, MS / 3, 2) };
+        let (used, _) = link.run(5000 * MS);
+        assert!(used > 0.5, "{busy_turn:?}: {used}");
+    }
+}
+
+#[test]
+fn a_repair_keeps_its_floor_while_clients_are_refused() {
+    for pages_per_s in [1000, 5000, 20_000] {
+        let mut link = SharedLink { clients_need_room: true, ..SharedLink::new(100.0, MS, 1) };
+        link.delay = 30 * MS;
+        link.nodes[0].window.set_floor(pages_per_s);
+        link.run(5000 * MS);
+        let (used, _) = link.run(20_000 * MS);
+        let share_of_floor = used * 100_000.0 / pages_per_s as f32;
+        assert!((0.95..1.5).contains(&share_of_floor), "{pages_per_s}: {share_of_floor}");
+    }
+}
+
+#[test]
+fn a_floor_that_the_link_cannot_carry_builds_no_long_queue() {
+    let mut link = SharedLink::new(3.5, MS / 3, 2);
+    link.nodes.iter_mut().for_each(|heir| heir.window.set_floor(50_000));
+    let (used, longest) = link.run(60_000 * MS);
+    assert!(used > 0.99 && longest < 3 * MAX_FLOOR_DELAY, "{used}, {longest:?}");
 }
 
 #[test]
