@@ -196,6 +196,45 @@ fn the_limit_on_writes_neither_falls_nor_rises_while_a_host_is_missing() {
 }
 
 #[test]
+fn small_hosts_do_not_lower_what_the_others_would_hold_alone() {
+    for (code, large, small) in [
+        (SIX_TWO, hosts(8, 1, 4), hosts(1, 1, 1)),
+        (SIX_TWO, hosts(8, 1, 4), hosts(3, 1, 1)),
+        (SIX_TWO, hosts(9, 1, 4), hosts(1, 1, 1)),
+        (FOUR_TWO, hosts(6, 3, 1), hosts(1, 1, 1)),
+    ] {
+        let data_bytes = |hosts: &[Host]| {
+            let lengths = lengths_when_full(&formed(code, hosts).map());
+            lengths.iter().flat_map(|it| &it[..code.k.into()]).sum::<u64>() as f64
+        };
+        let change = data_bytes(&[&large[..], &small].concat()) / data_bytes(&large);
+        assert!(change > 0.95, "{small:?} beside {large:?}: {change:.2}");
+    }
+}
+
+/// The limit is that of the nine large hosts, which can repair only one death.
+#[test]
+#[should_panic(expected = "are not repaired")]
+fn known_bug_a_full_pod_whose_spare_host_is_small_cannot_repair_two_deaths() {
+    let mut cluster = formed(SIX_TWO, &[hosts(9, 1, 4), hosts(1, 1, 1)].concat());
+    fill(&mut cluster);
+    kill_hosts(&mut cluster, &[0, 1]);
+    cluster.run(ms(30_000));
+    assert!(!cluster.map().whole_pods().is_empty(), "some stripes are not repaired");
+}
+
+#[test]
+fn a_change_of_the_code_can_be_turned_back_in_a_full_cluster() {
+    let mut cluster = formed(FOUR_TWO, &hosts(10, 1, 1));
+    let request = |code| AdminRequest::Reshape { code: Some(code), stripes: None };
+    cluster.admin_request(request(SIX_TWO));
+    cluster.nodes[3].stats.memory.fill_percent = Some(101);
+    cluster.run(ms(1100));
+    assert!(cluster.map().settings.reshape.is_some());
+    assert!(!matches!(cluster.admin_request(request(FOUR_TWO)), AdminReply::Refused(_)));
+}
+
+#[test]
 fn a_code_whose_parity_would_not_fit_is_refused() {
     let mut cluster = formed(SIX_TWO, &hosts(10, 1, 1));
     let mut request_at = |fill_percent| {

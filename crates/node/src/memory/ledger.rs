@@ -33,8 +33,6 @@ const BACKUP_BYTES_PER_LOGGED_BYTE: usize = 3;
 pub const MAX_FREE_RATIO: u32 = 26;
 /// A frugal node has holes and links that are so many times smaller.
 pub const FRUGALITY: u32 = 2;
-/// However large the process is, the links keep one part in this many of their share.
-const MAX_LINK_SQUEEZE: usize = 3;
 /// Enough for a hundred logs to keep all their spare room.
 const MAX_LENDABLE_BYTES: u64 = 16 << 20;
 
@@ -59,8 +57,6 @@ pub struct MemoryAccount {
     pub backup_bytes: usize,
     /// Whether the map has no backup, and no other job that takes the backup's share.
     pub is_backup_share_idle: bool,
-    /// The process and its state directory as the system counts them, or 0 if it does not say.
-    pub resident_bytes: u64,
 }
 
 /// The limits that follow from an account. They are worked out again once a second.
@@ -68,6 +64,8 @@ pub struct MemoryAccount {
 pub struct MemoryBudget {
     /// The most that the node takes while it keeps to the limits below.
     pub bound_bytes: u64,
+    /// A node that takes more than this could pass its bound in one burst.
+    pub nearly_bound_bytes: u64,
     /// With more than this unsaved in all, a lane takes no write until its last is saved. With twice as much,
     /// it takes only short ones.
     pub unsaved_bytes: usize,
@@ -124,20 +122,11 @@ impl MemoryBudget {
         let links = (allowance / 2).min(LINK_BYTES_PER_BACKLOG_BYTE * limits.backlog_bytes);
         let mut backup = allowance - links - clients - caches;
         let is_frugal = gains_by_frugality(account, needed_bytes, credit_bytes);
-        // Nothing limits the program's pages, the heap's waste or the files' last pages. What they take beyond their
-        // share comes out of the links', which only slows writes (journal/1404).
-        let counted_bytes = account.held_bytes + (account.link_bytes + account.backup_bytes) as u64;
-        let overrun_bytes =
-            account.resident_bytes.saturating_sub(counted_bytes + needed_bytes - assured_bytes);
-        let affordable_bytes = links.saturating_sub(overrun_bytes as usize);
-        let wanted_bytes = if is_frugal { links / FRUGALITY as usize } else { links };
-        let links = affordable_bytes.clamp(links / MAX_LINK_SQUEEZE, wanted_bytes);
+        let links = if is_frugal { links / FRUGALITY as usize } else { links };
         // A parity node has the busiest logs, and no data to earn it a surplus. But it has little to back up
         // (journal/144).
         if account.charged_bytes < account.held_bytes / 4 {
-            let lent_bytes = (backup as u64 * 3 / 4)
-                .saturating_sub(overrun_bytes)
-                .min(MAX_LENDABLE_BYTES - lendable_bytes);
+            let lent_bytes = (backup as u64 * 3 / 4).min(MAX_LENDABLE_BYTES - lendable_bytes);
             lendable_bytes += lent_bytes;
             backup -= lent_bytes as usize;
         }
@@ -151,6 +140,7 @@ impl MemoryBudget {
         let client_bytes = (clients + connection_bytes as usize) / 2;
         Self {
             bound_bytes,
+            nearly_bound_bytes: bound_bytes - allowance_bytes / 2,
             unsaved_bytes,
             backlog_bytes: links / LINK_BYTES_PER_BACKLOG_BYTE,
             granted_bytes: links / 2,
@@ -215,24 +205,6 @@ mod tests {
         let parity =
             MemoryAccount { held_bytes: 350 * MIB, charged_bytes: MIB, ..account(0, 0.0, 0) };
         assert!(budget(&parity).spare_log_bytes >= budget(&data).spare_log_bytes);
-    }
-
-    #[test]
-    fn a_process_that_outgrows_its_share_leaves_its_links_that_much_less() {
-        let data = account(15 * MIB, 1.5, 0);
-        let parity = MemoryAccount { raw_bytes: 0, charged_bytes: 0, ..data };
-        for small in [data, parity] {
-            for process_mib in [20, 26, 29] {
-                let resident_bytes = small.held_bytes + process_mib * MIB;
-                let budget = budget(&MemoryAccount { resident_bytes, ..small });
-                let queue_bytes = budget.unsaved_bytes * (LINK_BYTES_PER_UNSAVED_BYTE - 1)
-                    + budget.spare_log_bytes
-                    + budget.backup_log_bytes * BACKUP_BYTES_PER_LOGGED_BYTE
-                    + 2 * budget.client_bytes
-                    + budget.tracking_bytes;
-                assert!(resident_bytes + queue_bytes as u64 <= budget.bound_bytes, "{process_mib}");
-            }
-        }
     }
 
     #[test]

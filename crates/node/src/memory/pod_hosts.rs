@@ -3,6 +3,7 @@
 //! A host holds at most one lane of a stripe, and a rack at most m. So memory helps only up to a point: a
 //! host never holds more than one *place* of every stripe, however large it is. At 6+2, the eight survivors
 //! of ten hosts must each hold exactly that, and so the smallest of them sets the pod's limit (`journal/1401`).
+//! But a pod never holds less than its larger hosts would alone.
 //!
 //! The limit follows from the sizes alone. It says that the lost lanes fit somewhere, and not that they fit
 //! beside the lanes as they lie now. If they do not, the controller moves other lanes out of their way.
@@ -16,6 +17,8 @@ use itertools::Itertools;
 
 /// The search for a limit halves its range this many times.
 const BISECTIONS: usize = 20;
+/// Hosts are left out of the count only if the limit then rises by this factor.
+const MIN_GAIN: f64 = 1.01;
 /// Absorbs rounding, so that equal hosts are found to hold just what they add up to.
 const TOLERANCE: f64 = 1e-9;
 
@@ -73,7 +76,40 @@ impl<'a> PodHosts<'a> {
         }
 
         let hosts = by_name.into_values().map(|(host, _)| host).sorted_by_key(|it| it.size);
-        Self { hosts: hosts.collect(), racks }
+        Self { hosts: hosts.collect(), racks }.without_limiting_hosts(code)
+    }
+
+    /// Leaves out the smallest hosts, if the others would hold more as a pod of their own. A small host that joins,
+    /// or what is left of one that goes, would otherwise make the whole pod full at once (`journal/1411`).
+    fn without_limiting_hosts(mut self, code: MeanCode) -> Self {
+        let (mut best_start, mut best_limit) = (0, self.own_place_limit(code));
+        for start in 1..self.hosts.len() {
+            if self.hosts[start - 1].size == self.hosts[start].size {
+                continue;
+            }
+            let larger = Self { hosts: self.hosts[start..].to_vec(), racks: self.racks };
+            let places = larger.places_held(code, &[], f64::MIN_POSITIVE);
+            if (places < code.width - TOLERANCE) || (larger.even_place_size(code) <= best_limit) {
+                break;
+            }
+            let limit = larger.own_place_limit(code);
+            if limit > best_limit * MIN_GAIN {
+                best_start = start;
+                best_limit = limit;
+            }
+        }
+        self.hosts.drain(..best_start);
+        self
+    }
+
+    fn own_place_limit(&self, code: MeanCode) -> f64 {
+        self.place_limit(code, self.even_place_size(code))
+    }
+
+    /// What one place could take if the survivors of the worst losses could use all their memory.
+    fn even_place_size(&self, code: MeanCode) -> f64 {
+        let survivors = self.hosts.iter().rev().skip(SPARE_HOSTS);
+        survivors.map(|host| host.size).sum::<u64>().max(1) as f64 / code.width
     }
 
     /// The size of each host, the smallest first.

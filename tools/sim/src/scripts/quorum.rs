@@ -345,8 +345,9 @@ fn a_key_with_an_unsaved_write_is_read_while_the_map_stands() {
 #[should_panic(expected = "FalseStatus")]
 fn known_bug_a_controller_on_the_lesser_side_calls_served_keys_refused() {
     let mut world = cluster("4+2", 9, |it| it.controllers = 1);
-    let greater = world.holders(0..6);
-    let lesser = [world.nodes_except(&greater), vec![ActorId::Controller(0)]].concat();
+    let lesser = [world.holders(3..6), vec![ActorId::Controller(0)]].concat();
+    let greater = world.nodes_except(&lesser);
+    world.set_load_level(LoadLevel::Steady);
     world.cut(&greater, &lesser, 20_000);
     world.wait(15_000);
 }

@@ -68,7 +68,8 @@ fn check_code(code: ErasureCode, nodes: &BTreeMap<NodeId, NodeProfile>) -> Resul
     })
 }
 
-/// A code with more parity would otherwise go on until the cluster was full, and then leave it so.
+/// A code with more parity would otherwise go on until the cluster was full, and then leave it so. A change
+/// that is under way may always be turned back, since it may be what has filled the cluster.
 fn check_room(code: ErasureCode, map: &ClusterMap, input: &PlanInput) -> Result<(), String> {
     let coded_size = |code: ErasureCode| code.width() as f64 / f64::from(code.k);
     let ranges = map.slots.iter().map(|it| (it.count() as f64, map.stripe(it.lane.stripe).code));
@@ -78,7 +79,8 @@ fn check_room(code: ErasureCode, map: &ClusterMap, input: &PlanInput) -> Result<
     let stats = input.reports.values().filter_map(|report| report.stats);
     let fill_percent = stats.filter_map(|it| it.memory.fill_percent).max().unwrap_or(0);
     let future_percent = (f64::from(fill_percent) * growth).round();
-    if future_percent > 100.0 {
+    let turns_back = map.slots.iter().any(|it| map.stripe(it.lane.stripe).code == code);
+    if (future_percent > 100.0) && !turns_back {
         return Err(format!(
             "at {code} the fullest node would be about {future_percent}% full: add nodes or delete keys first"
         ));
