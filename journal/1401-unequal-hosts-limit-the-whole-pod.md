@@ -47,6 +47,8 @@ A cluster that 0.2.0 filled beyond this refuses writes after the upgrade, until 
 
 ## What is left
 
+One small host could lower the limit of all the others, which [1411](1411-a-small-host-lowers-no-limit.md) mends.
+
 One move must free enough for a lost lane, and its taker must have room already. So a lane that is far longer than all others can still wait for good, and `status` warns of that beforehand. In a cluster of several pods the racks are left to the older rule.
 
 **Tests.** Those of `controller/tests/scripts/full_clusters.rs`. About one simulated seed in twenty-five now fills its cluster before the first storm.

@@ -26,6 +26,8 @@ Nothing bounded the result but the longest rest, which gives 0.4 MB/s whatever t
 |**The first trial at a fixed time**|Every older test of the model passes unchanged. Beside a bursty source, heirs use over half of the link, against 1.6%.|
 |A floor that gives way only over the *raised* target, and grows by a quarter|A queue of 366 ms on a link that cannot carry the floor.|
 
+On real processes, with a draft whose first trial waited for pings, twelve of the tester's rebuilds under load took 2.2 to 3.6 s, and the one beside scripts 1.8 s.
+
 **A wrong guess.** The first model of a bursty source was busy for 100 ms at a time, and passed without the fix. It takes slow spans at random.
 
 **Cost.** On a full link, clients meet the heirs' unpaced queue for 0.3 s of each rebuild. Where the floor binds, their requests can wait about 50 ms longer, and up to 150 ms in the model. On busy cores a rebuild takes more of the CPU, for less time. Clients' latency was not measured again on real links.
