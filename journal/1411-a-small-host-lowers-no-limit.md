@@ -15,7 +15,8 @@ A pod's limit on writes is never under what its larger hosts would have alone, t
 
 **Cause.** The limit asked that the pod could lose its two largest hosts. With few hosts to spare, the smallest would then hold a lane of every stripe, and so set the limit for all. A remnant of a host counted as such a host.
 
-**Fix.** The smallest hosts are left out of the count whenever the others would hold more alone. A code that some stripes still have is never refused for room.
+**Fix.** The smallest hosts are left out of the count whenever the others would hold more alone. Where racks matter, at most two are: without that bound, one of the random fleets of 1401 was no longer repaired.
+A code that some stripes still have is never refused for room.
 
 To refuse a small host's join was not built: it would mend only the first case.
 

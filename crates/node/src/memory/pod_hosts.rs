@@ -3,7 +3,7 @@
 //! A host holds at most one lane of a stripe, and a rack at most m. So memory helps only up to a point: a
 //! host never holds more than one *place* of every stripe, however large it is. At 6+2, the eight survivors
 //! of ten hosts must each hold exactly that, and so the smallest of them sets the pod's limit (`journal/1401`).
-//! But a pod never holds less than its larger hosts would alone.
+//! But a pod never holds less than its larger hosts would alone, unless its racks have many small ones.
 //!
 //! The limit follows from the sizes alone. It says that the lost lanes fit somewhere, and not that they fit
 //! beside the lanes as they lie now. If they do not, the controller moves other lanes out of their way.
@@ -83,7 +83,9 @@ impl<'a> PodHosts<'a> {
     /// or what is left of one that goes, would otherwise make the whole pod full at once (`journal/1411`).
     fn without_limiting_hosts(mut self, code: MeanCode) -> Self {
         let (mut best_start, mut best_limit) = (0, self.own_place_limit(code));
-        for start in 1..self.hosts.len() {
+        // Many small hosts in racks are what those racks would repair with, and are no stray ones.
+        let most = if self.racks > 0 { SPARE_HOSTS } else { usize::MAX };
+        for start in (1..self.hosts.len()).take(most) {
             if self.hosts[start - 1].size == self.hosts[start].size {
                 continue;
             }

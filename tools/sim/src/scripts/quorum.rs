@@ -342,12 +342,19 @@ fn a_key_with_an_unsaved_write_is_read_while_the_map_stands() {
 
 /// The controller cannot tell this from a power cut of the other side (`journal/1410`).
 #[test]
-#[should_panic(expected = "FalseStatus")]
+#[should_panic(expected = "a served key is called refused")]
 fn known_bug_a_controller_on_the_lesser_side_calls_served_keys_refused() {
     let mut world = cluster("4+2", 9, |it| it.controllers = 1);
-    let lesser = [world.holders(3..6), vec![ActorId::Controller(0)]].concat();
-    let greater = world.nodes_except(&lesser);
-    world.set_load_level(LoadLevel::Steady);
-    world.cut(&greater, &lesser, 20_000);
-    world.wait(15_000);
+    world.stop_clients().unwrap();
+    let lesser = [world.holders(1..4), vec![ActorId::Controller(0)]].concat();
+    world.cut(&world.nodes_except(&lesser), &lesser, 20_000);
+    world.wait(12_000);
+
+    let key = world.key_at(0);
+    let reply = DirectClient::connect(&mut world, &key).ask(&mut world, &["EXISTS", &key]);
+    assert!(reply.starts_with(':'), "{reply}");
+    let status = world.ask_status();
+    println!("{}", status.summary);
+    let is_refused = status.lost_slots.iter().any(|range| range.lane.place == 0);
+    assert!(!is_refused, "a served key is called refused");
 }
