@@ -22,6 +22,6 @@ In that mode, which `commands/src/gateway_link.rs` describes:
 
 I meant to delete `give_up_overtaken`, and could not. If a link is lost with `GET a` and `SET a` in flight, the `SET` may have run, and the `GET` cannot be sent again.
 
-A node of 0.2.0 answers the declaration with an error, and the gateway then takes the careful side: a script's `TRYAGAIN` is passed on, a refused `MULTI` is `UNCERTAIN`, and a link is retired after a refused `EXEC`. So gateways and nodes can be upgraded in either order.
+A node of 0.2.0 answers the declaration with an error, and the gateway then takes the careful side: a script's `TRYAGAIN` is passed on, a refused `MULTI` is `UNCERTAIN`, and a link is retired after a refused `EXEC`. So a gateway is no worse beside old nodes than the old gateway was. But its new checks of rights need new nodes, as a tester of the mended gateway (a model) showed in mended-gateway-5, so the nodes are upgraded first.
 
 The decisions are in `gateway/src/part.rs` and `retries.rs`, with no sockets. `no_write_runs_twice_or_out_of_order_and_every_refusal_is_true` plays 5,000 seeds against a model of a node.

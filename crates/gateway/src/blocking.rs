@@ -79,8 +79,12 @@ async fn poll(caller: &mut Caller, args: RequestArgs<'_>) -> Bytes {
                 return caller.abandon_wait();
             }
             let request = frames::request(&[&args[0], key, timeout]);
-            let pop =
-                Part { kind: PartKind::Poll, ..Part::new(Some(slot_of(key)), request, false) };
+            // A shared link can be reset for another client's sake, and the element would then be lost.
+            let pop = Part {
+                kind: PartKind::Poll,
+                needs_own_link: true,
+                ..Part::new(Some(slot_of(key)), request, false)
+            };
             let reply = caller.call(pop, Via::Shared).await;
             if frames::parse(&reply) != RespReply::Null {
                 return reply;

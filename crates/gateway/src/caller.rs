@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use crate::budget::{Account, Holding};
 use crate::frames;
@@ -22,8 +22,11 @@ use crate::resends::ForwardedWrites;
 use crate::retries::{Retry, RetrySchedule, TryReport};
 
 const MAP_AGE_AFTER_MOVE: Duration = Duration::from_millis(100);
-/// A node that takes longer to end the wait of a client that has given up may not have got its request yet.
-const END_OF_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A write whose client has given up is stopped only once it has been unanswered for this long. That resets its link,
+/// which must not happen to a sound one that is full of other clients' writes.
+pub const WRITE_PATIENCE: Duration = Duration::from_millis(100);
+/// The same for a blocking pop, whose element would be lost if it has been popped already.
+const POP_PATIENCE: Duration = Duration::from_secs(1);
 /// One try carries no more bodies of scripts once they take this much. The next try brings others.
 const MAX_BODY_BYTES_PER_TRY: usize = 1 << 20;
 
@@ -56,7 +59,7 @@ pub struct Caller {
 /// The parts that one try sends over one link.
 struct Shipment {
     node: Address,
-    is_long: bool,
+    needs_own_link: bool,
     indexes: Vec<usize>,
 }
 
@@ -142,9 +145,9 @@ impl Caller {
             let [part] = parts;
             return part;
         }
-        let shipment = Shipment { node: node.clone(), is_long: false, indexes: vec![0] };
+        let shipment = Shipment { node: node.clone(), needs_own_link: false, indexes: vec![0] };
         let pending = self.send(link, &parts, &shipment.indexes, false, &mut 0);
-        let replies = self.await_replies(pending, std::iter::empty()).await;
+        let replies = self.await_replies(pending, std::iter::empty(), WRITE_PATIENCE).await;
         self.handle_replies(&mut parts, &shipment, link, replies);
         let [part] = parts;
         part
@@ -192,12 +195,15 @@ impl Caller {
             (shipment, link, pending)
         }));
         self.account.set(Holding::ScriptBodies, body_bytes);
+        let is_poll = parts.iter().any(|part| part.kind == PartKind::Poll);
+        let patience = if is_poll { POP_PATIENCE } else { WRITE_PATIENCE };
         let mut sent = sent.into_iter();
         while let Some((shipment, link, pending)) = sent.next() {
             let replies = match via {
                 Via::Blocking => self.await_blocked(&link, pending).await,
                 Via::Shared | Via::Own => {
-                    self.await_replies(pending, sent.as_slice().iter().map(|it| &it.2)).await
+                    self.await_replies(pending, sent.as_slice().iter().map(|it| &it.2), patience)
+                        .await
                 }
             };
             // The node has closed the link, as it does for any waiter that hangs up.
@@ -207,59 +213,66 @@ impl Caller {
                 return;
             }
             self.handle_replies(parts, &shipment, &link, replies);
-            if shipment.is_long {
+            if shipment.needs_own_link {
                 self.pool.keep_spare(&shipment.node, link);
             }
         }
         self.account.set(Holding::ScriptBodies, 0);
     }
 
-    /// If the client gives up meanwhile, the writes among `pending` and the `later` ones are stopped.
+    /// If the client gives up meanwhile, the writes among `pending` and the `later` ones are stopped once they have
+    /// been unanswered for `patience`.
     pub async fn await_replies(
         &self,
         mut pending: PendingReplies,
-        later: impl Iterator<Item = &PendingReplies> + Clone,
+        later: impl Iterator<Item = &PendingReplies>,
+        patience: Duration,
     ) -> Replies {
         // The session notices a hangup, and then polls this again.
-        poll_fn(|context| {
-            if self.has_given_up() {
-                pending.give_up();
-                later.clone().for_each(PendingReplies::give_up);
-            }
-            pending.poll_receive(context)
-        })
-        .await
+        let unless_given_up = poll_fn(|context| match pending.poll_receive(context) {
+            Poll::Pending if self.has_given_up() => Poll::Ready(None),
+            outcome => outcome.map(Some),
+        });
+        if let Some(replies) = unless_given_up.await {
+            return replies;
+        }
+        let deadline = pending.sent_at() + patience;
+        if let Ok(replies) =
+            timeout_at(deadline, poll_fn(|context| pending.poll_receive(context))).await
+        {
+            return replies;
+        }
+        pending.give_up();
+        later.for_each(PendingReplies::give_up);
+        pending.receive().await
     }
 
     /// Only the node knows whether it has popped an element. So a wait is ended by passing the hangup on, and
     /// whatever the node then answers goes to the client.
     async fn await_blocked(&self, link: &Link, mut pending: PendingReplies) -> Replies {
         let mut stop = pin!(self.nodes.stop.wait());
-        // Its time counts from when it is first polled.
-        let mut patience = pin!(async { tokio::time::sleep(END_OF_WAIT_TIMEOUT).await });
-        let replies = poll_fn(|context| {
+        let while_waiting = poll_fn(|context| {
             if self.may_not_wait() || stop.as_mut().poll(context).is_ready() {
-                link.shut_down();
-            }
-            if self.has_given_up() && patience.as_mut().poll(context).is_ready() {
                 return Poll::Ready(None);
             }
             pending.poll_receive(context).map(Some)
         });
-        match replies.await {
-            Some(replies) => replies,
-            None => self.await_replies(pending, std::iter::empty()).await,
+        if let Some(replies) = while_waiting.await {
+            return replies;
         }
+        link.shut_down();
+        let patience = pending.sent_at().elapsed() + POP_PATIENCE;
+        self.await_replies(pending, std::iter::empty(), patience).await
     }
 
     fn plan_shipments(&mut self, parts: &[Part]) -> Vec<Shipment> {
         // The parts of a slot must go over one link, even if they were not all sent to the same place.
-        let (mut detours, mut long_slots) = (FxHashMap::default(), FxHashSet::default());
+        let (mut detours, mut unshared_slots) = (FxHashMap::default(), FxHashSet::default());
         for part in parts.iter().filter(|part| part.is_open()) {
             if let NextTry::At(node) | NextTry::Asking(node) = &part.next {
                 detours.insert(part.slot, node.clone());
             }
-            long_slots.extend(part.is_long.then_some(part.slot));
+            unshared_slots.extend(part.needs_own_link.then_some(part.slot));
         }
         let mut shipments = Vec::<Shipment>::new();
         for (index, part) in parts.iter().enumerate().filter(|(_, part)| part.is_open()) {
@@ -267,10 +280,13 @@ impl Caller {
                 .or_else(|| self.nodes.owner(part.slot?))
                 .or_else(|| self.publishing_node.clone().filter(|_| part.is_message))
                 .unwrap_or_else(|| self.home());
-            let is_long = long_slots.contains(&part.slot);
-            match shipments.iter_mut().find(|it| it.node == node && it.is_long == is_long) {
+            let needs_own_link = unshared_slots.contains(&part.slot);
+            match shipments
+                .iter_mut()
+                .find(|it| it.node == node && it.needs_own_link == needs_own_link)
+            {
                 Some(shipment) => shipment.indexes.push(index),
-                None => shipments.push(Shipment { node, is_long, indexes: vec![index] }),
+                None => shipments.push(Shipment { node, needs_own_link, indexes: vec![index] }),
             }
         }
         shipments
@@ -278,12 +294,12 @@ impl Caller {
 
     fn link_for(
         &mut self,
-        Shipment { node, is_long, .. }: &Shipment,
+        Shipment { node, needs_own_link, .. }: &Shipment,
         via: Via,
         now: Instant,
     ) -> Rc<Link> {
         match via {
-            Via::Shared if *is_long => self.nodes.unshared_link(node, &self.pool),
+            Via::Shared if *needs_own_link => self.nodes.unshared_link(node, &self.pool),
             Via::Shared => self.nodes.shared_link(node, &self.pool, now),
             Via::Own | Via::Blocking => {
                 self.own_link.take_if(|(other, link)| other != node || !link.is_usable());

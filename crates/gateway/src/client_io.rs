@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
+use std::os::fd::AsFd;
 use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::task::{Context, Poll};
@@ -11,6 +12,7 @@ use std::time::Duration;
 
 use auth::ClientStream;
 use bytes::{Buf, Bytes, BytesMut};
+use runtime::send_queue::unacknowledged_bytes;
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -229,6 +231,9 @@ impl ClientIo {
             self.presence.set(self.hangup.judge(now, follows_pause));
         }
         if self.presence.get() >= Presence::HungUpLate {
+            if unacknowledged_bytes(self.stream.socket().as_fd()).is_ok_and(|bytes| bytes > 0) {
+                self.forwarded.handle_lost_replies();
+            }
             self.forwarded.abandon();
         }
         // The hangup is older than the replies that have been sent since the pause.
@@ -242,6 +247,7 @@ impl ClientIo {
         self.handle_hangup();
         self.forwarded.handle_reset();
         if self.presence.get() >= Presence::HungUpLate {
+            self.presence.set(Presence::GivenUp);
             return Err(error);
         }
         self.is_reset = true;

@@ -7,7 +7,7 @@ use commands::{Refusal, plain_cursor, slot_of};
 use resp::{RequestArgs, RespReply};
 use tokio::time::{Instant, sleep};
 
-use crate::caller::{Caller, Via};
+use crate::caller::{Caller, Via, WRITE_PATIENCE};
 use crate::frames::{self, error_in};
 use crate::link::{LinkFailure, Replies};
 use crate::nodes::NO_NODE;
@@ -38,8 +38,9 @@ async fn ask_masters(caller: &Caller, request: &[u8], is_write: bool) -> Round {
     let mut round = Round { replies, is_any_lost: false };
     let mut sent = sent.into_iter();
     while let Some((node, link, pending)) = sent.next() {
-        let Replies { mut replies, failure } =
-            caller.await_replies(pending, sent.as_slice().iter().map(|it| &it.2)).await;
+        let Replies { mut replies, failure } = caller
+            .await_replies(pending, sent.as_slice().iter().map(|it| &it.2), WRITE_PATIENCE)
+            .await;
         let is_lost = matches!(failure, Some(LinkFailure::Lost));
         let error = if is_lost && is_write { UNCERTAIN } else { NO_NODE };
         round.replies.push(replies.pop().unwrap_or_else(|| frames::error(error)));

@@ -200,8 +200,13 @@ impl Link {
         account: Option<&Rc<Account>>,
     ) -> PendingReplies {
         let ((done, replies), state) = (oneshot::channel(), &self.state);
-        let pending =
-            PendingReplies { replies, link: state.clone(), unwanted: 0, closes_if_dropped: false };
+        let pending = PendingReplies {
+            replies,
+            link: state.clone(),
+            sent_at: Instant::now(),
+            unwanted: 0,
+            closes_if_dropped: false,
+        };
         if !self.is_usable() {
             _ = done.send(Replies { replies: Vec::new(), failure: Some(LinkFailure::NotSent) });
             return pending;
@@ -235,6 +240,7 @@ impl Drop for Link {
 pub struct PendingReplies {
     replies: oneshot::Receiver<Replies>,
     link: Rc<LinkState>,
+    sent_at: Instant,
     unwanted: usize,
     closes_if_dropped: bool,
 }
@@ -251,6 +257,10 @@ impl PendingReplies {
     pub fn closing_if_dropped(mut self, closes: bool) -> Self {
         self.closes_if_dropped = closes;
         self
+    }
+
+    pub fn sent_at(&self) -> Instant {
+        self.sent_at
     }
 
     /// Resets the link now, if that would be done for dropping these replies.

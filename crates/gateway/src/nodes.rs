@@ -62,8 +62,8 @@ pub struct Nodes {
 pub struct LinkPool {
     pub identity: Identity,
     links: RefCell<FxHashMap<Address, Vec<Rc<Link>>>>,
-    /// For some nodes, an idle link that is not shared.
-    spares: RefCell<FxHashMap<Address, Rc<Link>>>,
+    /// For some nodes, idle links that are not shared.
+    spares: RefCell<FxHashMap<Address, Vec<Rc<Link>>>>,
     /// Whether the identity's user takes any password, as of the last check.
     is_open_user: Cell<bool>,
     /// When a node last accepted the identity on a new link. It is locked while one is asked.
@@ -78,8 +78,10 @@ impl LinkPool {
     /// Takes back what [`Nodes::unshared_link`] has given, once all its requests have been answered.
     pub fn keep_spare(&self, address: &Address, link: Rc<Link>) {
         let mut spares = self.spares.borrow_mut();
-        spares.insert(address.clone(), link);
-        spares.retain(|_, link| link.is_usable());
+        let links = spares.entry(address.clone()).or_default();
+        links.push(link);
+        links.retain(|link| link.is_usable());
+        links.truncate(MAX_LINKS_PER_NODE);
     }
 }
 
@@ -209,7 +211,12 @@ impl Nodes {
 
     /// A link for a request that may take long. Give it back with [`LinkPool::keep_spare`].
     pub fn unshared_link(self: &Rc<Self>, address: &Address, pool: &Rc<LinkPool>) -> Rc<Link> {
-        let spare = pool.spares.borrow_mut().remove(address).filter(|link| link.is_usable());
+        let spare = pool
+            .spares
+            .borrow_mut()
+            .get_mut(address)
+            .and_then(Vec::pop)
+            .filter(|link| link.is_usable());
         spare.unwrap_or_else(|| self.open_link(address, pool, LinkUse::Own))
     }
 

@@ -42,8 +42,8 @@ pub struct Part {
     pub is_harmless_twice: bool,
     /// Whether it publishes with no key, and so must go where its client's earlier messages went.
     pub is_message: bool,
-    /// Whether a node has found it too long for a shared link.
-    pub is_long: bool,
+    /// Whether it must not go over a shared link, as when a node has found it too long for one.
+    pub needs_own_link: bool,
     /// Whether it is a `WATCH` that must leave a mark in its lane, or a transaction that must look for a lost one.
     pub uses_mark: bool,
     pub next: NextTry,
@@ -112,7 +112,7 @@ impl Part {
             is_repeatable,
             is_harmless_twice: is_repeatable,
             is_message: false,
-            is_long: false,
+            needs_own_link: false,
             uses_mark: false,
             next: NextTry::AtOwner,
             reply: Bytes::new(),
@@ -292,7 +292,7 @@ impl Part {
             Refusal::NoScript => self.next = NextTry::WithScript,
             Refusal::Skipped => self.end(UNSETTLED, NextTry::Behind),
             Refusal::LongRequest => {
-                self.is_long = true;
+                self.needs_own_link = true;
                 self.end(UNSETTLED, NextTry::AtOwner);
             }
         }

@@ -112,6 +112,11 @@ impl ForwardedWrites {
         }
     }
 
+    /// Replies have been sent, but have not reached the client.
+    pub fn handle_lost_replies(&self) {
+        self.is_all_answered.set(false);
+    }
+
     /// The client has waited, and hung up.
     pub fn abandon(&self) {
         let mut applied = self.applied.borrow_mut();

@@ -436,7 +436,7 @@ fn runs_alone(route: &Route) -> bool {
         )
 }
 
-/// Runs `work`, and meanwhile writes to the client and reads ahead. It is dropped only if the client has given up.
+/// Runs `work`, and meanwhile writes to the client and reads ahead.
 async fn beside_transfers<T>(
     io: &mut ClientIo,
     reading: Reading,
@@ -451,13 +451,10 @@ async fn beside_transfers<T>(
                 io.set_working(false);
                 return Ok(outcome);
             }
-            outcome = io.transfer(reading) => match outcome {
-                // To drop the work would reset links that others share, for a client that is only too large.
-                Err(error) if error.kind() == io::ErrorKind::OutOfMemory => {
-                    work.await;
-                    return Err(error);
-                }
-                outcome => outcome?,
+            outcome = io.transfer(reading) => if let Err(error) = outcome {
+                // To drop the work would reset links that others share, even if it was about to end.
+                work.await;
+                return Err(error);
             },
         }
     }

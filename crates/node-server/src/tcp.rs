@@ -111,17 +111,6 @@ impl StrainMeter {
     }
 }
 
-/// How much of what a socket has taken has yet to be sent or acknowledged. That stays as it was if the connection breaks.
-#[allow(unsafe_code)]
-pub fn unacknowledged_bytes(socket: BorrowedFd<'_>) -> io::Result<u64> {
-    let mut bytes: libc::c_int = 0;
-    // SAFETY: this request writes one `int`, and `bytes` outlives the call.
-    match unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) } {
-        0 => Ok(bytes as u64),
-        _ => Err(io::Error::last_os_error()),
-    }
-}
-
 /// Whether the other end has all that a socket had sent when its sending side was shut down.
 pub fn is_delivered(socket: &impl AsRawFd) -> bool {
     tcp_info(socket).is_ok_and(|it| it.tcpi_state == TCP_FIN_WAIT2)

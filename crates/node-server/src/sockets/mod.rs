@@ -264,7 +264,7 @@ impl SocketTable {
         while let Some(id) = node.poll_wanted_receipt() {
             let connection = self.tokens.get(&id).and_then(|token| self.connections.get(token));
             if let Some(Ok(bytes)) =
-                connection.map(|it| tcp::unacknowledged_bytes(it.channel.socket()))
+                connection.map(|it| runtime::send_queue::unacknowledged_bytes(it.channel.socket()))
             {
                 node.handle_receipt(id, bytes);
             }

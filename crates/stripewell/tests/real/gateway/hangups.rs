@@ -218,3 +218,53 @@ fn a_gateway_knows_a_repeat_of_a_write_that_was_answered_during_its_pause() -> R
     assert_eq!(second.call(&["GET", "count"])?, "1");
     Ok(())
 }
+
+#[test]
+fn a_worker_that_gives_up_on_several_slots_costs_no_other_client_its_write() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let mut clients = (0..161).map(|_| gateway.client()).collect::<Result<Vec<_>>>()?;
+    for client in &mut clients {
+        assert_eq!(client.call(&["LLEN", "jobs"])?, "0");
+    }
+    let mut worker = clients.pop().context("there are many")?;
+    tell_nodes(&cluster, &["CLIENT", "PAUSE", "600000", "WRITE"])?;
+    worker.send(&["BRPOP", "jobs", "other", "0"], 1)?;
+    // So many writers fill every shared link to the node.
+    for client in &mut clients {
+        sleep(Duration::from_millis(15));
+        client.send(&["SET", "{jobs}:count", "1"], 1)?;
+    }
+    worker.stream.shutdown(Shutdown::Write)?;
+    assert_eq!(read_until_closed(worker.stream)?, b"");
+    tell_nodes(&cluster, &["CLIENT", "UNPAUSE"])?;
+    for client in &mut clients {
+        assert_eq!(client.reply()?, "OK");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_gateway_knows_a_repeat_of_a_write_whose_reply_never_arrived() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let mut clients = [gateway.client()?, gateway.client()?];
+    for client in &mut clients {
+        assert_eq!(client.call(&["CLIENT", "SETINFO", "LIB-NAME", "redis-py"])?, "OK");
+    }
+    let [mut first, mut second] = clients;
+    // The client does not read, so the end of this reply stays in the gateway's kernel.
+    let write =
+        ["EVAL", "redis.call('incr', KEYS[1]) return string.rep('x', 200000)", "1", "count"];
+    first.send(&write, 1)?;
+    first.stream.peek(&mut [0])?;
+    sleep(CLIENT_TIMEOUT);
+    first.stream.shutdown(Shutdown::Write)?;
+    wait_for("the gateway to let the client go", TEST_TIMEOUT, || {
+        ensure!(second.call(&["INFO", "gateway"])?.contains("gateway_clients:1\r"));
+        Ok(())
+    })?;
+    ensure!(second.call(&write)?.starts_with("-UNCERTAIN"));
+    assert_eq!(second.call(&["GET", "count"])?, "1");
+    Ok(())
+}

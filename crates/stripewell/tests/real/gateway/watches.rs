@@ -1,6 +1,7 @@
 //! A watch whose gateway ends before its transaction.
 
 use rustix::process::Signal;
+use testkit::known_bug::{Outcome, expect_failure};
 
 use super::*;
 use crate::stock_clients::{StockClient, node};
@@ -47,4 +48,23 @@ fn a_watch_that_ends_in_good_order_at_a_gateway_costs_no_later_transaction() -> 
         assert_eq!(replies[2], r"exec -> *1\r\n+OK\r\n", "after {ending}");
     }
     Ok(())
+}
+
+#[test]
+fn known_bug_a_transaction_runs_without_its_watch_if_its_gateway_falls_silent() -> Result<()> {
+    expect_failure(|| {
+        let cluster = TestCluster::start(small_plan())?;
+        let (mut silent, other) =
+            (TestGateway::start(&cluster, "")?, TestGateway::start(&cluster, "")?);
+        let mut client = silent.client()?;
+        ensure!(client.call(&["watch", "coins"])? == "OK");
+        silent.process.pause();
+        let mut client = other.client()?;
+        ensure!(other.client()?.call(&["SET", "coins", "saved"])? == "OK");
+        let replies = pipeline(&mut client, "multi, set coins stale, exec")?;
+        Ok(match &*client.call(&["get", "coins"])? {
+            "saved" => Outcome::Held,
+            _ => Outcome::Shown(format!("{replies:?}")),
+        })
+    })
 }
