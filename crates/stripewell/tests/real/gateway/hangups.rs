@@ -234,6 +234,7 @@ fn a_worker_that_gives_up_on_several_slots_costs_no_other_client_its_write() -> 
     for client in &mut clients {
         client.send(&["SET", "{jobs}:count", "1"], 1)?;
     }
+    sleep(CLIENT_TIMEOUT);
     worker.stream.shutdown(Shutdown::Write)?;
     assert_eq!(read_until_closed(worker.stream)?, b"");
     tell_nodes(&cluster, &["CLIENT", "UNPAUSE"])?;
