@@ -9,6 +9,8 @@ use crate::queue::{Entry, EntryKind};
 /// A master takes no longer command, unless its `client-query-buffer-limit` has been raised.
 pub(crate) const LIMITS: ParseLimits = ParseLimits { bytes: 1 << 30, words: u32::MAX };
 
+const OTHER_DATABASE: &str = "it writes to a database other than 0";
+
 /// These change no key. A transaction needs no bounds, since no client reads the lanes until all of it is there.
 const WITHOUT_EFFECT: [&str; 7] =
     ["ping", "replconf", "multi", "exec", "publish", "spublish", "script"];
@@ -84,8 +86,14 @@ fn push_command(
         // A master sends this only just before a command. So no mark is ever left in another database.
         return match args.get(1) {
             Some(b"0") => Ok(StreamStep::Continue),
-            _ => Err(FeedError::Inapplicable("it writes to a database other than 0".to_owned())),
+            _ => Err(FeedError::Inapplicable(OTHER_DATABASE.to_owned())),
         };
+    }
+    // A lane would refuse this too, but the key would then be copied from database 0.
+    let names_other_database =
+        |index: usize| args[index - 1].eq_ignore_ascii_case(b"db") && (args[index] != *b"0");
+    if is("copy") && (4..args.len()).any(names_other_database) {
+        return Err(FeedError::Inapplicable(format!("cannot apply COPY: {OTHER_DATABASE}")));
     }
     match (slot_of_write(args), DIVISIBLE.into_iter().find(|(name, _)| is(name))) {
         (Ok(slot), _) => feed.push(slot, entry_of(args, command.to_vec(), end))?,

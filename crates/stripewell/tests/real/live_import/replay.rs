@@ -60,3 +60,14 @@ fn a_range_of_names_among_different_scores_gives_what_the_source_got() -> Result
     ensure!(contents["own"] == contents["rising"], "{contents:?}");
     Ok(())
 }
+
+#[test]
+fn a_copy_to_another_database_stops_the_import() -> Result<()> {
+    let source = SourceServers::single(redis_server::valkey_program(), "")?;
+    source.call(0, "SET key value")?;
+    let cluster = TestCluster::start(small_plan())?;
+    cluster.run(&["import", "--from", &source.address(0)])?;
+    source.call(0, "COPY key key REPLACE DB 1")?;
+    source_faults::await_problem(&cluster, "a database other than 0")?;
+    refusals::expect_refusal(&cluster, &["cut-over"], &["stopped"])
+}
