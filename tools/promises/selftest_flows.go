@@ -88,8 +88,8 @@ func testMessages() (code int) {
 		{"a gap in another's death", "P77 " + missedMessage, []uint64{1, 3}, true, []Fault{fault(destroyed, 2, 19, 22)}},
 		{"a gap in calm before the publisher's death", "P77 " + missedMessage, []uint64{1, 3}, true, []Fault{fault(destroyed, 0, 21, 22)}},
 		{"a gap while the publisher alone stops", "P77 " + missedMessage, []uint64{1, 3}, true, []Fault{fault(stopped, 0, 19, 22)}},
-		{"the publisher's death in a partition", "", []uint64{1, 3}, true, []Fault{fault(away, 1, 19, 22), fault(destroyed, 0, 21, 22)}},
-		{"a subscription in a partition", "", []uint64{2, 3}, true, []Fault{fault(away, 2, 0, 11)}},
+		{"the publisher's death in a partition", "P77 " + missedMessage, []uint64{1, 3}, true, []Fault{fault(away, 1, 19, 22), fault(destroyed, 0, 21, 22)}},
+		{"a subscription in a partition", "P77 " + missedMessage, []uint64{2, 3}, true, []Fault{fault(away, 2, 0, 11)}},
 		{"one that stays deaf after it", "P77 " + missedMessage, []uint64{3}, true, []Fault{fault(away, 2, 0, 11)}},
 	} {
 		r := &Record{Layout: "4+2/6", Publications: published, Faults: test.faults, Notes: map[string]int{}}
