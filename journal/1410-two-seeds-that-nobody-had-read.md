@@ -16,8 +16,10 @@ A request that yields now stays overdue, as one that is deferred already did. A 
 
 ## 80009157: a false status
 
-A partition left a controller with 7 of 19 nodes, and the other side wrote no map that could have refuted it. Its `status` said that the other side's keys were refused, while some were served.
+A partition left a controller with 7 of the 14 members that it did not know to be dead, and the other side wrote no map that could have refuted it. Its `status` said that the other side's keys were refused, while some were served.
 
-The controller sees just the same if those hosts have lost their power, and must then name the lost slots ([712](712-the-simulator-attacks-the-vote.md)). So no rule at the controller mends this. Its summary already says that a partition would look the same. The oracle was not widened, and the seed still fails.
+The controller sees just the same if those hosts have lost their power, and must then name the lost slots ([712](712-the-simulator-attacks-the-vote.md)). So no rule at the controller mends this. Its summary already says that a partition would look the same. The oracle was not widened. The seed passes now, but only because other changes have altered its history.
 
-**Test.** `known_bug_a_controller_on_the_lesser_side_calls_served_keys_refused`.
+We first took it for any controller on the lesser side. A script showed that such a one says that it has no proof.
+
+**Test.** `known_bug_a_controller_that_is_cut_off_calls_served_keys_refused`.

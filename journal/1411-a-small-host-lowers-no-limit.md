@@ -2,7 +2,7 @@
 
 Subject: map. State: open.
 
-A pod's limit on writes is never under what its larger hosts would have alone, though such a pod then cannot repair two deaths when it is full.
+A few very small hosts do not lower their pod's limit on writes, though such a pod then cannot repair two deaths when it is full.
 
 **Found by** a tester (a model) who reviewed [1401](1401-unequal-hosts-limit-the-whole-pod.md) and [1402](1402-limits-follow-the-stripes-codes.md), as mended-protection-1 to 4. No release had these bugs.
 
@@ -15,7 +15,7 @@ A pod's limit on writes is never under what its larger hosts would have alone, t
 
 **Cause.** The limit asked that the pod could lose its two largest hosts. With few hosts to spare, the smallest would then hold a lane of every stripe, and so set the limit for all. A remnant of a host counted as such a host.
 
-**Fix.** The smallest hosts are left out of the count whenever the others would hold more alone. Where racks matter, at most two are: without that bound, one of the random fleets of 1401 was no longer repaired.
+**Fix.** The smallest hosts are left out of the count whenever the others would hold more alone. Where racks matter, at most two are. In a pod of k+m+2 hosts or more, they must have at most half the size of the next. Without each of those bounds, one of the random fleets of 1401 was no longer repaired. So a host that is only somewhat smaller can still lower such a pod's limit.
 A code that some stripes still have is never refused for room.
 
 To refuse a small host's join was not built: it would mend only the first case.

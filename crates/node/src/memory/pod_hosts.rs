@@ -3,7 +3,7 @@
 //! A host holds at most one lane of a stripe, and a rack at most m. So memory helps only up to a point: a
 //! host never holds more than one *place* of every stripe, however large it is. At 6+2, the eight survivors
 //! of ten hosts must each hold exactly that, and so the smallest of them sets the pod's limit (`journal/1401`).
-//! But a pod never holds less than its larger hosts would alone, unless its racks have many small ones.
+//! But a few hosts that are far smaller than the others are left out of the count.
 //!
 //! The limit follows from the sizes alone. It says that the lost lanes fit somewhere, and not that they fit
 //! beside the lanes as they lie now. If they do not, the controller moves other lanes out of their way.
@@ -85,8 +85,11 @@ impl<'a> PodHosts<'a> {
         let (mut best_start, mut best_limit) = (0, self.own_place_limit(code));
         // Many small hosts in racks are what those racks would repair with, and are no stray ones.
         let most = if self.racks > 0 { SPARE_HOSTS } else { usize::MAX };
+        let has_spares = self.hosts.len() as f64 >= code.width + SPARE_HOSTS as f64;
         for start in (1..self.hosts.len()).take(most) {
-            if self.hosts[start - 1].size == self.hosts[start].size {
+            let (small, large) = (self.hosts[start - 1].size, self.hosts[start].size);
+            // A pod that has its spare hosts gives up their repairs only for a large gain.
+            if (small == large) || (has_spares && (2 * small > large)) {
                 continue;
             }
             let larger = Self { hosts: self.hosts[start..].to_vec(), racks: self.racks };

@@ -343,11 +343,11 @@ fn a_key_with_an_unsaved_write_is_read_while_the_map_stands() {
 /// The controller cannot tell this from a power cut of the other side (`journal/1410`).
 #[test]
 #[should_panic(expected = "a served key is called refused")]
-fn known_bug_a_controller_on_the_lesser_side_calls_served_keys_refused() {
+fn known_bug_a_controller_that_is_cut_off_calls_served_keys_refused() {
     let mut world = cluster("4+2", 9, |it| it.controllers = 1);
     world.stop_clients().unwrap();
-    let lesser = [world.holders(1..4), vec![ActorId::Controller(0)]].concat();
-    world.cut(&world.nodes_except(&lesser), &lesser, 20_000);
+    let near = [world.holders(1..4), world.spares(), vec![ActorId::Controller(0)]].concat();
+    world.cut(&world.nodes_except(&near), &near, 20_000);
     world.wait(12_000);
 
     let key = world.key_at(0);
