@@ -12,6 +12,9 @@ Every client is tested once a second, however many there are, since a longer per
 
 **The fix.** The period is fixed. The other option was to go back to judging by silence, for the libraries that read every reply. That guess would drop the write of any program that uses one of them to fire and forget, and would leave clients with no name exposed.
 
+**What is left.** The tester then dropped only packets with data, so that the keepalives were answered. That lost 4 of 4 keys, and none in 0.2.0. The node then sees a silence, a write and a close, as from a client that fires and forgets, whose write must run.
+TCP's count of packets that came out of order might show a close that overtook its request. That was not tried.
+
 **Cost.** By arithmetic, 10,000 idle clients cost a node 20,000 small packets and 10,000 system calls a second.
 
 **Test.** `a_client_in_a_crowd_is_tested_every_second_and_outlasts_a_long_outage`.

@@ -500,6 +500,25 @@ impl World {
     }
 }
 
+/// redis-py would send the refused requests again, after those that had run.
+#[test]
+fn no_piece_of_a_pipeline_overtakes_one_that_a_restore_has_refused() {
+    let mut world = backed_up_cluster(7);
+    world.set("kept");
+    world.replace_everything(RestoreSource { cluster: ClusterId(0), ..world.restore_source(None) });
+    world.wait(1000);
+    let client = DirectClient::connect(&mut world, "list");
+    client.ask(&mut world, &["CLIENT", "SETINFO", "LIB-NAME", "redis-py"]);
+    let piece = ["RPUSH", "list", &"v".repeat(6000)];
+    assert!(client.ask_briefly(&mut world, &piece, millis(5)).contains("is being restored"));
+    world.cancel_restore();
+    world.wait(20);
+    let reply = client.ask_briefly(&mut world, &piece, millis(20));
+    assert!(reply.starts_with("-TRYAGAIN an earlier request"), "{reply}");
+    world.wait(200);
+    assert_eq!(client.ask(&mut world, &piece), ":1\r\n");
+}
+
 #[test]
 fn a_cancelled_restore_keeps_the_keys_of_the_lanes_that_it_has_not_begun_to_write() {
     let mut world = backed_up_cluster(7);

@@ -41,7 +41,7 @@ const SUBCOMMANDS: &[CommandSpec] = &[
     node("client|unpause", 2, &[NoMulti], pause::unpause, "Ends a pause.").admin(),
     node("client|unblock", -3, &[NoMulti], blocking::unblock, "Ends the wait of a client that is blocked on this node.").admin(),
     node("client|reply", 3, &[NoMulti], reply, "Turns replies on or off, or skips the next.")
-        .with_difference("If a request that gets no reply is redirected or refused, or its write is uncertain, the node closes the connection."),
+        .with_difference("If a write that gets no reply is redirected, refused or uncertain, the node closes the connection."),
     node("client|no-evict", 3, &[], no_evict, "Does nothing: no client is evicted.").admin(),
     node("client|tracking", -3, &[NoMulti], tracking::tracking, "Has the node say when a key that the client may have cached changes.")
         .with_difference("Needs RESP3, and has no `REDIRECT`. See [client-side caching](../develop.md#client-side-caching)."),

@@ -310,7 +310,7 @@ impl SocketTable {
 
     fn unacknowledged_bytes(&self, id: ConnId) -> Option<u64> {
         let connection = self.connections.get(self.tokens.get(&id)?)?;
-        tcp::unacknowledged_bytes(connection.channel.socket()).ok()
+        runtime::send_queue::unacknowledged_bytes(connection.channel.socket()).ok()
     }
 
     /// Tells the node of the clients to which the path is broken.

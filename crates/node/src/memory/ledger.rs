@@ -64,6 +64,8 @@ pub struct MemoryAccount {
 pub struct MemoryBudget {
     /// The most that the node takes while it keeps to the limits below.
     pub bound_bytes: u64,
+    /// A node that takes more than this could pass its bound in one burst.
+    pub nearly_bound_bytes: u64,
     /// With more than this unsaved in all, a lane takes no write until its last is saved. With twice as much,
     /// it takes only short ones.
     pub unsaved_bytes: usize,
@@ -138,6 +140,7 @@ impl MemoryBudget {
         let client_bytes = (clients + connection_bytes as usize) / 2;
         Self {
             bound_bytes,
+            nearly_bound_bytes: bound_bytes - allowance_bytes / 2,
             unsaved_bytes,
             backlog_bytes: links / LINK_BYTES_PER_BACKLOG_BYTE,
             granted_bytes: links / 2,

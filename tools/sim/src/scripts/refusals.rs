@@ -115,6 +115,14 @@ fn a_client_that_sends_until_it_closes_has_still_waited_for_its_oldest_request()
 }
 
 #[test]
+fn a_redirected_read_whose_reply_is_skipped_closes_nothing() {
+    let mut world = calm_cluster();
+    let client = connect(&mut world, "any");
+    let requests = format!("CLIENT REPLY SKIP; GET {}; INCR @a", world.key_at(1));
+    assert_eq!(exchange(&mut world, client, &requests, 200), ":1");
+}
+
+#[test]
 fn valkey_go_gets_a_transactions_ask_as_its_commands_are_queued() {
     const TRANSACTION: &str = "MULTI; GET @a; INCR @a; EXEC";
     let mut world = calm_cluster();
