@@ -511,9 +511,9 @@ fn no_piece_of_a_pipeline_overtakes_one_that_a_restore_has_refused() {
     client.ask(&mut world, &["CLIENT", "SETINFO", "LIB-NAME", "redis-py"]);
     let piece = ["RPUSH", "list", &"v".repeat(6000)];
     assert!(client.ask_briefly(&mut world, &piece, millis(5)).contains("is being restored"));
-    world.cancel_restore();
-    world.wait(20);
-    let reply = client.ask_briefly(&mut world, &piece, millis(20));
+    world.repeat_admin_request(&AdminRequest::CancelRestore { id: 2 }).unwrap();
+    let mut replies = (0..200).map(|_| client.ask_briefly(&mut world, &piece, millis(20)));
+    let reply = replies.find(|it| !it.contains("is being restored")).unwrap();
     assert!(reply.starts_with("-TRYAGAIN an earlier request"), "{reply}");
     world.wait(200);
     assert_eq!(client.ask(&mut world, &piece), ":1\r\n");
