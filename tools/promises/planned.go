@@ -202,13 +202,13 @@ func (r *run) awaitReadiness(host *machine) bool {
 	return true
 }
 
-// rollingUpdate replaces hosts as an orchestrator does: each comes back with an empty directory, and the
-// next is stopped as soon as /readyz agrees. Rebuilds take seconds. The last yes is put to the test by m deaths.
-func (r *run) rollingUpdate() {
-	r.rec.tested("P8", "P56", "P58")
+// replaceHosts replaces hosts as an orchestrator does: each comes back with an empty directory, and the
+// next is stopped as soon as /readyz agrees. Rebuilds take seconds. It tells whether every host became ready.
+func (r *run) replaceHosts() bool {
+	r.rec.tested("P8", "P58")
 	hosts := r.someHosts(r.layout.hosts)
 	if slices.ContainsFunc(hosts, func(host *machine) bool { return !r.awaitReadiness(host) }) {
-		return
+		return false
 	}
 	for end, i := now()+faultTime, 0; i <= r.m || (i < len(hosts) && now() < end); i++ {
 		host, gap := hosts[i], oneOf(r.rng, 0, 0, 0.3, 2)
@@ -217,9 +217,18 @@ func (r *run) rollingUpdate() {
 			sleep(gap)
 		})
 		if !r.awaitReadiness(host) {
-			return
+			return false
 		}
 		r.begin(harmless, "ready", host)()
+	}
+	return true
+}
+
+// rollingUpdate puts the last yes of /readyz to the test by m deaths.
+func (r *run) rollingUpdate() {
+	r.rec.tested("P56")
+	if !r.replaceHosts() {
+		return
 	}
 	r.destroySome(r.someHosts(r.m), 0)
 	for end := now() + 4*second; now() < end; sleep(0.3) {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use rustix::net::sockopt::set_tcp_cork;
 use socket2::{SockFilter, SockRef};
+use testkit::known_bug::{Outcome, expect_failure};
 use testkit::raw_client::{RawClient, connect, read_until_closed};
 use testkit::{TEST_TIMEOUT, TestCluster, wait_for};
 
@@ -42,11 +43,16 @@ fn used_connection(cluster: &TestCluster) -> Result<TcpStream> {
 /// Used connections whose clients have just been cut off for a while.
 fn connections_after_outage(cluster: &TestCluster, count: usize) -> Result<Vec<TcpStream>> {
     let sockets: Vec<_> = (0..count).map(|_| used_connection(cluster)).collect::<Result<_>>()?;
+    cut_off(&sockets, OUTAGE)?;
+    Ok(sockets)
+}
+
+fn cut_off(sockets: &[TcpStream], outage: Duration) -> Result<()> {
     let drop_all = [SockFilter::new(libc::BPF_RET as u16, 0, 0, 0)];
     sockets.iter().try_for_each(|it| SockRef::from(it).attach_filter(&drop_all))?;
-    sleep(OUTAGE);
+    sleep(outage);
     sockets.iter().try_for_each(|it| SockRef::from(it).detach_filter())?;
-    Ok(sockets)
+    Ok(())
 }
 
 #[test]
@@ -122,6 +128,28 @@ fn a_write_whose_client_has_timed_out_and_closed_is_dropped_though_no_other_foll
         assert_eq!(client.call(&["EXISTS", &key_of(index)])?, "0", "{request}");
     }
     Ok(())
+}
+
+/// The node then sees what it would of a client that idles, writes and closes.
+#[test]
+fn known_bug_a_late_write_runs_if_its_outage_has_lost_no_keepalive() -> Result<()> {
+    expect_failure(|| {
+        let cluster = TestCluster::start(small_plan())?;
+        let mut client = RawClient::connect(cluster.address(0))?;
+        let key = client.own_key()?;
+        let socket = used_connection(&cluster)?;
+        cut_off(std::slice::from_ref(&socket), SILENCES[0])?;
+        assert_eq!(client.call(&["SET", &key, "latest"])?, "OK");
+        write_with_hangup(&socket, &format!("SET {key} late\r\n"))?;
+        drop(socket);
+        await_only_client(&mut client)?;
+        let value = client.call(&["GET", &key])?;
+        Ok(if value == "latest" {
+            Outcome::Held
+        } else {
+            Outcome::Shown(format!("the key is {value}"))
+        })
+    })
 }
 
 /// A client that has left a reply unread closes with a reset.

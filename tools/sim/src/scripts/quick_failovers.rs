@@ -103,14 +103,20 @@ fn a_silent_host_loses_its_parities_within_50_ms_and_its_data_lanes_80_ms_later(
     world.assert_heals();
 }
 
+/// Parities watch only an owner that keeps its lease renewed (journal/1370).
 #[test]
 fn a_host_of_data_nodes_is_missed_by_their_parities() {
-    let mut world = usual_pod();
-    let mut hosts = world.holders(0..4).into_iter().map(|it| world.host_of(it));
-    let host = hosts.find(|host| world.lanes_on(host, LaneKind::Parity) == 0).unwrap();
-    world.stop(&host, 5000);
-    assert!(world.time_to_lose(&host, LaneKind::Data) < millis(180));
-    world.assert_heals();
+    for phase in 0..8 {
+        let mut world = usual_pod();
+        let mut hosts = world.holders(0..4).into_iter().map(|it| world.host_of(it));
+        let host = hosts.find(|host| world.lanes_on(host, LaneKind::Parity) == 0).unwrap();
+        world.wait(phase * 37);
+        world.inject(Fault::LoadBurst(millis(60)));
+        world.wait(60);
+        world.stop(&host, 5000);
+        assert!(world.time_to_lose(&host, LaneKind::Data) < millis(180));
+        world.assert_heals();
+    }
 }
 
 #[test]

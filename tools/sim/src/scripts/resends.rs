@@ -126,6 +126,20 @@ fn a_cancelled_pipeline_is_soon_forgotten_and_makes_no_other_run_by_half() {
     }
 }
 
+#[test]
+fn a_plain_set_runs_again_ahead_of_a_refused_write_in_another_slot() {
+    let mut world = calm_cluster();
+    let map = world.map();
+    let slot_of = |key: &String| commands::slot_of(key.as_bytes());
+    let first = slot_of(&world.key_at(0));
+    let is_beside =
+        |key: &String| slot_of(key) != first && map.lane_of(slot_of(key)) == map.lane_of(first);
+    let other = (0..).map(|it| format!("other{it}")).find(is_beside).unwrap();
+    let pipeline = format!("SET {other} v; INCR @a");
+    let client = time_out(&mut world, "SET @a 0", &[&pipeline]);
+    assert_eq!(exchange(&mut world, client, &pipeline, 50), "+OK -UNCERTAIN");
+}
+
 /// redis-py writes a long pipeline in pieces, and a node may answer each before the next comes.
 #[test]
 fn the_earlier_pieces_of_a_pipeline_are_refused_only_if_its_repeat_begins_with_them() {
@@ -227,6 +241,8 @@ fn known_bug_a_write_that_is_sent_again_to_a_new_owner_runs_twice() {
 }
 
 /// The asyncio clients of valkey-py and of redis-py 5 and 6 close busy connections when they refresh their maps.
+/// The first reply here stands for one that such a library has received and thrown away. To the node it has been
+/// read, and `:2` is the right answer to that, so only the library can mend this.
 #[test]
 #[should_panic(expected = "the increment has run twice")]
 fn known_bug_a_write_runs_twice_if_its_library_discards_a_prompt_reply() {
