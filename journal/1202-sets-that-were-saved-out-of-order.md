@@ -12,7 +12,7 @@ A collection that release 0.2.0 saved with members twice is found by an audit, r
 
 ## The fix
 
-The nodes of such a tree are sound, and only searches go wrong. So all that must cope with the tree goes by ranks.
+We took the nodes of such a tree to be sound, so that only searches go wrong. That holds only until it is trimmed: [1218](1218-a-damaged-tree-is-never-followed.md) has changed what maintenance does, and [1219](1219-a-repair-keeps-what-clients-read.md) which entry a restore keeps.
 
 - **An audit** reads each large collection in short steps, once for each new owner, and again after a panic. It marks a damaged collection in its anchor, in a field that 0.2.0 does not read.
 - **Commands** refuse a marked key by name. `ZSCAN` and its kin list it as stored, and it can be deleted, replaced or renamed.
@@ -31,4 +31,4 @@ The nodes of such a tree are sound, and only searches go wrong. So all that must
 
 ## Tests
 
-The program of 0.2.0 wrote `damaged-union-0.2.0.lane`. Three tests use it: `a_damaged_set_is_refused_by_name_and_can_be_scanned_and_deleted`, `a_lane_with_a_damaged_set_is_compacted_before_and_after_its_audit` and `a_set_that_was_saved_with_repeats_is_reported_and_restored_right`.
+The program of 0.2.0 wrote `damaged-union-0.2.0.lane`. Three tests use it: `a_damaged_set_is_refused_by_name_and_can_be_scanned_and_deleted`, `a_lane_with_a_damaged_set_is_maintained_and_shrinks_once_the_set_is_replaced` and `a_set_that_was_saved_with_repeats_is_reported_and_restored_right`.

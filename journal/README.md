@@ -124,6 +124,7 @@ What was decided.
 - [1063 A restart with no ASK](1063-a-restart-with-no-ask.md). A restarted node gets its data lanes in one version, and is shown to clients only once it has read that, so a rolling restart refuses no write; with eight cores a pod then meets nearly every goal.
 - [1076 A node that was set back filled new parities](1076-a-snapshot-that-filled-new-parities.md). While a node waits to learn whether it has been set back to a snapshot, it now helps no new holder to become whole.
 - [1201 A panic costs one request](1201-a-panic-costs-one-request.md). A panic in a command or in maintenance rolls back one transaction, where it used to end the owner and then each heir.
+- [1218 A damaged tree is never followed](1218-a-damaged-tree-is-never-followed.md). A damaged collection is dropped without a look at its nodes, since its references may lead to other keys' bytes.
 - [1360 A starved host raised its own bar](1360-a-starved-host-raised-its-own-bar.md). The roll calls of a host that keeps stopping are timed by the usual wait of its first stop, since each stop lengthens that wait.
 
 ## State directories
@@ -541,6 +542,7 @@ What was decided.
 - [1167 One unanswered read made a whole backup look incomplete](1167-one-unanswered-read-made-a-whole-backup-look-incomplete.md). The beacon in a bucket now counts as standing still only by probes that were answered.
 - [1172 A cancelled restore did not name the slots that it had replaced](1172-a-cancelled-restore-did-not-name-the-slots-that-it-had-replaced.md). `restore --cancel` now names the slots that had been restored already.
 - [1202 Sets that were saved out of order](1202-sets-that-were-saved-out-of-order.md). A collection that release 0.2.0 saved with members twice is found by an audit, refused by name, reported by `backup verify`, and repaired by a restore.
+- [1219 A repair keeps what clients read](1219-a-repair-keeps-what-clients-read.md). Of a member's two entries in a damaged collection, a restore keeps the one that a search finds.
 - [1250 No server of a source is believed alone](1250-no-server-of-a-source-is-believed-alone.md). Both switches ran against a master that Sentinel had replaced, so they now ask every server that the map remembers, and refuse unless all agree.
 - [1251 A saved fence and the append-only file](1251-a-saved-fence-and-the-append-only-file.md). A fenced source dropped the transactions of its append-only file at a restart, so the file is now rewritten before the fence is saved.
 - [1252 `go-back` checks as much when it is run again](1252-go-back-checks-as-much-when-it-is-run-again.md). A second `go-back` opened a source that had crashed since the comparison, so the map now records which masters were compared.

@@ -26,7 +26,7 @@ pub struct VerifyStep {
 pub struct VerifiedLanes {
     /// The size of all the lanes that were rebuilt and checked.
     pub read_bytes: u64,
-    /// The keys that have members twice or out of order. A restore keeps the first entry of each member.
+    /// The keys that have members twice or out of order. A restore keeps one entry of each member.
     pub damaged_keys: BTreeSet<Vec<u8>>,
     /// The number of keys.
     pub keys: u64,

@@ -34,6 +34,14 @@ pub fn contain<T>(work: impl FnOnce() -> T) -> Result<T, Panicked> {
     outcome
 }
 
+/// Like [`contain`], on any thread. It is for `work` that only reads bytes which are expected to be malformed.
+pub fn contain_always<T>(work: impl FnOnce() -> T) -> Result<T, Panicked> {
+    let was_enabled = IS_ENABLED.replace(true);
+    let outcome = contain(work);
+    IS_ENABLED.set(was_enabled);
+    outcome
+}
+
 #[cold]
 fn count_or_resume(payload: Box<dyn std::any::Any + Send>) -> Panicked {
     if !is_active() {

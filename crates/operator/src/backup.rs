@@ -193,7 +193,7 @@ fn examine(
     let damaged_keys = verified.iter().flat_map(|it| &it.damaged_keys);
     let damaged_keys = Vec::from_iter(damaged_keys.map(|key| key.escape_ascii().to_string()));
     lines.extend(damaged_keys.iter().map(|key| {
-        format!("  Damaged   \"{key}\" has members twice. A restore keeps the first entry of each.")
+        format!("  Damaged   \"{key}\" has members twice. A restore keeps one entry of each.")
     }));
     match (verified, plan.errors.is_empty()) {
         (_, false) => lines.push(format!("  Cannot be restored:{}", describe_errors(&plan.errors))),

@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
-use keyspace::{PlainMemory, Value};
+use keyspace::{PlainMemory, TxnMemory, Value};
 
 use super::*;
 use crate::SlotSpan;
@@ -164,6 +164,18 @@ fn a_set_that_was_saved_with_repeats_is_reported_and_restored_right() {
     };
     let (mut union, day) = (scores(b"{t}total"), scores(b"{t}day"));
     union.iter_mut().for_each(|(name, it)| *it = 20.0 * *it + day.get(name).unwrap_or(&0.0));
+    // Clients have read and written the entry that a search finds.
+    let mut memory = PlainMemory::default();
+    memory.resize(lane.len() as u32).unwrap();
+    memory.write(0, lane).unwrap();
+    let mut old_keys =
+        keyspace::Keyspace::new(&mut memory, keyspace::Superblock::read(lane).unwrap(), 0);
+    let old = old_keys
+        .collection("{t}damaged", keyspace::ValueKind::SortedSet, &keyspace::Unmetered)
+        .unwrap();
+    union
+        .iter_mut()
+        .for_each(|(name, it)| *it = old.get(name).unwrap().map_or(*it, |found| found.score));
     assert!(union.len() >= 5000 && scores(b"{t}damaged") == union);
     assert_eq!(keys.iter().filter(|(key, _)| key.starts_with(b"{t}other")).count(), 100);
 }

@@ -89,7 +89,8 @@ impl Anchor {
     }
 
     pub fn block_bytes(&self) -> u32 {
-        self.by_name.block_bytes + self.by_weight.block_bytes
+        // The counts of a damaged collection may have wrapped, together with the header's.
+        self.by_name.block_bytes.wrapping_add(self.by_weight.block_bytes)
     }
 
     pub fn weight_keys(&self, names: NameKeys) -> WeightKeys {
@@ -157,6 +158,13 @@ impl Heap<'_> {
     }
 
     pub fn discard_anchor(&mut self, mut anchor: Anchor) -> Result<(), TxnAbort> {
+        if anchor.is_damaged() {
+            // Its references may lead to other keys' bytes, so none is followed. A survey finds what is free.
+            self.header.record_bytes = self.header.record_bytes.wrapping_sub(anchor.block_bytes());
+            self.header.raw_bytes = self.header.raw_bytes.wrapping_sub(anchor.raw_bytes);
+            anchor = Anchor::empty(anchor.number, ValueKind::Hash);
+            self.forget_free_bytes();
+        }
         let header = &mut self.header;
         anchor.next_deleted = std::mem::replace(&mut header.deleted_collection, anchor.number);
         header.raw_bytes -= std::mem::take(&mut anchor.raw_bytes);

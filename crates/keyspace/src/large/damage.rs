@@ -1,19 +1,33 @@
 //! Collections that have members twice or out of order, as release 0.2.0 could save them.
 //!
-//! No search of such a tree can be trusted, but its nodes are sound: they can be walked by rank, moved and freed.
+//! No search of such a tree can be trusted. If that release has swept the tree, some of its references also lead to
+//! freed bytes, which other keys may have taken. So it is read with suspicion, and its nodes are never moved or freed.
 //! A collection that is found *damaged* is marked in its anchor. It then never changes until it is deleted, and can
 //! only be listed as it is stored. Which of two entries is right cannot be known once clients have written to it, so
 //! a lane never repairs one (`journal/1202`).
+
+use containment::contain_always;
 
 use super::LargeCollection;
 use crate::entry::ValueKind;
 use crate::member::Member;
 use crate::memory::{TxnAbort, TxnMemory};
-use crate::tree::{LeafKeys, Scratch};
+use crate::tree::{LeafKeys, MAX_LEAF_ENTRIES, Scratch};
 
 /// One step of an audit ends with the leaf in which it has read this many members, or this many bytes of names.
 const MEMBERS_PER_STEP: usize = 256;
 const NAME_BYTES_PER_STEP: usize = 16 << 10;
+
+/// A leaf is taken for other bytes if over one name in this many is out of order, and more than one in all.
+const NAMES_PER_MISPLACED_NAME: usize = 8;
+
+/// Runs `read` on what may be any bytes. Returns `None` if they prove malformed.
+fn read_warily<T>(read: impl FnOnce() -> Result<T, TxnAbort>) -> Result<Option<T>, TxnAbort> {
+    match contain_always(read) {
+        Err(_) | Ok(Err(TxnAbort::DamagedValue)) => Ok(None),
+        Ok(outcome) => outcome.map(Some),
+    }
+}
 
 /// The last member that an audit has read, with the rank that it had then.
 #[derive(Clone, Debug, Default)]
@@ -36,9 +50,19 @@ impl LargeCollection {
         memory: &dyn TxnMemory,
         place: &mut AuditPlace,
     ) -> Result<AuditVerdict, TxnAbort> {
+        Ok(read_warily(|| self.check_order(memory, place))?.unwrap_or(AuditVerdict::Damaged))
+    }
+
+    fn check_order(
+        &self,
+        memory: &dyn TxnMemory,
+        place: &mut AuditPlace,
+    ) -> Result<AuditVerdict, TxnAbort> {
         let (tree, scratch) = (&self.anchor.by_name, &Scratch::new());
         let is_sorted_set = self.kind.value_kind() == ValueKind::SortedSet;
-        if self.anchor.is_damaged() || (is_sorted_set && self.anchor.by_weight.len() != self.len())
+        if self.anchor.is_damaged()
+            || (is_sorted_set
+                && self.anchor.by_weight.len() + self.anchor.expired as usize != tree.len())
         {
             return Ok(AuditVerdict::Damaged);
         }
@@ -76,8 +100,8 @@ impl LargeCollection {
         Ok(AuditVerdict::Sound)
     }
 
-    /// Shows the members of the leaf by name that has `rank`, from that rank on, with no search of that tree.
-    /// Returns the next leaf's rank, if there is one.
+    /// Shows the members of the leaf by name that has `rank`, from that rank on. A name that is stored twice is
+    /// shown twice, as a search finds it, since writes have gone there. Returns the next leaf's rank, if there is one.
     pub fn list_as_stored<'m, E: From<TxnAbort>>(
         &self,
         memory: &'m dyn TxnMemory,
@@ -89,15 +113,28 @@ impl LargeCollection {
         if rank >= tree.len() {
             return Ok(None);
         }
-        let leaf = tree.leaf_at(memory, rank)?;
-        for entry in leaf.entries(memory, rank..usize::MAX, scratch)? {
-            let member = self.member_by_name(entry);
-            match self.is_gone(memory, &member) {
-                Ok(true) => {}
-                Ok(false) | Err(TxnAbort::DamagedValue) => visit(member)?,
-                Err(abort) => return Err(abort.into()),
+        let Some(leaf) = read_warily(|| tree.leaf_at(memory, rank))? else { return Ok(None) };
+        let members = read_warily(|| {
+            let entries = leaf.entries(memory, rank..rank + MAX_LEAF_ENTRIES, scratch)?;
+            let members = Vec::from_iter(entries.map(|entry| self.member_by_name(entry)));
+            let order = |member: &Member<'m>| (self.names.hash_of(member.name), member.name);
+            let misplaced = members.array_windows().filter(|[one, next]| order(one) >= order(next));
+            let is_plausible =
+                misplaced.count() <= (members.len() / NAMES_PER_MISPLACED_NAME).max(1);
+            let is_whole =
+                (rank + members.len() == leaf.ranks().end) && leaf.has_its_trailer(memory)?;
+            (is_plausible && is_whole).then_some(members).ok_or(TxnAbort::DamagedValue)
+        })?;
+        for stored in members.unwrap_or_default() {
+            if let Some(found) =
+                read_warily(|| self.find(memory, scratch, stored.name))?.and_then(|it| it.member)
+                && read_warily(|| self.is_gone(memory, &found))? != Some(true)
+            {
+                visit(found)?;
+            } else if read_warily(|| self.is_gone(memory, &stored))? != Some(true) {
+                visit(stored)?;
             }
         }
-        Ok(Some(leaf.ranks().end).filter(|&next| next < tree.len()))
+        Ok(Some(leaf.ranks().end).filter(|&next| (rank < next) && (next < tree.len())))
     }
 }

@@ -14,6 +14,7 @@ const KEYS_PER_STEP: usize = 64;
 pub struct AuditState {
     /// Whether another pass is to follow.
     is_wanted: bool,
+    has_ended_a_pass: bool,
     /// The next bucket of the pass under way, if it has any left.
     bucket_cursor: Option<u32>,
     /// The collections that the pass has met and not finished. The last is next.
@@ -33,6 +34,7 @@ impl Default for AuditState {
     fn default() -> Self {
         Self {
             is_wanted: true,
+            has_ended_a_pass: false,
             bucket_cursor: None,
             pending: Vec::new(),
             place: AuditPlace::default(),
@@ -57,6 +59,11 @@ impl AuditState {
         self.is_wanted || self.bucket_cursor.is_some() || !self.pending.is_empty()
     }
 
+    /// Whether the owner has looked at all that it found in the lane.
+    pub fn has_ended_a_pass(&self) -> bool {
+        self.has_ended_a_pass
+    }
+
     /// The damaged keys, in the order in which they were found.
     pub fn damaged_keys(&self) -> impl Iterator<Item = &[u8]> {
         self.damaged.iter().map(|key| &key.name[..])
@@ -76,6 +83,7 @@ impl HashTable<'_> {
         } else {
             self.forget_vanished_damage(state)?;
         }
+        state.has_ended_a_pass |= state.bucket_cursor.is_none() && state.pending.is_empty();
         Ok(())
     }
 
@@ -115,6 +123,10 @@ impl HashTable<'_> {
                 state.place = place;
             }
             AuditVerdict::Damaged => {
+                // A survey may have gone by the collection's references.
+                if !large.anchor.is_damaged() {
+                    self.heap.forget_free_bytes();
+                }
                 large.anchor.mark_damaged();
                 self.heap.store_anchor(&large.anchor)?;
                 let (hash, found) = self.look_up(key.name[..].into())?;

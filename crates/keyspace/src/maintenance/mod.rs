@@ -166,7 +166,8 @@ impl HashTable<'_> {
             MaintenanceTask::Survey => self.rebuild_free_map(&mut maintenance.survey, budget)?,
             MaintenanceTask::ResizeIndex => self.resize_index(budget)?,
             MaintenanceTask::Compact => {
-                let should_reclaim = self.should_reclaim(maintenance);
+                let should_reclaim =
+                    self.should_reclaim(maintenance) && (self.heap.free_map().unknown_bytes() == 0);
                 let strictness = self.strictness(maintenance);
                 let state = &mut maintenance.compaction;
                 while should_reclaim

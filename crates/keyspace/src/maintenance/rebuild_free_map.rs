@@ -14,8 +14,6 @@ pub struct FreeMapSurvey {
     trees: Vec<TreeId>,
     /// Where the survey goes on in that tree.
     next_key: Vec<u8>,
-    /// The same if the tree is damaged. Its keys are then out of order, but its ranks never change.
-    next_rank: usize,
 }
 
 impl HashTable<'_> {
@@ -28,6 +26,12 @@ impl HashTable<'_> {
     ) -> Result<(), TxnAbort> {
         while !budget.is_spent() {
             let Some(run) = self.heap.free_map().unknown_ranges().next() else { break };
+            // Which bytes a damaged tree has cannot be known, so the survey waits until it is deleted.
+            if let Some(&id) = survey.trees.last()
+                && let Some((_, true)) = self.heap.tree(id)?
+            {
+                break;
+            }
             if self.has_seen_every_block() {
                 self.heap.release(run);
                 budget.spend(StepBudget::READ_COST);
@@ -45,14 +49,7 @@ impl HashTable<'_> {
     fn next_blocks(&mut self, survey: &mut FreeMapSurvey) -> Result<Vec<ByteRange>, TxnAbort> {
         if let Some(id) = survey.trees.pop() {
             let key = std::mem::take(&mut survey.next_key);
-            let rank = std::mem::take(&mut survey.next_rank);
-            let Some((tree, is_damaged)) = self.heap.tree(id)? else { return Ok(Vec::new()) };
-            if is_damaged {
-                let (blocks, next_rank) = tree.blocks_around_rank(self.heap.memory, rank)?;
-                survey.trees.extend(next_rank.map(|_| id));
-                survey.next_rank = next_rank.unwrap_or(0);
-                return Ok(blocks);
-            }
+            let Some((tree, _)) = self.heap.tree(id)? else { return Ok(Vec::new()) };
             let (blocks, next_key) = tree.blocks_around(self.heap.memory, &key)?;
             if let Some(next_key) = next_key {
                 survey.trees.push(id);

@@ -75,7 +75,11 @@ impl HashTable<'_> {
     /// All that a key takes, with its large collection.
     pub fn key_bytes(&self, record: HeapRecord) -> Result<u32, TxnAbort> {
         let is_large = record.meta.kind.is_large();
-        Ok(record.span.size() + if is_large { self.heap.collection_bytes(record)? } else { 0 })
+        Ok(record.span.size().saturating_add(if is_large {
+            self.heap.collection_bytes(record)?
+        } else {
+            0
+        }))
     }
 
     /// After this time the key, or some field of it, is to be reclaimed.

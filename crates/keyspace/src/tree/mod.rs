@@ -31,7 +31,7 @@ pub use self::edit::TreeEdits;
 use self::leaf::Leaf;
 pub use self::leaf::Scratch;
 pub use self::rows::RowLayout;
-use crate::block::{ByteRange, NODE_TRAILER_BYTES, TreeId};
+use crate::block::{ByteRange, NODE_TRAILER_BYTES, NodeMeta, TreeId};
 use crate::memory::{TxnAbort, TxnMemory};
 use crate::packed::pairs;
 use crate::pairs::{Pair, is_same_name};
@@ -153,6 +153,12 @@ impl FoundLeaf {
 
     pub fn span(&self) -> ByteRange {
         self.node.span()
+    }
+
+    /// Whether the bytes still end as this leaf's block would.
+    pub fn has_its_trailer(&self, memory: &dyn TxnMemory) -> Result<bool, TxnAbort> {
+        let meta = NodeMeta { tree: self.tree.id, size: self.span().size(), is_leaf: true };
+        Ok(memory.read(self.span().end - NODE_TRAILER_BYTES, NODE_TRAILER_BYTES)? == meta.encode())
     }
 
     /// All the entries of a leaf of a plain tree.

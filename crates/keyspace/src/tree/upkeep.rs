@@ -100,36 +100,11 @@ impl Tree {
         let mut nodes = self.blocks_sharing_label(memory, key)?;
         let (bottom, next_key) =
             above_leaves.leaf_for(memory, key, |_, step| nodes.push(step.branch))?;
-        Ok((self.blocks_with_bottom(memory, nodes, bottom)?, next_key.map(Vec::from)))
-    }
-
-    /// Like [`Self::blocks_around`], by ranks.
-    pub fn blocks_around_rank(
-        &self,
-        memory: &dyn TxnMemory,
-        rank: usize,
-    ) -> Result<(Vec<ByteRange>, Option<usize>), TxnAbort> {
-        if rank >= self.len() {
-            return Ok((Vec::new(), None));
-        }
-        let above_leaves = Self { height: self.height.saturating_sub(1), ..*self };
-        let mut nodes = Vec::new();
-        let bottom = above_leaves.descend(memory, rank, |step| nodes.push(step.branch))?;
-        Ok((self.blocks_with_bottom(memory, nodes, bottom.node)?, Some(bottom.ranks().end)))
-    }
-
-    /// The blocks of `nodes`, and of a `bottom` branch with its leaves.
-    fn blocks_with_bottom(
-        &self,
-        memory: &dyn TxnMemory,
-        mut nodes: Vec<NodeRef>,
-        bottom: NodeRef,
-    ) -> Result<Vec<ByteRange>, TxnAbort> {
         nodes.extend((!self.is_empty()).then_some(bottom));
         if self.height > 0 {
             nodes.extend(Branch::new(bottom.contents(memory)?).children().map(|leaf| leaf.node));
         }
-        Ok(nodes.into_iter().map(NodeRef::span).collect())
+        Ok((nodes.into_iter().map(NodeRef::span).collect(), next_key.map(Vec::from)))
     }
 
     /// How many entries [`Self::free_first_branch`] would remove.

@@ -241,6 +241,12 @@ impl MaintenanceScheduler {
 
     /// Runs one step of expiry and compaction. Returns whether more of it is urgent.
     fn compact(&mut self, table: &mut JobTable<'_>, id: LaneId, options: TxnOptions) -> bool {
+        // Sweeping a damaged set could harm other keys. So the first audit takes these steps while it gets further.
+        let is_audited =
+            table.data(id).is_some_and(|data| data.progress().audit.has_ended_a_pass());
+        if !is_audited && self.audit(table, id, options) {
+            return true;
+        }
         self.transact(
             table,
             id,
