@@ -442,6 +442,7 @@ What was decided.
 - [1334 A repeat ran after a pause of the gateway](1334-a-repeat-ran-after-a-pause-of-the-gateway.md). After a pause, a gateway looks for hangups before it takes new writes.
 - [1335 A long pipeline got round a gateway's guards](1335-a-long-pipeline-got-round-a-gateways-guards.md). Once requests have waited for 50 ms, a gateway reads up to 64 MiB ahead.
 - [1336 A gateway's probe did not pass a load balancer](1336-a-gateways-probe-did-not-pass-a-load-balancer.md). A gateway no longer probes: it stops the held writes of any client that hangs up late, and answers them with errors.
+- [1337 An idle worker's exit destroyed other workers' jobs](1337-an-idle-workers-exit-destroyed-other-workers-jobs.md). A gateway's polls take links of their own, and a link is reset only for a write that has itself been held up.
 - [1350 A late write needs evidence](1350-a-late-write-needs-evidence.md). A node drops the write of a client that has closed only if it has seen that write held up, since a silence alone proves nothing.
 - [1351 A lost mark is uncertain](1351-a-lost-mark-is-uncertain.md). A transaction that may have lost its watch gets `UNCERTAIN`, since it may repeat one that was saved.
 - [1352 A mark lasts until its reply arrives](1352-a-mark-lasts-until-its-reply-arrives.md). A watch's mark is cleared only once the client's kernel has acknowledged the reply to `EXEC`.
@@ -451,6 +452,10 @@ What was decided.
 - [1356 Which writes of a repeat are refused](1356-which-writes-of-a-repeat-are-refused.md). In each slot, a node refuses every write of a repeated pipeline up to the last that would change its keys or its reply.
 - [1357 valkey-go follows no redirection of `EXEC`](1357-valkey-go-follows-no-redirection-of-exec.md). For valkey-go and rueidis, a transaction is judged at its first queued command with keys, so that the queued commands get its redirection.
 - [1358 The first reply of a pipeline of go-redis](1358-the-first-reply-of-a-go-redis-pipeline.md). A refusal gets its colon until some request of the pipeline has been served, since go-redis may put requests of its own first.
+- [1359 A stop waits for its clients](1359-a-stop-waits-for-its-clients.md). A node that has handed its lanes over stays until its clients have stopped coming, and for the whole limit of 6 s if go-redis is connected.
+- [1361 No node can tell a repeat from a new write](1361-no-node-can-tell-a-repeat-from-a-new-write.md). No rule in the nodes can be exact about a write that a library sends again, so the guide gives each library settings with which it never does. *Open.*
+- [1362 A waiter is read to its close](1362-a-waiter-is-read-to-its-close.md). A blocked connection is read for as long as there is room, and its wait ends with an error when there is none.
+- [1363 A message counts as a write](1363-a-message-counts-as-a-write.md). A request that has published gets `UNCERTAIN` if what it read is not confirmed in time, since its message may still be sent.
 
 ## Credentials and hostile input
 
@@ -567,6 +572,7 @@ What was decided.
 - [1274 A count of evictions can be reset](1274-a-count-of-evictions-can-be-reset.md). `CONFIG RESETSTAT` cancelled the resend after an eviction, so the sender now voids the logs itself.
 - [1275 Rules that are added to a fenced user](1275-rules-that-are-added-to-a-fenced-user.md). A pattern that was added to a fenced user replaced its kept rules, so the two are now joined.
 - [1276 Opening a source after the move has ended](1276-opening-a-source-after-the-move-has-ended.md). After `--finish`, `go-back --from` opens the source while Stripewell serves, and we have kept that.
+- [1277 A copy to another database took a detour](1277-a-copy-to-another-database-took-a-detour.md). An import skipped `COPY … DB 1` in silence, so the worker now stops at it.
 
 ## Stored formats and upgrades
 
