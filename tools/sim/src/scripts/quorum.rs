@@ -339,3 +339,22 @@ fn a_key_with_an_unsaved_write_is_read_while_the_map_stands() {
         assert!(reply.starts_with('$'), "{reply:?}, with an expiry of {expiry_ms} ms");
     }
 }
+
+/// The controller cannot tell this from a power cut of the other side (`journal/1410`).
+#[test]
+#[should_panic(expected = "a served key is called refused")]
+fn known_bug_a_controller_that_is_cut_off_calls_served_keys_refused() {
+    let mut world = cluster("4+2", 9, |it| it.controllers = 1);
+    world.stop_clients().unwrap();
+    let near = [world.holders(1..4), world.spares(), vec![ActorId::Controller(0)]].concat();
+    world.cut(&world.nodes_except(&near), &near, 20_000);
+    world.wait(12_000);
+
+    let key = world.key_at(0);
+    let reply = DirectClient::connect(&mut world, &key).ask(&mut world, &["EXISTS", &key]);
+    assert!(reply.starts_with(':'), "{reply}");
+    let status = world.ask_status();
+    println!("{}", status.summary);
+    let is_refused = status.lost_slots.iter().any(|range| range.lane.place == 0);
+    assert!(!is_refused, "a served key is called refused");
+}
