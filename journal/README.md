@@ -455,7 +455,7 @@ What was decided.
 - [1352 A mark lasts until its reply arrives](1352-a-mark-lasts-until-its-reply-arrives.md). A watch's mark is cleared only once the client's kernel has acknowledged the reply to `EXEC`.
 - [1353 Watches of clients with no name](1353-watches-of-clients-with-no-name.md). A client that names no library has its watches marked if it spells its commands in lower case, as the whole family of ioredis does.
 - [1354 `LOADING` speaks for a whole node](1354-loading-speaks-for-a-whole-node.md). A slot that is being restored or flushed answers `TRYAGAIN`, since libraries take `LOADING` to mean that the node has run nothing.
-- [1355 A refusal that nobody hears closes its connection](1355-a-refusal-that-nobody-hears-closes-its-connection.md). A connection whose replies are off is closed at the first request that is redirected, refused or uncertain.
+- [1355 A refusal that nobody hears closes its connection](1355-a-refusal-that-nobody-hears-closes-its-connection.md). A connection whose replies are off is closed at the first write that is redirected, refused or uncertain.
 - [1356 Which writes of a repeat are refused](1356-which-writes-of-a-repeat-are-refused.md). In each slot, a node refuses every write of a repeated pipeline up to the last that would change its keys or its reply.
 - [1357 valkey-go follows no redirection of `EXEC`](1357-valkey-go-follows-no-redirection-of-exec.md). For valkey-go and rueidis, a transaction is judged at its first queued command with keys, so that the queued commands get its redirection.
 - [1358 The first reply of a pipeline of go-redis](1358-the-first-reply-of-a-go-redis-pipeline.md). A refusal gets its colon until some request of the pipeline has been served, since go-redis may put requests of its own first.
@@ -463,6 +463,12 @@ What was decided.
 - [1361 No node can tell a repeat from a new write](1361-no-node-can-tell-a-repeat-from-a-new-write.md). No rule in the nodes can be exact about a write that a library sends again, so the guide gives each library settings with which it never does. *Open.*
 - [1362 A waiter is read to its close](1362-a-waiter-is-read-to-its-close.md). A blocked connection is read for as long as there is room, and its wait ends with an error when there is none.
 - [1363 A message counts as a write](1363-a-message-counts-as-a-write.md). A request that has published gets `UNCERTAIN` if what it read is not confirmed in time, since its message may still be sent.
+- [1364 Keepalives stay a second apart](1364-keepalives-stay-a-second-apart.md). Every client is tested once a second, however many there are, since a longer period hides outages that outlast the guide's timeout.
+- [1365 A client times out on its oldest request](1365-a-client-times-out-on-its-oldest-request.md). A hangup is judged by the oldest unanswered request, and a broken connection's requests run for 1.5 s at most.
+- [1366 A cancelled pipeline is no timeout](1366-a-cancelled-pipeline-is-no-timeout.md). The writes of a client that hangs up at once are remembered for 2 s at most, and a refused repeat stops the writes that build on it.
+- [1367 Keepalives outlast an outage](1367-keepalives-outlast-an-outage.md). A client is dropped only after an hour out of reach, since one that only listens would never notice.
+- [1368 A last receipt at a reset](1368-a-last-receipt-at-a-reset.md). When a connection is reset, the node asks the kernel once more whether the reply to its last `EXEC` had arrived.
+- [1369 A refusal holds for the later pieces](1369-a-refusal-holds-for-the-later-pieces.md). Once a request of redis-py has got `TRYAGAIN`, the rest of its pipeline gets the same for that slot, so that the library's repeats keep their order.
 
 ## Credentials and hostile input
 
@@ -692,6 +698,7 @@ What was decided.
 - [1121 Seeds of the last sweeps](1121-seeds-of-the-last-sweeps.md). The seeds that failed in the last sweeps were faults of the product, and most were in reshapes, whose seeds had been swept least.
 - [1173 The page's test failed on the browser's own complaints](1173-the-pages-test-failed-on-the-browsers-own-complaints.md). The test of the controller's page now ignores console lines whose source is a page of the browser itself.
 - [1270 Faults at every step of a switch](1270-faults-at-every-step-of-a-switch.md). Seeded tests strike a real source at each request of both switches, and a model of its servers checks who is taken for the master.
+- [1370 A test of quick failover passed by chance](1370-a-test-of-quick-failover-passed-by-chance.md). `a_host_of_data_nodes_is_missed_by_their_parities` now has clients keep the leases renewed before the stop, and tries eight moments in place of one.
 - [1410 Two seeds that nobody had read](1410-two-seeds-that-nobody-had-read.md). One failing seed was a pipeline that lost its deadline, and the other is a controller that cannot tell a partition from deaths. *Open.*
 
 ## Runs on separate machines
