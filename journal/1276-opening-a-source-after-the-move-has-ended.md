@@ -14,6 +14,6 @@ After `--finish`, `go-back --from` opens the source while Stripewell serves, and
 |---|---|
 |Refuse until the cluster is stopped.|Release 0.2.0 documents this use, and it is the only way to use the old Redis for something else.|
 |Close the cluster.|That user would have an outage.|
-|Keep it, and say so.|Chosen. The command, the guide and the promise now say that the move has ended, and that the cluster serves too.|
+|Keep it, and say so.|Chosen. The command and the guide now say that the cluster serves too. We first narrowed the promise as well, which was no fix, so it is a known issue.|
 
-**Test.** `a_source_that_is_left_stays_fenced_until_it_is_reopened`.
+**Test.** `known_bug_a_source_that_is_reopened_after_the_move_serves_beside_the_cluster`.

@@ -144,6 +144,9 @@ impl Move {
         wait_for(command, TEST_TIMEOUT, || {
             let outcome = match self.cluster.run(&[command]) {
                 Err(error) if format!("{error:#}").contains("may lack writes") => false,
+                Err(error) if format!("{error:#}").contains("the two sides differ") => {
+                    return Ok(Err(error));
+                }
                 outcome => outcome.map(|_| true)?,
             };
             Ok(self.check_one_side_serves_at_most().map(|()| outcome))

@@ -46,7 +46,7 @@ fn a_fence_that_cannot_be_saved_takes_the_operators_word_and_is_raised_again() -
     ensure!(refusal.to_string().contains("cannot save its users"), "{refusal}");
     source.call(0, "SET key value")?;
 
-    wait_for("cut-over", TEST_TIMEOUT, || cluster.run(&["cut-over", "--unsaved-fence"]))?;
+    switch(&cluster, "cut-over --unsaved-fence")?;
     source.restart(0)?;
     wait_for("a fence at the master", TEST_TIMEOUT, || check_fenced(&source, 0))?;
     let replica = source.add_replica(0)?;
@@ -173,7 +173,7 @@ fn rules_that_are_added_to_a_fenced_user_join_those_that_it_had() -> Result<()> 
     let expected = source.call(0, "ACL GETUSER twin")?;
     let cluster = TestCluster::start(small_plan())?;
     cluster.run(&["import", "--from", &source.address(0)])?;
-    wait_for("cut-over", TEST_TIMEOUT, || cluster.run(&["cut-over", "--rewrite-config"]))?;
+    switch(&cluster, "cut-over --rewrite-config")?;
     source.call(0, &format!("ACL SETUSER app {ADDITION}"))?;
     source.wait_to_hear(0, "ACL DRYRUN app GET wish:1", "OK", 0)?;
     switch(&cluster, "go-back")?;

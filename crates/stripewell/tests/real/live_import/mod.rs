@@ -2,6 +2,7 @@
 
 mod every_step;
 mod fence;
+mod known_bugs;
 mod no_harm;
 mod refusals;
 mod relay;
@@ -168,9 +169,9 @@ fn check_same(expected: &Contents, found: &Contents) -> Result<()> {
     Ok(())
 }
 
-/// Runs a command that moves the clients. On a busy machine it may give up to keep its pause short.
+/// Runs a command that moves the clients, with its flags. On a busy machine it may give up to keep its pause short.
 pub fn switch(cluster: &TestCluster, command: &str) -> Result<String> {
-    wait_for(command, TEST_TIMEOUT, || match cluster.run(&[command]) {
+    wait_for(command, TEST_TIMEOUT, || match cluster.run(&Vec::from_iter(command.split(' '))) {
         Err(error) if format!("{error:#}").contains("the two sides differ") => Ok(Err(error)),
         outcome => outcome.map(Ok),
     })?

@@ -44,7 +44,7 @@ fn a_fenced_source_keeps_the_transactions_of_its_append_only_file() -> Result<()
 #[test]
 fn an_unsaved_fence_that_sentinel_saves_costs_no_transaction() -> Result<()> {
     check_transaction_outlasts("redis-server".into(), |cluster, source| {
-        wait_for("cut-over", TEST_TIMEOUT, || cluster.run(&["cut-over", "--unsaved-fence"]))?;
+        switch(cluster, "cut-over --unsaved-fence")?;
         source.wait_to_hear(0, "INFO persistence", "aof_rewrite_in_progress:0", 1)?;
         source.call(0, "CONFIG REWRITE")
     })
@@ -56,7 +56,7 @@ fn an_unsaved_fence_that_sentinel_saves_is_gone_from_the_file_after_going_back()
         let mut source = SourceServers::single(redis_server::valkey_program(), "")?;
         let cluster = TestCluster::start(small_plan())?;
         cluster.run(&["import", "--from", &source.address(0)])?;
-        wait_for("cut-over", TEST_TIMEOUT, || cluster.run(&["cut-over", "--unsaved-fence"]))?;
+        switch(&cluster, "cut-over --unsaved-fence")?;
         source.call(0, "CONFIG REWRITE")?;
         if restarts_while_fenced {
             source.restart(0)?;
@@ -104,7 +104,7 @@ fn no_file_of_the_source_is_written_if_that_is_forbidden_or_would_expose_a_secre
     expect_refusal(&cluster, &["cut-over"], &["masterauth", "--rewrite-config"])?;
     ensure!(is_untouched()?);
 
-    wait_for("cut-over", TEST_TIMEOUT, || cluster.run(&["cut-over", "--unsaved-fence"]))?;
+    switch(&cluster, "cut-over --unsaved-fence")?;
     source.call(0, "ACL SETUSER default allkeys")?;
     wait_for("the fence", TEST_TIMEOUT, || check_fenced(&source, 0))?;
     switch(&cluster, "go-back")?;

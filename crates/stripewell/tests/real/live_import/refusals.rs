@@ -154,8 +154,7 @@ fn a_source_is_reached_with_tls_and_a_password_that_shows_nowhere() -> Result<()
     fs::remove_file(file)?;
     kill_worker(&mut cluster, 0)?;
     expect_refusal(&cluster, &["cut-over"], &["`mover`", "--rewrite-config"])?;
-    shown +=
-        &wait_for("cut-over", TEST_TIMEOUT, || cluster.run(&["cut-over", "--rewrite-config"]))?;
+    shown += &switch(&cluster, "cut-over --rewrite-config")?;
     shown += &cluster.status()?.to_string();
     shown += &switch(&cluster, "go-back")?;
     ensure!(shown.contains("3,807 keys matched"), "{shown}");

@@ -10,9 +10,12 @@ use anyhow::Result;
 
 /// Only an operator's command logs in as this user.
 const OPERATOR_USER: &str = "stripewell-move:operator";
+/// The same for the node that sends keys back.
+pub const SENDER_USER: &str = "stripewell-move:sender";
 
 /// Picks the request to hold, and then tells the test, which answers when it is to go on.
 struct Trap {
+    user: &'static str,
     is_wanted: Box<dyn FnMut(&str) -> bool + Send>,
     sprung: Sender<HeldRequest>,
 }
@@ -53,8 +56,17 @@ impl Relay {
         &self,
         is_wanted: impl FnMut(&str) -> bool + Send + 'static,
     ) -> Receiver<HeldRequest> {
+        self.hold_from(OPERATOR_USER, is_wanted)
+    }
+
+    /// The same for a connection that has logged in as `user`.
+    pub fn hold_from(
+        &self,
+        user: &'static str,
+        is_wanted: impl FnMut(&str) -> bool + Send + 'static,
+    ) -> Receiver<HeldRequest> {
         let (sprung, held) = mpsc::channel();
-        *self.trap.lock().unwrap() = Some(Trap { is_wanted: Box::new(is_wanted), sprung });
+        *self.trap.lock().unwrap() = Some(Trap { user, is_wanted: Box::new(is_wanted), sprung });
         held
     }
 }
@@ -83,11 +95,14 @@ fn pass_on(
         }
         _ = reader.shutdown(Shutdown::Both);
     });
-    let (mut buffer, mut is_operator) = (vec![0; 1 << 16], false);
+    let (mut buffer, mut user) = (vec![0; 1 << 16], None);
     while let Ok(length @ 1..) = client.read(&mut buffer) {
         let request = String::from_utf8_lossy(&buffer[..length]);
-        is_operator |= request.contains(OPERATOR_USER);
-        let sprung = trap.lock().unwrap().take_if(|trap| is_operator && (trap.is_wanted)(&request));
+        user = user.or([OPERATOR_USER, SENDER_USER].into_iter().find(|it| request.contains(it)));
+        let sprung = trap
+            .lock()
+            .unwrap()
+            .take_if(|trap| (user == Some(trap.user)) && (trap.is_wanted)(&request));
         if let Some(trap) = sprung {
             let (_release, released) = mpsc::channel();
             _ = trap.sprung.send(HeldRequest { _release });

@@ -123,7 +123,7 @@ fn a_source_that_is_left_stays_fenced_until_it_is_reopened() -> Result<()> {
     let rules = source.call(0, "ACL LIST")?;
     let cluster = TestCluster::start(small_plan())?;
     cluster.run(&["import", "--from", &source.address(0)])?;
-    wait_for("cut-over", TEST_TIMEOUT, || cluster.run(&["cut-over", "--rewrite-config"]))?;
+    switch(&cluster, "cut-over --rewrite-config")?;
     let reopen = ["go-back", "--lose-unsent-writes", "--from", &source.address(0)];
     ensure!(cluster.run(&reopen).is_err_and(|error| error.to_string().contains("is running")));
     cluster.run(&["import", "--finish"])?;
