@@ -22,4 +22,6 @@ To refuse a small host's join was not built: it would mend only the first case.
 
 **Cost.** Such a pod is as well protected as its larger hosts alone. If those are under k+2m, and it is full, some stripes stay degraded after two deaths, as in 0.2.0. No key is lost.
 
+**Left open.** The same tester found that nine hosts of five kinds hold a third less than nine of the smallest, also in 0.2.0 (mended-protection-5). There was no time to trace it. `known_bug_a_pod_of_many_sizes_holds_less_than_one_of_its_smallest_hosts` shows it.
+
 **Tests.** `small_hosts_do_not_lower_what_the_others_would_hold_alone`, `a_change_of_the_code_can_be_turned_back_in_a_full_cluster`, `known_bug_a_full_pod_whose_spare_host_is_small_cannot_repair_two_deaths`.

@@ -212,6 +212,19 @@ fn small_hosts_do_not_lower_what_the_others_would_hold_alone() {
     }
 }
 
+#[test]
+#[should_panic(expected = "larger hosts hold less")]
+fn known_bug_a_pod_of_many_sizes_holds_less_than_one_of_its_smallest_hosts() {
+    let data_bytes = |hosts: &[Host]| {
+        let map = formed(FOUR_TWO, hosts).map();
+        let stripes = lengths_when_full(&map).into_iter().zip(map.stripe_weights());
+        // Even keys fill a cluster only until its first lane refuses them.
+        stripes.filter_map(|(lanes, slots)| Some(lanes.iter().min()? / u64::from(slots))).min()
+    };
+    let mixed = [hosts(3, 1, 2), hosts(3, 2, 2), hosts(1, 1, 3), hosts(1, 1, 4), hosts(1, 1, 6)];
+    assert!(data_bytes(&mixed.concat()) >= data_bytes(&hosts(9, 1, 2)), "larger hosts hold less");
+}
+
 /// The limit is that of the nine large hosts, which can repair only one death.
 #[test]
 #[should_panic(expected = "are not repaired")]

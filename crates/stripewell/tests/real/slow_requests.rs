@@ -176,10 +176,12 @@ fn cheap_requests_go_ahead_of_a_crowd_that_only_looks_cheap() -> Result<()> {
             ensure!(newcomer.reply()? == "PONG");
             let answered = error_replies(&newcomer.reply()?)? - before;
             ensure!(answered < hogs.len() / 4, "a PING waited for {answered} of {}", costly[0]);
-            for hog in &mut hogs {
-                let reply = hog.reply()?;
-                let has_failed = reply.starts_with("-ERR") || reply.starts_with("-OVERLOADED");
-                ensure!(has_failed, "{} gave {reply:.80}", costly[0]);
+            let mut replies =
+                hogs.iter_mut().map(RawClient::reply).collect::<Result<Vec<_>, _>>()?;
+            replies.retain(|reply| !reply.starts_with("-OVERLOADED"));
+            ensure!(!replies.is_empty(), "no {} has run", costly[0]);
+            for reply in replies {
+                ensure!(reply.starts_with("-ERR"), "{} gave {reply:.80}", costly[0]);
             }
             ensure!(error_replies(&cheap.call(&["INFO", "stats"])?)? - before == hogs.len());
         }
@@ -208,28 +210,24 @@ fn a_get_overtakes_a_crowd_that_has_waited(crowd: usize, head_start: usize) -> R
     // The node wakes without a lease, so every script has to wait for one. It must keep its lanes.
     cluster.pause(ProcessId::Controller(0));
     cluster.pause(ProcessId::Node(0));
+    // Requests this long count as bulk loads, which an overloaded node queues and does not refuse.
+    let padding = "x".repeat(8 << 10);
     for hog in &mut hogs {
-        hog.send(&["EVAL", "while true do end", "1", &key], 1)?;
+        hog.send(&["EVAL", "while true do end", "1", &key, &padding], 1)?;
     }
     std::thread::sleep(Duration::from_secs(2));
     cluster.resume(ProcessId::Node(0));
     hogs.iter().try_for_each(|hog| hog.stream.set_nonblocking(true))?;
-    let count = |start: &[u8; 4]| {
-        let mut seen = [0; 4];
-        hogs.iter().filter(|hog| hog.stream.peek(&mut seen).is_ok() && seen == *start).count()
-    };
-    // The scripts that have waited too long are refused, and take no time.
-    let (answered, is_refusing) = (|| count(b"-ERR"), || count(b"-OVE") > 0);
+    let answered = || hogs.iter().filter(|hog| hog.stream.peek(&mut [0]).is_ok()).count();
     wait_for("some scripts to end", TEST_TIMEOUT, || {
-        ensure!(answered() >= head_start || is_refusing());
+        ensure!(answered() >= head_start);
         Ok(())
     })?;
 
     let before = answered();
     let reply = cheap.call(&["GET", &key])?;
     let overtaken = answered() - before;
-    let is_proper = !reply.starts_with('-') || (reply.starts_with("-OVERLOADED") && is_refusing());
-    assert!(is_proper && before < hogs.len() / 2, "{reply}, after {before} scripts");
+    assert!(!reply.starts_with('-') && before < hogs.len() / 2, "{reply}, after {before} scripts");
     assert!(overtaken < hogs.len() / 4, "a GET waited for {overtaken} scripts");
     Ok(())
 }
