@@ -18,7 +18,7 @@ Subject: memory. State: current.
 |Keep the last of each lane's headroom for them.|No. That is a few KiB in a small lane. Once it has been used and freed, it is a hole like any other, and a producer takes it.|
 |Return fewer entries.|Chosen. `COUNT` is only a maximum. The request tries a quarter as many each time, down to one. Each deleted job makes room for more.|
 
-**Left open.** A lane with no hole of a few hundred bytes, `XREADGROUP` inside a transaction or a script, and `EXPIRE`. They are among the known issues.
+**Left open.** The tester's own case still fails: there, even one entry is refused, after a producer has retried for three seconds. So this helps only a lane that has some room. What remains is a lane with no hole of a few hundred bytes, `XREADGROUP` inside a transaction or a script, and `EXPIRE`. They are among the known issues.
 
 **Tests.** `a_worker_drains_a_queue_in_a_lane_that_has_no_room_for_its_whole_batch`, and `known_bug_a_lane_with_no_byte_free_gives_no_job_to_a_worker_and_no_expiry_to_a_key`.
 
