@@ -62,6 +62,7 @@ What was decided.
 - [830 An heir that never ran](830-an-heir-that-never-ran.md). No epoch is confirmed until its heirs have been heard from, so m holders can prove that a dead heir saved nothing, and the former holder comes back without it.
 - [850 A transaction on copies](850-a-transaction-on-copies.md). A transaction works on private, verified copies of its pages, and goes on in the lane itself only beyond 256 KiB of them.
 - [1082 Nodes reopen a reshape's slots by themselves](1082-nodes-reopen-closed-slots.md). If no controller switches a closed batch in time, one of its holders holds the vote on the next version of the map.
+- [1407 Unheard heirs outlive a restart](1407-unheard-heirs-outlive-a-restart.md). A node keeps the heirs that it has never heard from in its state directory, so it can still testify after a restart.
 
 ## Nodes that fail, pause and come back
 
@@ -124,7 +125,9 @@ What was decided.
 - [1063 A restart with no ASK](1063-a-restart-with-no-ask.md). A restarted node gets its data lanes in one version, and is shown to clients only once it has read that, so a rolling restart refuses no write; with eight cores a pod then meets nearly every goal.
 - [1076 A node that was set back filled new parities](1076-a-snapshot-that-filled-new-parities.md). While a node waits to learn whether it has been set back to a snapshot, it now helps no new holder to become whole.
 - [1201 A panic costs one request](1201-a-panic-costs-one-request.md). A panic in a command or in maintenance rolls back one transaction, where it used to end the owner and then each heir.
+- [1218 A damaged tree is never followed](1218-a-damaged-tree-is-never-followed.md). A damaged collection is dropped without a look at its nodes, since its references may lead to other keys' bytes.
 - [1360 A starved host raised its own bar](1360-a-starved-host-raised-its-own-bar.md). The roll calls of a host that keeps stopping are timed by the usual wait of its first stop, since each stop lengthens that wait.
+- [1409 Two bugs that need a redesign](1409-two-bugs-that-need-a-redesign.md). A zone whose lanes were rebuilt cannot help after a second is lost, and a few large keys in each lane take too much parity. *Open.*
 
 ## State directories
 
@@ -178,6 +181,7 @@ What was decided.
 - [913 A shorter rest for a busy host](913-a-shorter-rest-for-a-busy-host.md). A paced rebuild rests for 6 ms at most, and not 40, since waits for a core held it at its floor; it is still slower on shared cores than before pacing. *Replaced by [960](960-a-span-is-its-own-probe.md).*
 - [960 A span is its own probe](960-a-span-is-its-own-probe.md). A node that needs only one span in flight sets its rate by the time that its own spans take, which cuts what a silent host costs to about a third, and brings protection back 10% to 30% later.
 - [1060 A rebuild on shared cores](1060-a-rebuild-on-shared-cores.md). A node that waits for cores takes no rests, and one whose cuts bring no relief starts again at full speed, so a crowded machine is protected about as soon as under 0.1.0. *Open.*
+- [1403 A floor under every rebuild](1403-a-floor-under-every-rebuild.md). A node checks by experiment that its rests are needed, and a repair yields to clients only down to the rate that ends it in five minutes.
 
 ## The map and placement
 
@@ -244,6 +248,7 @@ What was decided.
 - [1400 Votes outrank the count of nodes](1400-votes-outrank-the-count-of-nodes.md). A controller that hears most votes replaces silent nodes, however few of the nodes it hears.
 - [1401 Unequal hosts limit the whole pod](1401-unequal-hosts-limit-the-whole-pod.md). Every node limits its writes to what its pod's survivors could hold, and whole lanes move out of the way of lost ones.
 - [1402 Limits on memory follow the stripes' own codes](1402-limits-follow-the-stripes-codes.md). A request for another code no longer changes what a node lets its lanes take.
+- [1411 A small host lowers no limit](1411-a-small-host-lowers-no-limit.md). A few very small hosts do not lower their pod's limit on writes, though such a pod then cannot repair two deaths when it is full. *Open.*
 
 ## Memory
 
@@ -285,6 +290,8 @@ What was decided.
 - [1051 A small node with a backup](1051-a-small-node-with-a-backup.md). A small 4+2 cluster that is backed up under flat-out writes now peaks at 1.69x, where it took 1.72x; it pays with 30% of those writes.
 - [1211 A full queue is drained in smaller batches](1211-a-full-queue-is-drained-in-smaller-batches.md). `XREADGROUP` returns as many entries as its lane has room to make pending. A lane with no room at all still refuses it.
 - [1212 A removal keeps a set packed](1212-a-removal-keeps-a-set-packed.md). Removing members never turns a packed collection into trees.
+- [1404 Where a small node's memory goes](1404-where-a-small-nodes-memory-goes.md). A small node passes its bound because its program, its heap's waste and its files take about 32 MiB, where the ledger allows them 24. *Open.*
+- [1405 A reshape passes dictionaries on](1405-a-reshape-passes-dictionaries-on.md). A source lane sends its dictionary ahead of its keys, so that targets compress what they are sent.
 
 ## Speed
 
@@ -345,6 +352,7 @@ What was decided.
 - [1021 RSA signatures](1021-rsa-signatures.md). AWS-LC makes the RSA signature of a handshake, and ring does everything else.
 - [1111 Goodput at fixed loads](1111-goodput-at-fixed-loads.md). `measure overload` now offers fixed loads on connections that began in calm, because its first form measured neither twice capacity nor a surge.
 - [1330 A queue of events closed every client](1330-a-queue-of-events-closed-every-client.md). A client is closed only for bytes that its close would free.
+- [1406 A starved crowd is an overload](1406-a-starved-crowd-is-an-overload.md). A node is also overloaded once sixteen connections have had no request run for 1.5 s.
 
 ## Commands and clients
 
@@ -441,6 +449,7 @@ What was decided.
 - [1334 A repeat ran after a pause of the gateway](1334-a-repeat-ran-after-a-pause-of-the-gateway.md). After a pause, a gateway looks for hangups before it takes new writes.
 - [1335 A long pipeline got round a gateway's guards](1335-a-long-pipeline-got-round-a-gateways-guards.md). Once requests have waited for 50 ms, a gateway reads up to 64 MiB ahead.
 - [1336 A gateway's probe did not pass a load balancer](1336-a-gateways-probe-did-not-pass-a-load-balancer.md). A gateway no longer probes: it stops the held writes of any client that hangs up late, and answers them with errors.
+- [1337 An idle worker's exit destroyed other workers' jobs](1337-an-idle-workers-exit-destroyed-other-workers-jobs.md). A gateway's polls take links of their own, and a link is reset only for a write that has itself been held up.
 - [1350 A late write needs evidence](1350-a-late-write-needs-evidence.md). A node drops the write of a client that has closed only if it has seen that write held up, since a silence alone proves nothing.
 - [1351 A lost mark is uncertain](1351-a-lost-mark-is-uncertain.md). A transaction that may have lost its watch gets `UNCERTAIN`, since it may repeat one that was saved.
 - [1352 A mark lasts until its reply arrives](1352-a-mark-lasts-until-its-reply-arrives.md). A watch's mark is cleared only once the client's kernel has acknowledged the reply to `EXEC`.
@@ -450,6 +459,10 @@ What was decided.
 - [1356 Which writes of a repeat are refused](1356-which-writes-of-a-repeat-are-refused.md). In each slot, a node refuses every write of a repeated pipeline up to the last that would change its keys or its reply.
 - [1357 valkey-go follows no redirection of `EXEC`](1357-valkey-go-follows-no-redirection-of-exec.md). For valkey-go and rueidis, a transaction is judged at its first queued command with keys, so that the queued commands get its redirection.
 - [1358 The first reply of a pipeline of go-redis](1358-the-first-reply-of-a-go-redis-pipeline.md). A refusal gets its colon until some request of the pipeline has been served, since go-redis may put requests of its own first.
+- [1359 A stop waits for its clients](1359-a-stop-waits-for-its-clients.md). A node that has handed its lanes over stays until its clients have stopped coming, and for the whole limit of 6 s if go-redis is connected.
+- [1361 No node can tell a repeat from a new write](1361-no-node-can-tell-a-repeat-from-a-new-write.md). No rule in the nodes can be exact about a write that a library sends again, so the guide gives each library settings with which it never does. *Open.*
+- [1362 A waiter is read to its close](1362-a-waiter-is-read-to-its-close.md). A blocked connection is read for as long as there is room, and its wait ends with an error when there is none.
+- [1363 A message counts as a write](1363-a-message-counts-as-a-write.md). A request that has published gets `UNCERTAIN` if what it read is not confirmed in time, since its message may still be sent.
 
 ## Credentials and hostile input
 
@@ -541,6 +554,7 @@ What was decided.
 - [1167 One unanswered read made a whole backup look incomplete](1167-one-unanswered-read-made-a-whole-backup-look-incomplete.md). The beacon in a bucket now counts as standing still only by probes that were answered.
 - [1172 A cancelled restore did not name the slots that it had replaced](1172-a-cancelled-restore-did-not-name-the-slots-that-it-had-replaced.md). `restore --cancel` now names the slots that had been restored already.
 - [1202 Sets that were saved out of order](1202-sets-that-were-saved-out-of-order.md). A collection that release 0.2.0 saved with members twice is found by an audit, refused by name, reported by `backup verify`, and repaired by a restore.
+- [1219 A repair keeps what clients read](1219-a-repair-keeps-what-clients-read.md). Of a member's two entries in a damaged collection, a restore keeps the one that a search finds.
 - [1250 No server of a source is believed alone](1250-no-server-of-a-source-is-believed-alone.md). Both switches ran against a master that Sentinel had replaced, so they now ask every server that the map remembers, and refuse unless all agree.
 - [1251 A saved fence and the append-only file](1251-a-saved-fence-and-the-append-only-file.md). A fenced source dropped the transactions of its append-only file at a restart, so the file is now rewritten before the fence is saved.
 - [1252 `go-back` checks as much when it is run again](1252-go-back-checks-as-much-when-it-is-run-again.md). A second `go-back` opened a source that had crashed since the comparison, so the map now records which masters were compared.
@@ -565,6 +579,7 @@ What was decided.
 - [1274 A count of evictions can be reset](1274-a-count-of-evictions-can-be-reset.md). `CONFIG RESETSTAT` cancelled the resend after an eviction, so the sender now voids the logs itself.
 - [1275 Rules that are added to a fenced user](1275-rules-that-are-added-to-a-fenced-user.md). A pattern that was added to a fenced user replaced its kept rules, so the two are now joined.
 - [1276 Opening a source after the move has ended](1276-opening-a-source-after-the-move-has-ended.md). After `--finish`, `go-back --from` opens the source while Stripewell serves, and we have kept that.
+- [1277 A copy to another database took a detour](1277-a-copy-to-another-database-took-a-detour.md). An import skipped `COPY … DB 1` in silence, so the worker now stops at it.
 
 ## Stored formats and upgrades
 
@@ -577,6 +592,7 @@ What was decided.
 - [1210 Far expiries of fields are capped for Redis](1210-far-expiries-of-fields-are-capped-for-redis.md). A field that expires after the year 10889 is given to Redis with the latest time that Redis takes.
 - [1215 The version of a stream's payload](1215-the-version-of-a-streams-payload.md). `DUMP` of a stream still takes the oldest version that loses nothing, and the reference now says which that is.
 - [1269 The way back asks for the layout of streams](1269-the-way-back-asks-for-the-layout-of-streams.md). A stream with a value of 16,378 bytes crashed a Redis 8 source on the way back, so the sender now has the master show its own layout.
+- [1408 The last map of the first release had no vote](1408-the-last-map-of-the-first-release.md). A map of 0.1.0 gets no successor while more than m whole places of some stripe are missing.
 
 ## Operating
 
@@ -676,6 +692,7 @@ What was decided.
 - [1121 Seeds of the last sweeps](1121-seeds-of-the-last-sweeps.md). The seeds that failed in the last sweeps were faults of the product, and most were in reshapes, whose seeds had been swept least.
 - [1173 The page's test failed on the browser's own complaints](1173-the-pages-test-failed-on-the-browsers-own-complaints.md). The test of the controller's page now ignores console lines whose source is a page of the browser itself.
 - [1270 Faults at every step of a switch](1270-faults-at-every-step-of-a-switch.md). Seeded tests strike a real source at each request of both switches, and a model of its servers checks who is taken for the master.
+- [1410 Two seeds that nobody had read](1410-two-seeds-that-nobody-had-read.md). One failing seed was a pipeline that lost its deadline, and the other is a controller that cannot tell a partition from deaths. *Open.*
 
 ## Runs on separate machines
 
