@@ -333,6 +333,7 @@ What was decided.
 - [1053 Prefetches that are dropped](1053-prefetches-that-are-dropped.md). A core drops the prefetches that it has no room for, so pages are now fetched one at a time; a pipelined `GET` takes a tenth less CPU, a `SET` the same, and the goal is still far. *Open.*
 - [1070 What a quiet node costs](1070-what-a-quiet-node-costs.md). An idle host now sends 0.8 Mbit/s where it sent 4, and a request after an idle spell involves two peers where it involved seven.
 - [1094 The speed of imports and gateways](1094-the-speed-of-imports-and-gateways.md). An index of a transaction's copies makes an import of small values 11 to 16% faster, which still leaves it at 0.17 to 0.45 of a Valkey replica's rate, and a gateway's time is mostly the kernel's. *Open.*
+- [1177 What the fixes since 0.2.0 cost a request](1177-what-the-fixes-since-0-2-0-cost-a-request.md). The fixes add about 3% to a read's instructions and 1% to a write's, which a whole cluster's throughput does not show.
 
 ## Overload
 
@@ -691,6 +692,7 @@ What was decided.
 - [1110 Tests that starve each other](1110-tests-that-starve-each-other.md). The suite now runs one test for every four cores, because with one a core the tests' clusters gave each other failures that no test had planned.
 - [1121 Seeds of the last sweeps](1121-seeds-of-the-last-sweeps.md). The seeds that failed in the last sweeps were faults of the product, and most were in reshapes, whose seeds had been swept least.
 - [1173 The page's test failed on the browser's own complaints](1173-the-pages-test-failed-on-the-browsers-own-complaints.md). The test of the controller's page now ignores console lines whose source is a page of the browser itself.
+- [1178 Five places where the documents disagreed](1178-five-places-where-the-documents-disagreed.md). Five contradictions between the guides were mistakes of wording, and two of the corrections narrow a sentence of the promises.
 - [1270 Faults at every step of a switch](1270-faults-at-every-step-of-a-switch.md). Seeded tests strike a real source at each request of both switches, and a model of its servers checks who is taken for the master.
 - [1410 Two seeds that nobody had read](1410-two-seeds-that-nobody-had-read.md). One failing seed was a pipeline that lost its deadline, and the other is a controller that cannot tell a partition from deaths. *Open.*
 

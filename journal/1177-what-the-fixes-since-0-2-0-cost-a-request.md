@@ -1,0 +1,25 @@
+# 1177 What the fixes since 0.2.0 cost a request
+
+Subject: speed. State: current.
+
+The fixes add about 3% to a read's instructions and 1% to a write's, which a whole cluster's throughput does not show.
+
+`cargo xtask counts` gave these instructions at the owner, when the counts were first pinned again:
+
+|request|0.2.0|with the fixes|
+|---|---|---|
+|`GET`|7,019|7,216|
+|`GET`, 16 deep|5,111|5,271|
+|`HGET`|7,511|7,710|
+|`SET EX`, 16 deep|22,183|22,406|
+
+The path has gained the one exit of requests, the containment of panics, and checks of late and repeated writes. Their shares were not counted apart.
+
+7abd5243 and 80db20bf then ran in turn on a quiet machine, five times each: `up --nodes 10 --code 6+2` on 16 cores, and `bench --keys 500000 --duration 15s --threads 12` on 16 others. Every answer was right.
+
+|build|thousands of requests a second|median|
+|---|---|---|
+|0.2.0|226, 235, 253, 233, 223|233|
+|with the fixes|235, 224, 236, 240, 258|236|
+
+The runs differ by 13% and 15%, so this rules out only a large cost. `bench` names no library, so it does not pay for the guard against repeats. The gateway, memory, and latency in a rebuild were not measured again.
