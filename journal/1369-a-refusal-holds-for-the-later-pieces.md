@@ -1,6 +1,6 @@
 # 1369 A refusal holds for the later pieces
 
-Subject: clients. State: current.
+Subject: clients. State: open.
 
 Once a request of redis-py has got `TRYAGAIN`, the rest of its pipeline gets the same for that slot, so that the library's repeats keep their order.
 
@@ -12,6 +12,6 @@ Once a request of redis-py has got `TRYAGAIN`, the rest of its pipeline gets the
 
 **The fix.** The slot stays refused on that connection while the input [may be the same pipeline](1356-which-writes-of-a-repeat-are-refused.md), for up to 0.2 s after the last real refusal. The limit is needed because repeats of long commands look like pieces, and the library gives up after 0.4 s.
 
-**Cost.** Such a repeat can be delayed by 0.2 s. A client that pauses for longer between two pieces can still have them swapped.
+**Cost.** Such a repeat can be delayed by 0.2 s. A client that pauses for longer between two pieces can still have them swapped, which is a known issue. The tester's case, with 40 threads on busy cores, still gave one such list in 20 restores. I did not trace that one.
 
 **Test.** `no_piece_of_a_pipeline_overtakes_one_that_a_restore_has_refused`.
