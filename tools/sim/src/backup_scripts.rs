@@ -511,7 +511,10 @@ fn first_reply_after_a_restore(pause_between_pieces_ms: u64) -> String {
     let piece = ["RPUSH", "list", &"v".repeat(6000)];
     assert!(client.ask_briefly(&mut world, &piece, millis(5)).contains("is being restored"));
     world.repeat_admin_request(&AdminRequest::CancelRestore { id: 2 }).unwrap();
-    let mut replies = (0..200).map(|_| client.ask_briefly(&mut world, &piece, millis(pause_between_pieces_ms)));
+    let mut replies = (0..200).map(|_| {
+        world.wait(pause_between_pieces_ms);
+        client.ask_briefly(&mut world, &piece, millis(20))
+    });
     let reply = replies.find(|it| !it.contains("is being restored")).unwrap();
     world.wait(200);
     assert!(client.ask(&mut world, &piece).starts_with(':'));
