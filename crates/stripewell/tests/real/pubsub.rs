@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::Write;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use resp::{RespReply, encode_request};
@@ -186,18 +187,20 @@ fn a_flood_of_events_closes_no_client_that_has_not_subscribed() -> Result<()> {
     cluster.run(&["set", "key-events", "cluster"])?;
     let mut bystander = RawClient::connect(cluster.address(0))?;
     assert_eq!(bystander.call(&["CONFIG", "SET", "notify-keyspace-events", "KEx"])?, "OK");
-    let _stuck = subscribed(&cluster, 0, ["PSUBSCRIBE", "__key*"])?;
-    let expiry_ms = (std::time::UNIX_EPOCH.elapsed()?.as_millis() + 5000).to_string();
-    for tag in 0..160 {
-        at_owner(&cluster, &["EVAL", FILL, "1", &format!("{{{tag}}}"), &expiry_ms])?;
+    // The queue is at its longest only for a moment, until its subscriber is closed.
+    for _ in 0..3 {
+        let _stuck = subscribed(&cluster, 0, ["PSUBSCRIBE", "__key*"])?;
+        let expiry = UNIX_EPOCH.elapsed()? + Duration::from_secs(5);
+        for tag in 0..160 {
+            at_owner(
+                &cluster,
+                &["EVAL", FILL, "1", &format!("{{{tag}}}"), &expiry.as_millis().to_string()],
+            )?;
+        }
+        while UNIX_EPOCH.elapsed()? < expiry + Duration::from_secs(3) {
+            assert_eq!(bystander.call(&["PING"])?, "PONG");
+            std::thread::sleep(Duration::from_millis(5));
+        }
     }
-    for node in cluster.nodes() {
-        wait_for("the keys to expire", TEST_TIMEOUT, || {
-            _ = bystander.call(&["PING"]);
-            ensure!(RawClient::connect(cluster.address(node))?.call(&["DBSIZE"])? == "0");
-            Ok(())
-        })?;
-    }
-    assert_eq!(bystander.call(&["PING"])?, "PONG");
     Ok(())
 }

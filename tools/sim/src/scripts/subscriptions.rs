@@ -84,20 +84,23 @@ fn a_subscriber_is_closed_if_a_node_ends_with_a_message_that_it_could_not_pass_o
     assert_has_message_or_is_closed(subscriber, &mut world, "second");
 }
 
+/// A key of the first lane, a client of its owner, and a subscriber to its events at the third spare.
+fn listen_to_a_key(world: &mut World) -> (String, DirectClient, DirectClient) {
+    world.repeat_admin_request(&AdminRequest::SetKeyEventScope(KeyEventScope::Cluster)).unwrap();
+    let (key, owner, spare) = (world.key_at(0), world.holder(0), world.spares()[2]);
+    let [writer, subscriber] = [owner, spare].map(|it| DirectClient::connect_to(world, it));
+    assert_eq!(writer.ask(world, &["CONFIG", "SET", "notify-keyspace-events", "KA"]), "+OK\r\n");
+    subscriber.ask(world, &["SUBSCRIBE", &format!("__keyspace@0__:{key}")]);
+    assert_eq!(writer.ask(world, &["SET", &key, "1"]), "+OK\r\n");
+    assert!(subscriber.take_replies(world).contains("set"));
+    (key, writer, subscriber)
+}
+
 #[test]
 fn no_event_of_a_former_owner_is_delivered_behind_a_later_one_of_its_key() {
     let mut world = quiet_cluster();
-    world.repeat_admin_request(&AdminRequest::SetKeyEventScope(KeyEventScope::Cluster)).unwrap();
-    let (key, former, spare) = (world.key_at(0), world.holder(0), world.spares()[2]);
-    let [writer, subscriber] = [former, spare].map(|it| DirectClient::connect_to(&mut world, it));
-    assert_eq!(
-        writer.ask(&mut world, &["CONFIG", "SET", "notify-keyspace-events", "KA"]),
-        "+OK\r\n"
-    );
-    subscriber.ask(&mut world, &["SUBSCRIBE", &format!("__keyspace@0__:{key}")]);
-    assert_eq!(writer.ask(&mut world, &["SET", &key, "1"]), "+OK\r\n");
-    assert!(subscriber.take_replies(&mut world).contains("set"));
-
+    let (key, writer, subscriber) = listen_to_a_key(&mut world);
+    let (former, spare) = (world.holder(0), world.spares()[2]);
     world.cut(&[former], &[spare], 4000);
     assert_eq!(writer.ask_briefly(&mut world, &["INCR", &key], millis(50)), ":2\r\n");
     world.cut(&[former], &[&CONTROLLERS[..], &world.nodes_except(&[former])].concat(), 3500);
@@ -134,8 +137,28 @@ fn known_bug_a_blocked_xread_of_new_entries_skips_one_when_its_lane_moves() {
     let at_heir = DirectClient::connect(&mut world, &key);
     assert!(at_heir.ask(&mut world, &["XADD", &key, "1-1", "field", "value"]).contains("1-1"));
     world.wait(2000);
-    assert!(reader.take_replies(&mut world).starts_with('-'));
-    let reply = at_heir.ask_briefly(&mut world, &request, millis(100));
+    let first_reply = reader.take_replies(&mut world);
+    if first_reply.contains("1-1") {
+        return;
+    }
+    assert!(first_reply.starts_with('-'), "{first_reply}");
+    // The reader's library follows the lane, within the same call of its program.
+    let reader = DirectClient::connect(&mut world, &key);
+    let reply = reader.ask_briefly(&mut world, &request, millis(100));
     assert!(!reply.starts_with('-'), "{reply}");
     assert!(reply.contains("1-1"), "the reader has skipped the entry");
+}
+
+#[test]
+#[should_panic(expected = "it is open")]
+fn known_bug_the_event_of_a_node_s_last_write_is_lost_with_that_node() {
+    let mut world = quiet_cluster();
+    let (key, writer, subscriber) = listen_to_a_key(&mut world);
+    let (owner, spare) = (world.holder(0), world.spares()[2]);
+    world.cut(&[owner], &[spare], 1000);
+    assert_eq!(writer.ask_briefly(&mut world, &["INCR", &key], millis(20)), ":2\r\n");
+    world.end_all(&[owner], MachineState::PoweredOff);
+    world.start_all(&[owner]);
+    world.wait(8000);
+    assert_has_message_or_is_closed(subscriber, &mut world, "incrby");
 }

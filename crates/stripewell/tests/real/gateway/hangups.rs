@@ -239,9 +239,7 @@ fn a_worker_that_gives_up_on_several_slots_costs_no_other_client_its_write() -> 
     assert_eq!(read_until_closed(worker.stream)?, b"");
     tell_nodes(&cluster, &["CLIENT", "UNPAUSE"])?;
     for client in &mut clients {
-        // A node may refuse what has queued through its pause.
-        let reply = client.reply()?;
-        ensure!(reply == "OK" || reply.starts_with("-OVERLOADED"), "{reply}");
+        assert_eq!(client.reply()?, "OK");
     }
     Ok(())
 }
