@@ -9,6 +9,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cluster::timeouts::REQUEST_HOLD_TIMEOUT;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::{Instant, timeout_at};
 
@@ -52,6 +53,9 @@ pub struct Caller {
     /// The node that has taken the client's messages. Messages of two nodes have no order, and a node that is silent
     /// or cut off may still deliver some. So this changes only once that node has stopped (journal/1308).
     publishing_node: Option<Address>,
+    /// Until when a message of unknown fate may still wait at that node. The node keeps only each link's messages in
+    /// order, so the next one could overtake it (journal/1338).
+    stray_message_until: Option<Instant>,
     own_link: Option<(Address, Rc<Link>)>,
     must_close: bool,
 }
@@ -81,6 +85,7 @@ impl Caller {
             home,
             publishing_node,
             own_link,
+            stray_message_until: None,
             must_close: false,
         }
     }
@@ -161,6 +166,11 @@ impl Caller {
             && parts.iter().all(|part| part.kind != PartKind::Poll)
         {
             self.forwarded.screen(parts);
+        }
+        if let Some(until) =
+            self.stray_message_until.take_if(|_| parts.iter().any(|part| part.is_message))
+        {
+            tokio::time::sleep_until(until).await;
         }
         let mut schedule = RetrySchedule::new(parts.len(), via == Via::Blocking);
         let mut retry = Retry::Now;
@@ -375,6 +385,9 @@ impl Caller {
             };
             if part.is_message && part.next == NextTry::None {
                 self.publishing_node = Some(node.clone());
+                if part.reply.starts_with(b"-UNCERTAIN") {
+                    self.stray_message_until = Some(Instant::now() + REQUEST_HOLD_TIMEOUT);
+                }
             }
             match lesson {
                 None => {}

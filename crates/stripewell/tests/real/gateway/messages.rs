@@ -54,3 +54,36 @@ fn a_gateway_closes_a_subscriber_whose_node_hangs() -> Result<()> {
     assert_eq!(read_until_closed(subscriber.stream)?, b"");
     Ok(())
 }
+
+#[test]
+fn no_message_overtakes_one_whose_link_to_its_node_has_broken() -> Result<()> {
+    let mut cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let mut publisher = gateway.client()?;
+    publisher.call(&["PUBLISH", "news", "0"])?.parse::<u64>()?;
+    let taker =
+        find_node(&cluster, &["INFO", "commandstats"], |stats| stats.contains("cmdstat_publish"))?;
+    let mut subscriber = RawClient::connect(cluster.address(taker))?;
+    subscriber.call(&["PSUBSCRIBE", "room*"])?;
+    let mut admin = RawClient::connect(cluster.address(taker))?;
+    let earlier = String::from_iter((0..16).map(|room| format!("PUBLISH room{room} earlier\r\n")));
+
+    // Some of the messages wait for a home that does not answer.
+    cluster.pause(ProcessId::Controller(0));
+    cluster.pause(ProcessId::Node((taker + 1) % 4));
+    publisher.stream.write_all(earlier.as_bytes())?;
+    wait_for("the node to take the messages", TEST_TIMEOUT, || {
+        ensure!(admin.call(&["INFO", "commandstats"])?.contains("cmdstat_publish:calls=17,"));
+        Ok(())
+    })?;
+    admin.call(&["CLIENT", "KILL", "TYPE", "normal"])?.parse::<u64>()?;
+    (0..16).try_for_each(|_| publisher.reply().map(drop))?;
+    for room in 0..16 {
+        publisher.call(&["PUBLISH", &format!("room{room}"), "later"])?;
+    }
+    for _ in 0..16 {
+        let message = subscriber.exchange(b"")?;
+        ensure!(message.ends_with(b"earlier\r\n"), "{}", message.escape_ascii());
+    }
+    Ok(())
+}
