@@ -181,6 +181,7 @@ What was decided.
 - [913 A shorter rest for a busy host](913-a-shorter-rest-for-a-busy-host.md). A paced rebuild rests for 6 ms at most, and not 40, since waits for a core held it at its floor; it is still slower on shared cores than before pacing. *Replaced by [960](960-a-span-is-its-own-probe.md).*
 - [960 A span is its own probe](960-a-span-is-its-own-probe.md). A node that needs only one span in flight sets its rate by the time that its own spans take, which cuts what a silent host costs to about a third, and brings protection back 10% to 30% later.
 - [1060 A rebuild on shared cores](1060-a-rebuild-on-shared-cores.md). A node that waits for cores takes no rests, and one whose cuts bring no relief starts again at full speed, so a crowded machine is protected about as soon as under 0.1.0. *Open.*
+- [1371 One good tick shows no recovery](1371-one-good-tick-shows-no-recovery.md). A cold read passes over a holder that was late in either of its last two judged ticks.
 - [1403 A floor under every rebuild](1403-a-floor-under-every-rebuild.md). A node checks by experiment that its rests are needed, and a repair yields to clients only down to the rate that ends it in five minutes.
 
 ## The map and placement
@@ -451,6 +452,7 @@ What was decided.
 - [1335 A long pipeline got round a gateway's guards](1335-a-long-pipeline-got-round-a-gateways-guards.md). Once requests have waited for 50 ms, a gateway reads up to 64 MiB ahead.
 - [1336 A gateway's probe did not pass a load balancer](1336-a-gateways-probe-did-not-pass-a-load-balancer.md). A gateway no longer probes: it stops the held writes of any client that hangs up late, and answers them with errors.
 - [1337 An idle worker's exit destroyed other workers' jobs](1337-an-idle-workers-exit-destroyed-other-workers-jobs.md). A gateway's polls take links of their own, and a link is reset only for a write that has itself been held up.
+- [1338 A message overtook one whose link had broken](1338-a-message-overtook-one-whose-link-had-broken.md). After a `PUBLISH` has got `UNCERTAIN`, a gateway holds that client's next message for 1.5 s.
 - [1350 A late write needs evidence](1350-a-late-write-needs-evidence.md). A node drops the write of a client that has closed only if it has seen that write held up, since a silence alone proves nothing.
 - [1351 A lost mark is uncertain](1351-a-lost-mark-is-uncertain.md). A transaction that may have lost its watch gets `UNCERTAIN`, since it may repeat one that was saved.
 - [1352 A mark lasts until its reply arrives](1352-a-mark-lasts-until-its-reply-arrives.md). A watch's mark is cleared only once the client's kernel has acknowledged the reply to `EXEC`.
@@ -469,7 +471,7 @@ What was decided.
 - [1366 A cancelled pipeline is no timeout](1366-a-cancelled-pipeline-is-no-timeout.md). The writes of a client that hangs up at once are remembered for 2 s at most, and a refused repeat stops the writes that build on it.
 - [1367 Keepalives outlast an outage](1367-keepalives-outlast-an-outage.md). A client is dropped only after an hour out of reach, since one that only listens would never notice.
 - [1368 A last receipt at a reset](1368-a-last-receipt-at-a-reset.md). When a connection is reset, the node asks the kernel once more whether the reply to its last `EXEC` had arrived.
-- [1369 A refusal holds for the later pieces](1369-a-refusal-holds-for-the-later-pieces.md). Once a request of redis-py has got `TRYAGAIN`, the rest of its pipeline gets the same for that slot, so that the library's repeats keep their order.
+- [1369 A refusal holds for the later pieces](1369-a-refusal-holds-for-the-later-pieces.md). Once a request of redis-py has got `TRYAGAIN`, the rest of its pipeline gets the same for that slot, so that the library's repeats keep their order. *Open.*
 
 ## Credentials and hostile input
 
