@@ -100,15 +100,16 @@ impl ControllerClient {
         }
     }
 
-    /// Those of `addresses` at which a node answers, in order.
-    pub async fn nodes_that_answer(&self, addresses: impl Iterator<Item = String>) -> Vec<String> {
-        let calls =
-            JoinSet::from_iter(addresses.map(|address| {
-                let credentials = self.credentials.clone();
-                async move {
-                    node_client::controllers(&address, &credentials).await.ok().map(|_| address)
-                }
-            }));
+    /// Those of `addresses` at which a node answers that shows no sign of having joined, in order.
+    pub async fn unjoined_nodes(&self, addresses: impl Iterator<Item = String>) -> Vec<String> {
+        let calls = JoinSet::from_iter(addresses.map(|address| {
+            let credentials = self.credentials.clone();
+            async move {
+                node_client::controllers(&address, &credentials).await.ok()?;
+                let status = node_client::status(&address, &credentials).await;
+                status.ok().and_then(|it| it.version).is_none().then_some(address)
+            }
+        }));
         let mut answering = Vec::from_iter(calls.join_all().await.into_iter().flatten());
         answering.sort();
         answering

@@ -283,8 +283,8 @@ impl Loss {
     }
 }
 
-/// Fails if a node that the operator has called stopped answers, though no controller hears it. It may have been started
-/// again on its whole directory.
+/// Fails if a new process answers in the place of a node that the operator has called stopped, though no controller
+/// hears it. The operator's word is about the old process, and the new one may have its whole directory.
 async fn check_are_stopped(
     list: &LossList,
     client: &ControllerClient,
@@ -296,7 +296,7 @@ async fn check_are_stopped(
     };
     let unheard =
         list.silent_nodes.iter().map(|(_, address)| address.clone()).filter(|it| !is_heard(it));
-    let running = client.nodes_that_answer(unheard).await;
+    let running = client.unjoined_nodes(unheard).await;
     ensure!(
         running.is_empty(),
         "nothing was changed, because these nodes have not stopped, and may hold the keys: {}. Let them reach a \
