@@ -451,6 +451,7 @@ What was decided.
 - [1335 A long pipeline got round a gateway's guards](1335-a-long-pipeline-got-round-a-gateways-guards.md). Once requests have waited for 50 ms, a gateway reads up to 64 MiB ahead.
 - [1336 A gateway's probe did not pass a load balancer](1336-a-gateways-probe-did-not-pass-a-load-balancer.md). A gateway no longer probes: it stops the held writes of any client that hangs up late, and answers them with errors.
 - [1337 An idle worker's exit destroyed other workers' jobs](1337-an-idle-workers-exit-destroyed-other-workers-jobs.md). A gateway's polls take links of their own, and a link is reset only for a write that has itself been held up.
+- [1338 A message overtook one whose link had broken](1338-a-message-overtook-one-whose-link-had-broken.md). After a `PUBLISH` has got `UNCERTAIN`, a gateway holds that client's next message for 1.5 s.
 - [1350 A late write needs evidence](1350-a-late-write-needs-evidence.md). A node drops the write of a client that has closed only if it has seen that write held up, since a silence alone proves nothing.
 - [1351 A lost mark is uncertain](1351-a-lost-mark-is-uncertain.md). A transaction that may have lost its watch gets `UNCERTAIN`, since it may repeat one that was saved.
 - [1352 A mark lasts until its reply arrives](1352-a-mark-lasts-until-its-reply-arrives.md). A watch's mark is cleared only once the client's kernel has acknowledged the reply to `EXEC`.
@@ -640,7 +641,7 @@ What was decided.
 - [1168 A server with a wrong name was given keys](1168-a-server-with-a-wrong-name-was-given-keys.md). A new node now joins only if the controller can look its name up, and no member that is heard has its address for clients.
 - [1169 A server ignored its advertised name for the peers' port](1169-a-server-ignored-its-advertised-name-for-the-peers-port.md). Peers now dial `--advertise-host` if that name stands for their address, and a node refuses a certificate that lacks what its peers dial.
 - [1170 A server's defaults overrode its nodes' settings](1170-a-servers-defaults-overrode-its-nodes-settings.md). `stripewell server` now reads what its nodes have been given, and passes them a default only where they have nothing.
-- [1175 accept-loss gave up the lanes of a node that was running](1175-accept-loss-gave-up-the-lanes-of-a-node-that-was-running.md). `accept-loss` and `restore --lost` now call each node that the operator says has stopped, and refuse if it answers.
+- [1175 accept-loss gave up the lanes of a node that was running](1175-accept-loss-gave-up-the-lanes-of-a-node-that-was-running.md). `accept-loss` and `restore --lost` now call each node that the operator says has stopped, and refuse if a new process answers there.
 - [1176 Three suspected losses that are still there](1176-three-suspected-losses-that-are-still-there.md). A tester showed three losses that the journal had suspected: one is an open bug, and no check can prevent the other two.
 
 ## Testing and measuring
