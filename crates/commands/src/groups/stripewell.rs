@@ -89,7 +89,9 @@ fn status(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
 /// Fuzzers send every command in the table, so this one works only in a process that asks for it.
 #[cfg(debug_assertions)]
 fn panic_in_lane(_: &mut crate::request::CommandTxn, _: RequestArgs) -> CommandResult {
-    assert!(std::env::var_os("STRIPEWELL_ENABLE_DEBUG_PANIC").is_none(), "DEBUG PANIC");
+    let is_enabled = std::env::var_os("STRIPEWELL_ENABLE_DEBUG_PANIC").is_some();
+    // It stands for a panic in the stripe protocol, which ends the process.
+    containment::exempt(|| assert!(!is_enabled, "DEBUG PANIC"));
     crate::failure::fail("ERR start the node with STRIPEWELL_ENABLE_DEBUG_PANIC set")
 }
 

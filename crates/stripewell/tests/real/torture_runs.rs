@@ -143,8 +143,9 @@ mod planted {
 
     const WRONG_ANSWER: &str = "not linearizable";
     /// A page that is rebuilt from a torn stripe may also hold keys that are never rewritten. Nodes
-    /// check their own invariants, and may notice first.
-    const TORN_STRIPE: &[&str] = &[WRONG_ANSWER, "is corrupt", "is missing", "damage", "panicked"];
+    /// check their own invariants, and may notice first: they then end, or tell the client of the panic.
+    const TORN_STRIPE: &[&str] =
+        &[WRONG_ANSWER, "is corrupt", "is missing", "damage", "panicked", "met a bug"];
     const LOST_STRIPE: &str = "has lost more lanes than its parity covers";
 
     /// The run ends at its first failure, which must be one of `signs`.
