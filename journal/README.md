@@ -648,7 +648,7 @@ What was decided.
 - [1168 A server with a wrong name was given keys](1168-a-server-with-a-wrong-name-was-given-keys.md). A new node now joins only if the controller can look its name up, and no member that is heard has its address for clients.
 - [1169 A server ignored its advertised name for the peers' port](1169-a-server-ignored-its-advertised-name-for-the-peers-port.md). Peers now dial `--advertise-host` if that name stands for their address, and a node refuses a certificate that lacks what its peers dial.
 - [1170 A server's defaults overrode its nodes' settings](1170-a-servers-defaults-overrode-its-nodes-settings.md). `stripewell server` now reads what its nodes have been given, and passes them a default only where they have nothing.
-- [1175 accept-loss gave up the lanes of a node that was running](1175-accept-loss-gave-up-the-lanes-of-a-node-that-was-running.md). `accept-loss` and `restore --lost` now call each node that the operator says has stopped, and refuse if it answers.
+- [1175 accept-loss gave up the lanes of a node that was running](1175-accept-loss-gave-up-the-lanes-of-a-node-that-was-running.md). `accept-loss` and `restore --lost` now call each node that the operator says has stopped, and refuse if a new process answers there.
 - [1176 Three suspected losses that are still there](1176-three-suspected-losses-that-are-still-there.md). A tester showed three losses that the journal had suspected: one is an open bug, and no check can prevent the other two.
 
 ## Testing and measuring
