@@ -202,5 +202,12 @@ fn a_flood_of_events_closes_no_client_that_has_not_subscribed() -> Result<()> {
             std::thread::sleep(Duration::from_millis(5));
         }
     }
+    for node in cluster.nodes() {
+        wait_for("the keys to expire", TEST_TIMEOUT, || {
+            ensure!(RawClient::connect(cluster.address(node))?.call(&["DBSIZE"])? == "0");
+            Ok(())
+        })?;
+    }
+    assert_eq!(bystander.call(&["PING"])?, "PONG");
     Ok(())
 }
