@@ -1,7 +1,7 @@
 // Two servers of socket.io or of Colyseus, which share their rooms through the cluster. See docs/develop.md.
 //
 // The first argument names the library. For each line, one server sends numbered events to some rooms, whose
-// members are at the other. The answer is OK, or WRONG if an event came twice or too early, or ERROR.
+// members are at the other. The answer is OK, or WRONG if an event came more often than it was sent or too early, or ERROR.
 
 const { once } = require("node:events");
 const http = require("node:http");
@@ -9,7 +9,7 @@ const readline = require("node:readline");
 const { setTimeout: sleep } = require("node:timers/promises");
 const { RedisPresence } = require("@colyseus/redis-presence");
 const { createAdapter, createShardedAdapter } = require("@socket.io/redis-adapter");
-const { Cluster } = require("ioredis");
+const { Cluster, Command } = require("ioredis");
 const { createCluster } = require("redis");
 const { Server } = require("socket.io");
 const { io: connect } = require("socket.io-client");
@@ -21,8 +21,6 @@ const PATIENCE_MS = 3000;
 const IOREDIS_OPTIONS = {
   slotsRefreshInterval: 1000,
   slotsRefreshTimeout: 500,
-  // By default ioredis sends a PUBLISH again if its connection breaks, though the message may have gone out.
-  retryDelayOnFailover: 0,
   redisOptions: { connectTimeout: 1000, commandTimeout: 2000 },
 };
 
@@ -34,7 +32,22 @@ function report(error) {
   console.error(error.message);
 }
 
+/** How many messages ioredis has sent again, less the events that have come again. */
+let unmatchedResends = 0;
+
+/** ioredis sends a PUBLISH again if its connection breaks, though the message may have gone out. */
+function countResends() {
+  const sent = new WeakSet();
+  const { toWritable } = Command.prototype;
+  Command.prototype.toWritable = function (socket) {
+    if (this.name === "publish" && sent.has(this)) unmatchedResends++;
+    sent.add(this);
+    return toWritable.call(this, socket);
+  };
+}
+
 async function plainAdapter() {
+  countResends();
   const connectToCluster = () => new Cluster(addresses, IOREDIS_OPTIONS).on("error", report);
   return createAdapter(connectToCluster(), connectToCluster());
 }
@@ -69,7 +82,9 @@ async function socketIo(makeAdapter, receive) {
  */
 async function colyseus(receive) {
   const nodes = addresses.map((address) => ({ host: address.split(":")[0], port: Number(address.split(":")[1]) }));
-  const [sender, member] = [new RedisPresence(nodes, IOREDIS_OPTIONS), new RedisPresence(nodes, IOREDIS_OPTIONS)];
+  // With this, ioredis sends no message twice.
+  const options = { ...IOREDIS_OPTIONS, retryDelayOnFailover: 0 };
+  const [sender, member] = [new RedisPresence(nodes, options), new RedisPresence(nodes, options)];
   for (const room of ROOMS) {
     await member.subscribe(room, (/** @type {number} */ round) => receive(room, round));
     await member.sadd(`members:${room}`, "ada");
@@ -88,8 +103,9 @@ async function main() {
   let wrong = "";
   /** @type {Receiver} */
   const receive = (room, round) => {
-    if (round <= (latest.get(room) ?? 0)) wrong = `WRONG event ${round} of ${room} came again`;
-    latest.set(room, round);
+    if (round > (latest.get(room) ?? 0)) latest.set(room, round);
+    else if (--unmatchedResends < 0) wrong = `WRONG event ${round} of ${room} came again`;
+    else console.error(`event ${round} of ${room} came again, after ioredis had sent a message again`);
   };
   const makeAdapter = library === "socket.io" ? plainAdapter : shardedAdapter;
   const rooms = await (library === "colyseus" ? colyseus(receive) : socketIo(makeAdapter, receive));

@@ -6,6 +6,7 @@ use std::ops::ControlFlow;
 use cluster::WorkClocks;
 
 use crate::acl::UserTable;
+use crate::gateway_link::{GatewayLinkId, PublisherStamp};
 use crate::groups::COMMAND_TABLE;
 use crate::hot_keys::HotKeys;
 use crate::lookahead::{Lookahead, PeekedKey};
@@ -186,6 +187,15 @@ impl CommandEngine {
         session.is_broken = true;
         session.watches.kind() != WatchKind::Marked
             && !self.shared.lost_watches.awaits_receipt(client)
+    }
+
+    /// The name of a connection that is a gateway's link, and the stamp of its running request.
+    pub fn gateway_publisher(
+        &self,
+        client: ClientId,
+    ) -> (Option<GatewayLinkId>, Option<PublisherStamp>) {
+        let link = self.shared.sessions.get(&client).and_then(|it| it.gateway_link.as_ref());
+        (link.map(|link| link.id), link.and_then(|link| link.stamp))
     }
 
     /// Whether a client is between `MULTI` and `EXEC`.

@@ -8,20 +8,26 @@
 //!   skipped, so that all can be sent again in their order. No request of a batch waits for an element.
 //! - If the link is shared, a request that would hold it up for long is refused, and comes again on another link.
 //! - `MARK` says that the next `WATCH` or `EXEC` is of a client that [can lose its watch](crate::lost_watches). That
-//!   `EXEC` is then the first of the client's connection.
+//!   `EXEC` is then the first of the client's connection, whose age `MARK` gives in milliseconds.
+//! - `HEARD` says that the client of the link's watch has shown a sign of life since the reply to the last `HEARD`.
+//! - `RECEIPT` says that a client has the reply to the link's oldest `EXEC` with a mark. The mark stays until then.
+//! - `FOLLOW` names another link, whose unsent messages go before the later ones of this link. `SUCCEED` also closes
+//!   that link, so that nothing more of it runs (journal/1342).
+//! - `STAMP` gives the [`PublisherStamp`] of the messages that the next request publishes.
 //! - Every user may read the map, and send the gateway's own pings.
 
 use std::collections::BTreeSet;
 
-use cluster::HashSlot;
+use cluster::{HashSlot, MonoTime};
+use serde::{Deserialize, Serialize};
 
 /// What a gateway takes off a script's error before it passes that on.
 pub const SCRIPT_ERROR_PREFIX: &str = "SCRIPTERROR ";
-/// What the argument of a gateway's own `PING` begins with.
-pub const OWN_PING_PREFIX: &str = "gateway:";
 
 pub(crate) const SKIPPED: &str = "SKIPPED an earlier request for this slot was refused";
 pub(crate) const LONG_REQUEST: &str = "LONGREQUEST send this request on a link of its own";
+pub(crate) const WATCH_IN_DOUBT: &str =
+    "WATCHDOUBT a watch on another link may be this transaction's";
 pub(crate) const LEAVING: &str = "LEAVING this node is stopping, and has sent its last message";
 
 /// An error of a node after which nothing has changed, and another try may succeed.
@@ -41,6 +47,8 @@ pub enum Refusal {
     LongRequest,
     /// The node takes no more messages, and none that it has taken can still be overtaken.
     Leaving,
+    /// The transaction may have left a broken watch on another link, unless the client of that link is soon heard of.
+    WatchInDoubt,
 }
 
 impl Refusal {
@@ -54,18 +62,43 @@ impl Refusal {
             b"SKIPPED" => Self::Skipped,
             b"LONGREQUEST" => Self::LongRequest,
             b"LEAVING" => Self::Leaving,
+            b"WATCHDOUBT" => Self::WatchInDoubt,
             _ => return None,
         })
     }
 }
 
+/// The random number by which a gateway has declared a link.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct GatewayLinkId(pub i64);
+
+impl GatewayLinkId {
+    /// What the argument of the gateway's own `PING` begins with on this link. Its clients cannot know that.
+    pub fn own_ping_prefix(self) -> String {
+        format!("gateway:{}:", self.0)
+    }
+}
+
+/// Where a message stands among those of a gateway's client, which may publish at several nodes (journal/1344).
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PublisherStamp {
+    /// A random number of the gateway's process.
+    pub gateway: i64,
+    /// The number of the client's connection there.
+    pub connection: i64,
+    /// It rises with each request of the whole gateway that can publish.
+    pub serial: i64,
+}
+
 /// What a node remembers of a connection that is a gateway's link.
 #[derive(Default)]
 pub struct GatewayLink {
+    pub id: GatewayLinkId,
+    pub stamp: Option<PublisherStamp>,
     /// Whether it carries the requests of several clients.
     pub is_shared: bool,
-    /// Whether `MARK` has been sent since the last `WATCH` or `EXEC`.
-    pub wants_mark: bool,
+    /// If `MARK` has been sent since the last `WATCH` or `EXEC`, a time by which its client had connected.
+    pub marked_client_since: Option<MonoTime>,
     /// How many requests of the batch have yet to be answered.
     pub batch_left: u32,
     /// The slots in which a request of the batch has been refused. `None` stands for the requests with no keys.

@@ -83,7 +83,7 @@ pub use cluster_cursor::plain_cursor;
 pub use dispatch::StepResult;
 pub use dry_run::{DryRunCursor, DryRunFn};
 pub use engine::CommandEngine;
-pub use gateway_link::{OWN_PING_PREFIX, Refusal, SCRIPT_ERROR_PREFIX};
+pub use gateway_link::{GatewayLinkId, PublisherStamp, Refusal, SCRIPT_ERROR_PREFIX};
 pub use groups::{CLEARED_POSITION, PIECE_WORD, has_command, keys_of_write, slot_of_write};
 pub use host::{
     CommandHost, Fingerprint, HostCounters, HostError, LaneMoves, RequestNote, ResendingLibrary,
@@ -93,7 +93,7 @@ pub use hot_keys::HotKeys;
 pub use late_write::SecondRun;
 pub use lone_read::LoneReadHost;
 pub use lookahead::PeekedKey;
-pub use lost_watches::{LostWatches, MarkUpdate, WatchKind, can_lose_watch};
+pub use lost_watches::{LOST_WATCH_ERROR, LostWatches, MarkUpdate, WatchKind, can_lose_watch};
 pub use manual::manual;
 pub use pubsub::{
     InterestChange, KEYEVENT_PREFIX, Message, MessageOrigin, PubSubAction, Subscriptions,

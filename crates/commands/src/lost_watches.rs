@@ -8,8 +8,11 @@
 //!
 //! A transaction is refused if its mark is lost and it is its connection's first since the loss. A later one cannot
 //! be the watch's: any `EXEC` may end a watch, so a program sends none between its `WATCH` and its own.
+//!
+//! A gateway's link can outlast its client's connection. So its marks also count against the first transaction of any
+//! newer connection, until the gateway shows that their own client is still there.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use cluster::timeouts::LOST_WATCH_MEMORY;
@@ -22,6 +25,11 @@ use crate::client_id::ClientId;
 /// For this long after a lane has arrived, a client may still be given a map that leaves this node out. ioredis
 /// then closes its connection, and tells the program nothing.
 const STALE_MAP_TIME: Duration = Duration::from_secs(3);
+/// The most transactions of one gateway's link that await receipts. Beyond that the oldest counts as received.
+const MAX_RELAYED_ANSWERS: usize = 1024;
+/// This `EXEC` runs nothing. But it may be the library's second try at one that has run, and whose reply was lost.
+pub const LOST_WATCH_ERROR: &str = "UNCERTAIN this transaction may have lost its WATCH with another connection, and may \
+                                have run there: it was not run here";
 
 /// Whether a client can send a transaction on another connection than its `WATCH`, given how it has spelled the name
 /// of either command.
@@ -77,11 +85,39 @@ pub struct SessionMarks {
     last_used_us: Option<u64>,
     /// When the client closed it in good order, if it did.
     finished_at: Option<MonoTime>,
+    /// It is there if the connection is a gateway's link.
+    relayed_client: Option<RelayedClient>,
+}
+
+/// What a node knows of the gateway's client whose watches a link has.
+#[derive(Clone, Copy)]
+struct RelayedClient {
+    /// It cannot have left these watches behind before this time.
+    present_at: MonoTime,
+    /// When the gateway last spoke for it. The next report is of a later sign of life, however long it is delayed.
+    reported_at: MonoTime,
 }
 
 impl SessionMarks {
     pub fn is_empty(&self) -> bool {
         self.by_slot.is_empty()
+    }
+
+    /// A client that had gone before its first `WATCH` arrived has no reply to it, and sends it again.
+    pub fn handle_relayed_watch(&mut self, now: MonoTime) {
+        self.relayed_client.get_or_insert(RelayedClient { present_at: now, reported_at: now });
+    }
+
+    pub fn handle_heard(&mut self, now: MonoTime) {
+        if let Some(client) = &mut self.relayed_client {
+            client.present_at = std::mem::replace(&mut client.reported_at, now);
+        }
+    }
+
+    /// Whether these may be the marks of a gateway's client that has connected anew by `connected_at`.
+    pub fn may_be_left_by(&self, slot: HashSlot, mark: Mark, connected_at: MonoTime) -> bool {
+        self.relayed_client.is_some_and(|client| client.present_at < connected_at)
+            && self.by_slot.get(&slot).is_some_and(|own| own.bit == mark.bit)
     }
 
     pub fn handle_finish(&mut self, now: MonoTime) {
@@ -109,6 +145,8 @@ pub struct LostWatches {
     /// The lanes whose bytes have marks of watches that are no longer open.
     outdated: BTreeSet<LaneId>,
     answered: BTreeMap<ClientId, AnsweredMarks>,
+    /// The same for gateways' links, oldest first. Their gateways send the receipts.
+    relayed: BTreeMap<ClientId, VecDeque<SessionMarks>>,
     has_new_answer: bool,
 }
 
@@ -239,6 +277,14 @@ impl LostWatches {
 
     /// An `EXEC` has ended the client's watches. Their marks stay until it has the reply.
     pub(crate) fn handle_exec(&mut self, client: ClientId, own: SessionMarks) {
+        if own.relayed_client.is_some() {
+            let answers = self.relayed.entry(client).or_default();
+            answers.push_back(own);
+            if answers.len() > MAX_RELAYED_ANSWERS {
+                self.handle_relayed_receipt(client);
+            }
+            return;
+        }
         for (slot, mark) in own.by_slot {
             self.has_new_answer = true;
             if let Some(earlier) = self.answered.entry(client).or_default().later.insert(slot, mark)
@@ -248,16 +294,32 @@ impl LostWatches {
         }
     }
 
+    /// A gateway's client has the reply to the oldest `EXEC` of this link that still has marks.
+    pub(crate) fn handle_relayed_receipt(&mut self, link: ClientId) {
+        if let Some(marks) = self.relayed.get_mut(&link).and_then(VecDeque::pop_front) {
+            self.end_all(&marks);
+        }
+    }
+
+    /// The marks of the transactions whose replies may not have reached a gateway's client.
+    pub(crate) fn relayed_answers(&self) -> impl Iterator<Item = &SessionMarks> {
+        self.relayed.values().flatten()
+    }
+
     /// The connection has ended, and so has lost the marks for which no receipt has come.
     pub(crate) fn handle_close(&mut self, client: ClientId, last_used_us: u64) {
-        let Some(AnsweredMarks { awaited, later }) = self.answered.remove(&client) else { return };
+        let AnsweredMarks { awaited, later } = self.answered.remove(&client).unwrap_or_default();
+        let relayed = self.relayed.remove(&client).into_iter().flatten().map(|marks| marks.by_slot);
         let closed = SessionMarks { last_used_us: Some(last_used_us), ..SessionMarks::default() };
-        awaited.into_values().chain(later.into_values()).for_each(|mark| self.end(mark, &closed));
+        for mark in relayed.chain([awaited, later]).flat_map(BTreeMap::into_values) {
+            self.end(mark, &closed);
+        }
     }
 
     /// The slots of the marks that await receipts.
     pub(crate) fn answered_slots(&self) -> impl Iterator<Item = HashSlot> {
-        self.answered.values().flat_map(|it| it.awaited.keys().chain(it.later.keys())).copied()
+        let direct = self.answered.values().flat_map(|it| it.awaited.keys().chain(it.later.keys()));
+        direct.chain(self.relayed_answers().flat_map(|it| it.by_slot.keys())).copied()
     }
 
     /// Each lane whose marks the node must store anew, with its generation.

@@ -180,6 +180,23 @@ impl AppliedWrites {
             && now - self.waiting_since >= REQUEST_HOLD_TIMEOUT
     }
 
+    /// Whether the client may have timed out just before its last reply arrived, and may only now be hanging up.
+    pub fn follows_slow_reply(&self, now: MonoTime) -> bool {
+        let was_slow = self.piece_bytes <= MAX_TIMED_PIPELINE_BYTES
+            && self.answered_at - self.waiting_since >= SLOW_REPLY_TIME;
+        was_slow && now - self.answered_at < CROSSED_HANGUP_TIME
+    }
+
+    /// How long ago the client has sent the pipeline, if any write of that is remembered.
+    pub fn age(&self, now: MonoTime) -> Option<Duration> {
+        (!self.writes.is_empty()).then(|| now - self.waiting_since)
+    }
+
+    /// Whether `request` is among the remembered writes.
+    pub fn contains(&self, request: Fingerprint) -> bool {
+        self.id_of(request).is_some_and(|id| self.writes.iter().any(|write| write.id == id))
+    }
+
     /// Every request has been answered. Forgets the writes once neither a reset nor a further piece can follow them.
     pub fn expire(&mut self, now: MonoTime) {
         if now - self.answered_at > CROSSED_HANGUP_TIME.max(MAX_PAUSE_BETWEEN_PIECES) {
@@ -256,9 +273,7 @@ impl AbandonedWrites {
     /// A client has reset its connection, as its kernel does if a reply was left unread. Jedis and some proxies
     /// end every connection so, and therefore this counts only just after a slow reply.
     pub fn handle_reset(&mut self, applied: &mut AppliedWrites, now: MonoTime) {
-        let was_slow = applied.piece_bytes <= MAX_TIMED_PIPELINE_BYTES
-            && applied.answered_at - applied.waiting_since >= SLOW_REPLY_TIME;
-        if was_slow && now - applied.answered_at < CROSSED_HANGUP_TIME {
+        if applied.follows_slow_reply(now) {
             self.take_over(applied);
         }
     }

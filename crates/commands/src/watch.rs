@@ -42,6 +42,10 @@ impl SessionWatches {
         &mut self.marks
     }
 
+    pub fn open_marks(&self) -> &SessionMarks {
+        &self.marks
+    }
+
     pub fn kind(&self) -> WatchKind {
         if self.marks.is_empty() { WatchKind::Pinned } else { WatchKind::Marked }
     }

@@ -5,11 +5,12 @@ use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::atomic::Ordering;
 use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cluster::timeouts::REQUEST_HOLD_TIMEOUT;
+use commands::PublisherStamp;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::{Instant, timeout_at};
 
@@ -17,10 +18,11 @@ use crate::budget::{Account, Holding};
 use crate::frames;
 use crate::hangup::Presence;
 use crate::link::{Link, LinkFailure, LinkUse, PendingReplies, Replies};
-use crate::nodes::{Address, LinkPool, Nodes};
-use crate::part::{Lesson, NextTry, Part, PartKind, plan_next_try, refuse_writes};
+use crate::nodes::{Address, LinkPool, NO_NODE, Nodes};
+use crate::part::{Lesson, NextTry, Part, PartKind, Publishing, plan_next_try, refuse_writes};
 use crate::resends::ForwardedWrites;
 use crate::retries::{Retry, RetrySchedule, TryReport};
+use crate::stray_messages::StrayMessages;
 
 const MAP_AGE_AFTER_MOVE: Duration = Duration::from_millis(100);
 /// A write whose client has given up is stopped only once it has been unanswered for this long. That resets its link,
@@ -48,15 +50,16 @@ pub struct Caller {
     pub account: Rc<Account>,
     presence: Rc<Cell<Presence>>,
     forwarded: Rc<ForwardedWrites>,
+    connection: i64,
     /// The node that takes the requests with no keys.
     home: Option<Address>,
     /// The node that has taken the client's messages. Messages of two nodes have no order, and a node that is silent
     /// or cut off may still deliver some. So this changes only once that node has stopped (journal/1308).
     publishing_node: Option<Address>,
-    /// Until when a message of unknown fate may still wait at that node. The node keeps only each link's messages in
-    /// order, so the next one could overtake it (journal/1338).
-    stray_message_until: Option<Instant>,
+    stray_messages: StrayMessages,
     own_link: Option<(Address, Rc<Link>)>,
+    /// It is not the link of watches, whose receipts must not wait behind a blocked command.
+    blocking_link: Option<(Address, Rc<Link>)>,
     must_close: bool,
 }
 
@@ -74,6 +77,7 @@ impl Caller {
         account: Rc<Account>,
         presence: Rc<Cell<Presence>>,
         forwarded: Rc<ForwardedWrites>,
+        connection: i64,
     ) -> Self {
         let (home, publishing_node, own_link) = Default::default();
         Self {
@@ -82,10 +86,12 @@ impl Caller {
             account,
             presence,
             forwarded,
+            connection,
             home,
             publishing_node,
             own_link,
-            stray_message_until: None,
+            stray_messages: StrayMessages::default(),
+            blocking_link: None,
             must_close: false,
         }
     }
@@ -94,13 +100,14 @@ impl Caller {
     pub fn change_pool(&mut self, pool: Rc<LinkPool>) {
         if !Rc::ptr_eq(&self.pool, &pool) {
             self.own_link = None;
+            self.blocking_link = None;
             self.pool = pool;
         }
     }
 
     /// Whether the client must be closed once it has the replies so far.
     pub fn must_close(&self) -> bool {
-        self.must_close
+        self.must_close || self.stray_messages.is_full()
     }
 
     /// Ends a wait as a node does, by closing the connection with no reply.
@@ -150,6 +157,7 @@ impl Caller {
             let [part] = parts;
             return part;
         }
+        self.stamp(&mut parts);
         let shipment = Shipment { node: node.clone(), needs_own_link: false, indexes: vec![0] };
         let pending = self.send(link, &parts, &shipment.indexes, false, &mut 0);
         let replies = self.await_replies(pending, std::iter::empty(), WRITE_PATIENCE).await;
@@ -167,11 +175,7 @@ impl Caller {
         {
             self.forwarded.screen(parts);
         }
-        if let Some(until) =
-            self.stray_message_until.take_if(|_| parts.iter().any(|part| part.is_message))
-        {
-            tokio::time::sleep_until(until).await;
-        }
+        self.stamp(parts);
         let mut schedule = RetrySchedule::new(parts.len(), via == Via::Blocking);
         let mut retry = Retry::Now;
         while retry != Retry::Never {
@@ -195,6 +199,15 @@ impl Caller {
         // On a new connection the client's messages can go to another node.
         self.must_close |= self.publishing_node.is_some()
             && parts.iter().any(|part| part.is_message && part.is_open());
+    }
+
+    /// Gives each part that can publish its place among the client's messages.
+    fn stamp(&self, parts: &mut [Part]) {
+        let (gateway, connection) = (&self.nodes.gateway, self.connection);
+        for part in parts.iter_mut().filter(|part| part.publishing != Publishing::Never) {
+            let serial = gateway.stamps.fetch_add(1, Ordering::Relaxed);
+            part.stamp = Some(PublisherStamp { gateway: gateway.id, connection, serial }.into());
+        }
     }
 
     async fn try_once(&mut self, parts: &mut [Part], via: Via, keeps_order: bool, now: Instant) {
@@ -312,9 +325,11 @@ impl Caller {
             Via::Shared if *needs_own_link => self.nodes.unshared_link(node, &self.pool),
             Via::Shared => self.nodes.shared_link(node, &self.pool, now),
             Via::Own | Via::Blocking => {
-                self.own_link.take_if(|(other, link)| other != node || !link.is_usable());
+                let own =
+                    if via == Via::Own { &mut self.own_link } else { &mut self.blocking_link };
+                own.take_if(|(other, link)| other != node || !link.is_usable());
                 let open = || (node.clone(), self.nodes.open_link(node, &self.pool, LinkUse::Own));
-                self.own_link.get_or_insert_with(open).1.clone()
+                own.get_or_insert_with(open).1.clone()
             }
         }
     }
@@ -337,9 +352,16 @@ impl Caller {
         };
         let is_batch =
             parts[indexes[0]].kind == PartKind::Poll || (keeps_order && has_write && shares_slot());
-        let header = is_batch.then(|| {
-            frames::request(&["STRIPEWELL", "GATEWAY", "BATCH", &reply_count.to_string()])
-        });
+        let mut headers = Vec::new();
+        if own_parts().any(|part| part.is_message) {
+            headers.extend(self.stray_messages.preface());
+        }
+        if is_batch {
+            headers.push(frames::gateway_request("BATCH", &[reply_count as i64]));
+        }
+        let prefaces =
+            indexes.iter().filter_map(|&index| Some((index, parts[index].preface(Instant::now)?)));
+        let prefaces = FxHashMap::from_iter(prefaces);
 
         // A node keeps the script of an `EVAL`, so it needs each body only once.
         let (mut sent_digests, mut evals) = (FxHashSet::default(), FxHashMap::default());
@@ -356,11 +378,15 @@ impl Caller {
         }
         let requests = indexes.iter().flat_map(|index| {
             let part = &parts[*index];
-            part.preface().chain([&evals.get(index).unwrap_or(&part.request)[..]])
+            prefaces
+                .get(index)
+                .map(|it| &it[..])
+                .into_iter()
+                .chain([&evals.get(index).unwrap_or(&part.request)[..]])
         });
-        let requests = header.as_deref().into_iter().chain(requests);
-        let pending = link.send(requests, reply_count + usize::from(is_batch), Some(&self.account));
-        pending.without_first(usize::from(is_batch)).closing_if_dropped(has_write)
+        let requests = headers.iter().map(|it| &it[..]).chain(requests);
+        let pending = link.send(requests, reply_count + headers.len(), Some(&self.account));
+        pending.without_first(headers.len()).closing_if_dropped(has_write)
     }
 
     fn handle_replies(
@@ -385,9 +411,7 @@ impl Caller {
             };
             if part.is_message && part.next == NextTry::None {
                 self.publishing_node = Some(node.clone());
-                if part.reply.starts_with(b"-UNCERTAIN") {
-                    self.stray_message_until = Some(Instant::now() + REQUEST_HOLD_TIMEOUT);
-                }
+                self.stray_messages.handle_reply(&part.reply, link.id(), link.is_closed());
             }
             match lesson {
                 None => {}
@@ -418,11 +442,16 @@ impl Caller {
         self.publishing_node.take_if(|publisher| has_stopped && publisher == node);
     }
 
-    /// The error that the user's rules give a request, if they forbid it. It does not run.
+    /// The error that the user's rules give a request, if they forbid it. The request must change nothing.
     pub async fn denial_of(&mut self, words: &[&[u8]]) -> Option<Bytes> {
         let check = frames::request(&[&[&b"STRIPEWELL"[..], b"GATEWAY", b"CHECK"], words].concat());
         let reply = self.call(Part::new(None, check, true), Via::Shared).await;
-        // A node of 0.2.0 does not know the question.
-        Some(reply).filter(|reply| frames::is_error(reply) && !reply.starts_with(b"-ERR"))
+        if !reply.starts_with(b"-ERR") {
+            return Some(reply).filter(frames::is_error);
+        }
+        // A node of 0.2.0 does not know the question, and so gets the request itself.
+        let reply = self.call(Part::new(None, frames::request(words), true), Via::Shared).await;
+        Some(reply)
+            .filter(|reply| reply.starts_with(b"-NOPERM") || *reply == frames::error(NO_NODE))
     }
 }

@@ -7,6 +7,7 @@ use std::io;
 use std::os::fd::AsFd;
 use std::pin::{Pin, pin};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -17,9 +18,11 @@ use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::budget::{Account, Holding};
+use crate::client_socket::ClientSocket;
 use crate::hangup::{Hangup, Presence};
 use crate::process::Pauses;
 use crate::resends::ForwardedWrites;
+use crate::watch_reports::ReplyPosition;
 
 const READ_BYTES: usize = 4 << 10;
 /// A shorter reply is copied, so that many go out in one write. No larger buffer is kept once it is empty.
@@ -42,6 +45,10 @@ pub struct ClientIo {
     output: VecDeque<Bytes>,
     tail: BytesMut,
     output_bytes: usize,
+    /// How many bytes have been written in all, and how many of those have been flushed.
+    written_bytes: u64,
+    flushed_bytes: Rc<Cell<u64>>,
+    shared_socket: Option<Arc<ClientSocket>>,
     needs_flush: bool,
     is_logged_in: bool,
     account: Rc<Account>,
@@ -81,6 +88,9 @@ impl ClientIo {
             output,
             tail,
             output_bytes: 0,
+            written_bytes: 0,
+            flushed_bytes: Rc::default(),
+            shared_socket: None,
             needs_flush: false,
             is_logged_in: false,
             account,
@@ -123,6 +133,22 @@ impl ClientIo {
 
     pub fn has_output(&self) -> bool {
         self.output_bytes > 0 || self.needs_flush
+    }
+
+    /// There is none if the process is out of files.
+    pub fn shared_socket(&mut self) -> Option<Arc<ClientSocket>> {
+        if self.shared_socket.is_none() {
+            let socket = self.stream.socket().as_fd().try_clone_to_owned().ok()?;
+            self.shared_socket = Some(ClientSocket(socket).into());
+        }
+        self.shared_socket.clone()
+    }
+
+    /// There is none if the replies so far cannot be seen to arrive.
+    pub fn reply_position(&mut self) -> Option<ReplyPosition> {
+        let socket = self.shared_socket().filter(|_| !self.is_reset)?;
+        let end_bytes = self.written_bytes + self.output_bytes as u64;
+        Some(ReplyPosition { socket, flushed_bytes: self.flushed_bytes.clone(), end_bytes })
     }
 
     pub fn push(&mut self, reply: Bytes) {
@@ -272,10 +298,12 @@ impl ClientIo {
             }
             self.output.pop_front_if(|first| first.is_empty());
             self.output_bytes -= count;
+            self.written_bytes += count as u64;
             self.needs_flush = true;
             has_written = true;
         }
         if self.needs_flush && Pin::new(&mut self.stream).poll_flush(context)?.is_ready() {
+            self.flushed_bytes.set(self.written_bytes);
             self.needs_flush = false;
             has_written = true;
         }

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use commands::ResendingLibrary;
 use resp::{RequestArgs, RespVersion};
+use tokio::time::Instant;
 
 use crate::budget::Account;
 use crate::caller::{Caller, Via};
@@ -36,6 +37,7 @@ pub struct Connection {
     /// The address of the client's machine.
     host: Option<IpAddr>,
     id: u64,
+    opened_at: Instant,
     name: Option<Vec<u8>>,
     /// What the client has called its library, if anything.
     library: String,
@@ -59,6 +61,7 @@ impl Connection {
             forwarded,
             host,
             id,
+            opened_at: Instant::now(),
             name: None,
             library: String::new(),
             caller: None,
@@ -73,9 +76,10 @@ impl Connection {
         self.caller.as_ref().map_or(RespVersion::Resp2, |caller| caller.pool.identity.protocol())
     }
 
-    /// Whether the client may send a transaction on another connection than its `WATCH`. `args` are those of either.
-    pub fn can_lose_watch(&self, args: RequestArgs<'_>) -> bool {
-        commands::can_lose_watch(&self.library, &args[0])
+    /// When the client has connected, if it may send a transaction on another connection than its `WATCH`. `args` are
+    /// those of either.
+    pub fn marked_since(&self, args: RequestArgs<'_>) -> Option<Instant> {
+        commands::can_lose_watch(&self.library, &args[0]).then_some(self.opened_at)
     }
 
     pub fn reset(&mut self) {
@@ -112,7 +116,7 @@ impl Connection {
         if is_exposed && self.nodes.admits_anyone().await.map_err(explain)? {
             return Err(frames::error(EXPOSED));
         }
-        if is_exposed && pool.is_open_user() {
+        if is_exposed && self.nodes.is_open_user(&pool).await.map_err(explain)? {
             return Err(frames::error(EXPOSED_USER));
         }
         match &mut self.caller {
@@ -125,6 +129,7 @@ impl Connection {
                     account,
                     self.presence.clone(),
                     self.forwarded.clone(),
+                    self.id.cast_signed(),
                 ));
             }
         }

@@ -171,7 +171,7 @@ pub async fn scan(caller: &mut Caller, args: RequestArgs<'_>) -> Bytes {
 }
 
 pub async fn list_keys(caller: &mut Caller, args: RequestArgs<'_>) -> Bytes {
-    if let Some(denial) = caller.denial_of(&[b"KEYS", b"*"]).await {
+    if let Some(denial) = caller.denial_of(&[b"KEYS", b""]).await {
         return denial;
     }
     let (mut cursor, mut all) = (Some(b"0".to_vec()), Vec::new());

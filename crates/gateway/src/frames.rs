@@ -1,7 +1,7 @@
 //! Requests and replies as bytes. Most replies are passed on unread, so only their ends need to be found.
 
 use bytes::Bytes;
-use commands::OWN_PING_PREFIX;
+use commands::GatewayLinkId;
 use resp::{
     BadReply, ReplyWriter, RequestArgs, RespReply, RespVersion, encode_request, parse_integer,
 };
@@ -13,8 +13,12 @@ pub const QUEUED: Bytes = Bytes::from_static(b"+QUEUED\r\n");
 pub struct OwnPing(String);
 
 impl OwnPing {
-    pub fn new() -> Self {
-        Self(format!("{OWN_PING_PREFIX}{:032x}", u128::from_le_bytes(runtime::process::random())))
+    pub fn new(link: GatewayLinkId) -> Self {
+        Self(format!(
+            "{}{:032x}",
+            link.own_ping_prefix(),
+            u128::from_le_bytes(runtime::process::random())
+        ))
     }
 
     pub fn request(&self) -> Bytes {
@@ -24,6 +28,12 @@ impl OwnPing {
     pub fn is_answered_by(&self, frame: &[u8]) -> bool {
         frame.strip_suffix(b"\r\n").is_some_and(|frame| frame.ends_with(self.0.as_bytes()))
     }
+}
+
+/// One of the requests of `commands/src/gateway_link.rs`.
+pub fn gateway_request(verb: &str, numbers: &[i64]) -> Bytes {
+    let words = ["STRIPEWELL", "GATEWAY", verb].map(String::from).into_iter();
+    request(&Vec::from_iter(words.chain(numbers.iter().map(i64::to_string))))
 }
 
 /// Finds the end of a reply that arrives in parts, and looks at each byte once at most.

@@ -4,11 +4,12 @@
 //! Each thread has its own clients, its own map, and its own links to the nodes. The modules form layers:
 //!
 //! 1. `worker` accepts clients, and gives each a `session`, which reads it through `client_io`. `hangup` tells
-//!    whether a client has given up.
+//!    whether a client has given up, and `client_socket` what the kernel knows of it.
 //! 2. `connection`, `transaction`, `blocking`, `subscriber` and `every_node` run the commands that need more than
-//!    forwarding. `split` divides a command whose keys are in several slots.
+//!    forwarding. `split` divides a command whose keys are in several slots, and `watch_reports` speaks to the
+//!    nodes for clients that watch.
 //! 3. `caller` sends requests to their nodes. `part` decides which may be sent again, and `retries` when.
-//!    `resends` finds the writes that a client's library sends again.
+//!    `resends` finds the writes that a client's library sends again, and `stray_messages` keeps its messages in order.
 //! 4. `nodes` has the map and the pools of `link`s, and `scripts` the bodies of scripts.
 //! 5. `frames` and `budget`: replies as bytes, and the memory that they take. `process` notices a pause or a stop.
 
@@ -16,6 +17,7 @@ mod blocking;
 mod budget;
 mod caller;
 mod client_io;
+mod client_socket;
 mod connection;
 mod every_node;
 mod frames;
@@ -29,14 +31,16 @@ mod retries;
 mod scripts;
 mod session;
 mod split;
+mod stray_messages;
 mod subscriber;
 mod transaction;
+mod watch_reports;
 mod worker;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicI64, AtomicU64};
 
 use auth::{AuthArgs, CallerArgs, Credentials, Reloaded};
 use runtime::settings::values;
@@ -94,6 +98,9 @@ struct Gateway {
     scripts: ScriptBodies,
     repeats: Arc<ExpectedRepeats>,
     connections: AtomicU64,
+    /// These two go into each [`commands::PublisherStamp`].
+    id: i64,
+    stamps: AtomicI64,
 }
 
 /// Runs a gateway until it is told to stop. `build` is the program's release and commit.
@@ -108,6 +115,8 @@ pub fn run(args: GatewayArgs, build: &'static str) -> anyhow::Result<()> {
         scripts: ScriptBodies::default(),
         repeats: ExpectedRepeats::new().into(),
         connections: AtomicU64::default(),
+        id: i64::from_le_bytes(runtime::process::random()),
+        stamps: AtomicI64::default(),
         args,
         credentials,
     });

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use auth::{BoxedStream, Credentials};
 use bytes::{Buf, Bytes, BytesMut};
+use commands::GatewayLinkId;
 use resp::RespVersion;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::{Notify, mpsc, oneshot};
@@ -126,6 +127,7 @@ enum Phase {
 
 #[derive(Default)]
 struct LinkState {
+    id: GatewayLinkId,
     unsent: RefCell<Vec<u8>>,
     waiting: RefCell<VecDeque<Waiter>>,
     /// How many of the last of those are in `unsent`.
@@ -153,14 +155,27 @@ struct Waiter {
 impl Link {
     /// It connects in the background, and takes requests at once.
     pub fn open(plan: LinkPlan) -> Self {
-        let state = Rc::<LinkState>::default();
+        let id = GatewayLinkId(i64::from_le_bytes(runtime::process::random()) & i64::MAX);
+        let state = Rc::new(LinkState { id, ..LinkState::default() });
         let task = tokio::task::spawn_local(state.clone().run(plan)).abort_handle();
         Self { state, task }
+    }
+
+    pub fn id(&self) -> GatewayLinkId {
+        self.state.id
     }
 
     /// Whether it may be given further requests.
     pub fn is_usable(&self) -> bool {
         self.state.phase.get() == Phase::Open
+    }
+
+    pub fn reset(&self) {
+        self.state.reset();
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.state.phase.get() == Phase::Closed
     }
 
     pub fn retire(&self) {
@@ -222,6 +237,11 @@ impl Link {
         state.unsent_waiters.update(|count| count + 1);
         state.expect_reply();
         pending
+    }
+
+    /// Sends one request of the gateway's own.
+    pub async fn ask(&self, words: &[&str]) -> Replies {
+        self.send([&frames::request(words)[..]].into_iter(), 1, None).receive().await
     }
 
     /// Sends a subscriber's requests.
@@ -359,7 +379,7 @@ impl LinkState {
         let mut greeting = plan.identity.login_requests();
         let declaration_index = greeting.len() - 1;
         let sharing = if let LinkUse::Shared = plan.purpose { "SHARED" } else { "OWN" };
-        greeting.insert(declaration_index, frames::request(&["STRIPEWELL", "GATEWAY", sharing]));
+        greeting.insert(declaration_index, frames::gateway_request(sharing, &[self.id.0]));
         write(&mut writer, &greeting.concat()).await?;
         for index in 0..greeting.len() {
             let reply = reader.next(|_| true).await?;
@@ -422,7 +442,7 @@ impl LinkState {
     /// Passes on all that a subscriber's node sends. A node that hangs says nothing, like one with no messages, so
     /// it is pinged.
     async fn serve(&self, subscription: &Subscription, mut reader: ReplyReader) -> Option<()> {
-        let (Subscription { frames, account }, ping) = (subscription, OwnPing::new());
+        let (Subscription { frames, account }, ping) = (subscription, OwnPing::new(self.id));
         let on_read = |partial_bytes| {
             self.silent_since.set(None);
             account.set(Holding::PartialMessage, partial_bytes);

@@ -16,6 +16,7 @@ use crate::Gateway;
 use crate::frames;
 use crate::link::{Identity, Link, LinkFailure, LinkPlan, LinkUse, Replies};
 use crate::process::{Pauses, Stop};
+use crate::watch_reports::LeftWatches;
 
 pub const NO_NODE: &str = "CLUSTERDOWN the gateway cannot reach the cluster; nothing was changed";
 
@@ -45,6 +46,7 @@ pub struct Nodes {
     pub gateway: Arc<Gateway>,
     pub pauses: Rc<Pauses>,
     pub stop: Stop,
+    pub left_watches: LeftWatches,
     owners: RefCell<Vec<Option<Address>>>,
     /// The nodes that had slots when the map was last read.
     masters: RefCell<Vec<Address>>,
@@ -64,17 +66,13 @@ pub struct LinkPool {
     links: RefCell<FxHashMap<Address, Vec<Rc<Link>>>>,
     /// For some nodes, idle links that are not shared.
     spares: RefCell<FxHashMap<Address, Vec<Rc<Link>>>>,
-    /// Whether the identity's user takes any password, as of the last check.
-    is_open_user: Cell<bool>,
+    /// Whether the identity's user takes any password, as of the last check that could tell.
+    is_open_user: Cell<Option<bool>>,
     /// When a node last accepted the identity on a new link. It is locked while one is asked.
     checked_at: Mutex<Option<Instant>>,
 }
 
 impl LinkPool {
-    pub fn is_open_user(&self) -> bool {
-        self.is_open_user.get()
-    }
-
     /// Takes back what [`Nodes::unshared_link`] has given, once all its requests have been answered.
     pub fn keep_spare(&self, address: &Address, link: Rc<Link>) {
         let mut spares = self.spares.borrow_mut();
@@ -91,6 +89,7 @@ impl Nodes {
             gateway,
             pauses: Pauses::new().into(),
             stop: Stop::default(),
+            left_watches: LeftWatches::default(),
             owners: RefCell::new(vec![None; HashSlot::COUNT.into()]),
             masters: RefCell::default(),
             moves: Cell::default(),
@@ -142,7 +141,8 @@ impl Nodes {
             // An open link stays logged in whatever becomes of its password, so this takes a new one.
             let open = |address: &Address| self.open_link(address, &pool, LinkUse::Own);
             let reply = self.ask_any(&["STRIPEWELL", "GATEWAY", "NOPASS"], open).await?;
-            pool.is_open_user.set(frames::parse(&reply).as_integer() == Some(1));
+            let answer = frames::parse(&reply).as_integer().map(|it| it == 1);
+            pool.is_open_user.update(|known| answer.or(known));
             *checked_at = Some(Instant::now());
         }
         drop(checked_at);
@@ -150,6 +150,22 @@ impl Nodes {
             self.refresh(&pool).await;
         }
         Ok(pool)
+    }
+
+    /// Whether the user of a pool takes any password. A node of 0.2.0 does not say, and so is tried with a random one.
+    pub async fn is_open_user(self: &Rc<Self>, pool: &LinkPool) -> Result<bool, LinkFailure> {
+        if let Some(is_open) = pool.is_open_user.get() {
+            return Ok(is_open);
+        }
+        let mut guess = pool.identity.clone();
+        guess.login.pop();
+        guess.login.push(u128::from_le_bytes(runtime::process::random()).to_string().into());
+        let is_open = match self.log_in(guess).await {
+            Err(LinkFailure::LoginRefused(_)) => false,
+            outcome => outcome.map(|_| true)?,
+        };
+        pool.is_open_user.set(Some(is_open));
+        Ok(is_open)
     }
 
     /// Whether the nodes need no password.
@@ -303,19 +319,13 @@ impl Nodes {
         words: &[&str],
         link_to: impl Fn(&Address) -> Rc<Link>,
     ) -> Result<Bytes, LinkFailure> {
-        let (request, known) =
-            (frames::request(words), self.masters.borrow().len().min(ASKED_NODES));
+        let known = self.masters.borrow().len().min(ASKED_NODES);
         let seeds = self.gateway.args.at.iter().map(|seed| Address::from(seed.as_str()));
         let mut candidates = Vec::from_iter((0..known).map(|_| self.any_node()).chain(seeds));
         candidates.sort_by_cached_key(|address| self.is_silent(address));
         for address in candidates {
             let link = link_to(&address);
-            match timeout(
-                ANY_NODE_TIMEOUT,
-                link.send([&request[..]].into_iter(), 1, None).receive(),
-            )
-            .await
-            {
+            match timeout(ANY_NODE_TIMEOUT, link.ask(words)).await {
                 Ok(Replies { mut replies, failure: None }) => return Ok(replies.remove(0)),
                 Ok(Replies { failure: Some(LinkFailure::LoginRefused(error)), .. })
                     if is_about_login(&error) =>

@@ -11,12 +11,15 @@
 
 use bytes::Bytes;
 use cluster::HashSlot;
-use commands::{Refusal, Route, SCRIPT_ERROR_PREFIX};
+use commands::{LOST_WATCH_ERROR, PublisherStamp, Refusal, Route, SCRIPT_ERROR_PREFIX};
+use resp::RequestArgs;
 use rustc_hash::FxHashMap;
+use tokio::time::Instant;
 
 use crate::frames::{self, error_in};
 use crate::link::{LinkFailure, NodeRelease};
 use crate::nodes::{Address, NO_NODE, is_about_login, join_address};
+use crate::scripts::{ScriptBodies, names_publish};
 
 pub const UNCERTAIN: &str = "UNCERTAIN the gateway lost its connection to the key's node; the write may or may not be applied";
 const OUT_OF_STEP: &str =
@@ -28,7 +31,6 @@ pub const ABANDONED: &str =
     "TRYAGAIN this client hung up while its requests were held up; nothing was changed";
 const NO_SCRIPT: &str = "NOSCRIPT No matching script. Please use EVAL.";
 const ASKING: &[u8] = b"*1\r\n$6\r\nASKING\r\n";
-const MARK: &[u8] = b"*3\r\n$10\r\nSTRIPEWELL\r\n$7\r\nGATEWAY\r\n$4\r\nMARK\r\n";
 
 /// One request for one node. A transaction is one part, with many replies.
 pub struct Part {
@@ -44,8 +46,11 @@ pub struct Part {
     pub is_message: bool,
     /// Whether it must not go over a shared link, as when a node has found it too long for one.
     pub needs_own_link: bool,
-    /// Whether it is a `WATCH` that must leave a mark in its lane, or a transaction that must look for a lost one.
-    pub uses_mark: bool,
+    /// When its client has connected, if it is a `WATCH` that must leave a mark in its lane, or a transaction that
+    /// must look for a lost one.
+    pub marked_since: Option<Instant>,
+    pub publishing: Publishing,
+    pub stamp: Option<Box<PublisherStamp>>,
     pub next: NextTry,
     /// What the client gets if the part is not tried again.
     pub reply: Bytes,
@@ -64,6 +69,34 @@ pub enum PartKind {
     Transaction {
         commands: usize,
     },
+}
+
+/// Whether a request publishes a message.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Publishing {
+    Never,
+    /// It is a script that nowhere names that command.
+    Unlikely,
+    /// It must not run beside another such request in another slot, whose node may be quicker.
+    Likely,
+}
+
+impl Publishing {
+    pub fn of(route: &Route, args: RequestArgs<'_>, scripts: &ScriptBodies) -> Self {
+        let is_named = || args.iter().any(names_publish);
+        match route.name {
+            "publish" | "spublish" => Self::Likely,
+            "evalsha" | "evalsha_ro" if scripts.may_name_publish(&args[1]) => Self::Likely,
+            "eval" | "eval_ro" | "evalsha" | "evalsha_ro" => {
+                if is_named() {
+                    Self::Likely
+                } else {
+                    Self::Unlikely
+                }
+            }
+            _ => Self::Never,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -113,7 +146,9 @@ impl Part {
             is_harmless_twice: is_repeatable,
             is_message: false,
             needs_own_link: false,
-            uses_mark: false,
+            marked_since: None,
+            publishing: Publishing::Never,
+            stamp: None,
             next: NextTry::AtOwner,
             reply: Bytes::new(),
         }
@@ -139,6 +174,10 @@ impl Part {
         Self {
             kind: PartKind::Transaction { commands: commands.len() },
             is_harmless_twice: commands.iter().all(|command| command.is_harmless_twice),
+            publishing: commands
+                .iter()
+                .map(|command| command.publishing)
+                .fold(Publishing::Never, Ord::max),
             is_message: slot.is_none() && commands.iter().any(|command| command.is_message),
             ..Self::new(slot, request.into(), is_repeatable)
         }
@@ -164,17 +203,36 @@ impl Part {
     /// How many replies its next try gets.
     pub fn reply_count(&self) -> usize {
         let own = if let PartKind::Transaction { commands } = self.kind { commands + 2 } else { 1 };
-        own + self.preface().count()
+        own + self.preface_count()
     }
 
-    /// The requests that go before its own in the next try.
-    pub fn preface(&self) -> impl Iterator<Item = &[u8]> {
-        self.uses_mark.then_some(MARK).into_iter().chain(self.is_asking().then_some(ASKING))
+    fn preface_count(&self) -> usize {
+        usize::from(self.stamp.is_some())
+            + usize::from(self.marked_since.is_some())
+            + usize::from(self.is_asking())
+    }
+
+    /// The requests that go before its own in a try at `now`, if there are any.
+    pub fn preface(&self, now: impl FnOnce() -> Instant) -> Option<Bytes> {
+        if self.preface_count() == 0 {
+            return None;
+        }
+        let mut requests = Vec::new();
+        if let Some(&PublisherStamp { gateway, connection, serial }) = self.stamp.as_deref() {
+            requests.extend(frames::gateway_request("STAMP", &[gateway, connection, serial]));
+        }
+        if let Some(since) = self.marked_since {
+            requests.extend(frames::gateway_request("MARK", &[(now() - since).as_millis() as i64]));
+        }
+        if self.is_asking() {
+            requests.extend(ASKING);
+        }
+        Some(requests.into())
     }
 
     /// Takes all the replies to one try.
     pub fn handle_replies(&mut self, replies: &[Bytes], release: NodeRelease) -> Option<Lesson> {
-        let replies = &replies[self.preface().count()..];
+        let replies = &replies[self.preface_count()..];
         self.reply = replies.last().expect("a part has a reply").clone();
         self.next = NextTry::None;
         match self.kind {
@@ -290,6 +348,7 @@ impl Part {
             }
             Refusal::NoScript if self.kind == PartKind::Eval => {}
             Refusal::NoScript => self.next = NextTry::WithScript,
+            Refusal::WatchInDoubt => self.end(LOST_WATCH_ERROR, NextTry::Later),
             Refusal::Skipped => self.end(UNSETTLED, NextTry::Behind),
             Refusal::LongRequest => {
                 self.needs_own_link = true;

@@ -2,34 +2,45 @@
 //!
 //! The rules are a node's, in [`commands::AbandonedWrites`]. A gateway cannot know whether a write that has no reply
 //! yet will be applied, and so counts each as applied once it is forwarded.
+//!
+//! A repeat may be read before the end of the connection that it replaces, by this thread or by another. So a session
+//! asks the kernel about the client's other connections that have the same write, before it forwards that (journal/1343).
 
-use std::cell::{Cell, RefCell};
+use std::cell::{LazyCell, OnceCell};
 use std::hash::{BuildHasher, Hash, RandomState};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
 use cluster::{HashSlot, MonoTime};
-use commands::{AbandonedWrites, AppliedWrites, Fingerprint, ResendingLibrary};
+use commands::{AbandonedWrites, AppliedWrites, Fingerprint, MIN_PATIENCE, ResendingLibrary};
+use rustc_hash::FxHashMap;
 
+use crate::client_socket::{ClientSocket, PeerState};
 use crate::frames;
 use crate::part::{NextTry, Part};
 
 const RESENT: &str = "UNCERTAIN this client has just sent the same write, and hung up without its reply: it was not run again";
+/// A list of a client's overdue pipelines holds for this long, and has those that were this old. So it has all that
+/// can have timed out.
+const LISTING_TIME: Duration = MIN_PATIENCE.checked_div(2).unwrap();
+/// A client may have timed out on a reply that TCP is still trying to deliver after this long.
+const LOST_REPLY_TIME: Duration = Duration::from_millis(500);
 
 /// The repeats that are expected. All threads share them, since a client's next connection may go to any.
 pub struct ExpectedRepeats {
     abandoned: Mutex<AbandonedWrites>,
     has_any: AtomicBool,
+    clients: Mutex<FxHashMap<u64, Weak<Mutex<Siblings>>>>,
     hasher: RandomState,
     started_at: Instant,
 }
 
 impl ExpectedRepeats {
     pub fn new() -> Self {
-        let (abandoned, has_any, hasher) = Default::default();
-        Self { abandoned, has_any, hasher, started_at: Instant::now() }
+        let (abandoned, has_any, clients, hasher) = Default::default();
+        Self { abandoned, has_any, clients, hasher, started_at: Instant::now() }
     }
 
     /// Forgets each repeat in its time. It never returns.
@@ -37,14 +48,23 @@ impl ExpectedRepeats {
         loop {
             tokio::time::sleep(Duration::from_secs(1)).await;
             self.update(AbandonedWrites::handle_second);
+            lock(&self.clients).retain(|_, siblings| siblings.strong_count() > 0);
         }
     }
 
     fn update<T>(&self, change: impl FnOnce(&mut AbandonedWrites) -> T) -> T {
-        let mut abandoned = self.abandoned.lock().expect("nothing panics under this lock");
+        let mut abandoned = lock(&self.abandoned);
         let outcome = change(&mut abandoned);
         self.has_any.store(!abandoned.is_empty(), Release);
         outcome
+    }
+
+    fn siblings_of(&self, client: u64) -> Arc<Mutex<Siblings>> {
+        let mut clients = lock(&self.clients);
+        let entry = clients.entry(client).or_default();
+        let siblings = entry.upgrade().unwrap_or_default();
+        *entry = Arc::downgrade(&siblings);
+        siblings
     }
 
     fn now(&self) -> MonoTime {
@@ -52,48 +72,143 @@ impl ExpectedRepeats {
     }
 }
 
+/// Locks are taken in this order: [`Siblings`], one [`Pipeline`], and the abandoned writes.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic ends the process")
+}
+
+/// One connection's latest pipeline.
+#[derive(Default)]
+struct Pipeline {
+    applied: AppliedWrites,
+    awaits_replies: bool,
+    /// Whether its client is known to have been given all the replies in time.
+    is_settled: bool,
+    socket: Option<Arc<ClientSocket>>,
+}
+
+impl Pipeline {
+    /// Whether the client may time out on it soon, or may have.
+    fn check_is_overdue(&mut self, now: MonoTime) -> bool {
+        let is_old = self.applied.age(now).is_some_and(|age| age >= LISTING_TIME);
+        let Some(socket) = self.socket.as_ref().filter(|_| is_old && !self.is_settled) else {
+            return false;
+        };
+        self.is_settled = !self.awaits_replies
+            && !self.applied.follows_slow_reply(now)
+            && socket.unacknowledged_bytes() == 0;
+        !self.is_settled
+    }
+
+    /// Expects its repeat if the kernel shows that the client has not read its replies.
+    fn review(&mut self, repeats: &ExpectedRepeats) {
+        let now = repeats.now();
+        let Some((socket, age)) = self.socket.as_ref().zip(self.applied.age(now)) else { return };
+        let lacks_replies = self.awaits_replies || socket.unacknowledged_bytes() > 0;
+        let is_abandoned = match socket.peer_state() {
+            // A client that hears nothing may be unable to send its close.
+            PeerState::Connected { is_reply_lost, .. } => is_reply_lost && age >= LOST_REPLY_TIME,
+            PeerState::Finished { wait } => lacks_replies && wait >= MIN_PATIENCE,
+            PeerState::Reset => lacks_replies || self.applied.follows_slow_reply(now),
+            PeerState::Unknown => false,
+        };
+        if is_abandoned {
+            repeats.update(|abandoned| abandoned.take_over(&mut self.applied));
+        }
+    }
+}
+
+/// The connections of one client, on all threads.
+#[derive(Default)]
+struct Siblings {
+    all: Vec<Weak<Mutex<Pipeline>>>,
+    overdue: Vec<Weak<Mutex<Pipeline>>>,
+    listed_at: MonoTime,
+}
+
+impl Siblings {
+    fn overdue(&mut self, now: MonoTime) -> impl Iterator<Item = Arc<Mutex<Pipeline>>> {
+        if now - self.listed_at >= LISTING_TIME {
+            self.listed_at = now;
+            self.all.retain(|pipeline| pipeline.strong_count() > 0);
+            self.overdue.clone_from(&self.all);
+            self.overdue
+                .retain(|it| it.upgrade().is_some_and(|it| lock(&it).check_is_overdue(now)));
+        }
+        self.overdue.iter().filter_map(Weak::upgrade)
+    }
+
+    fn add(&mut self, pipeline: &Arc<Mutex<Pipeline>>) {
+        if self.all.len() == self.all.capacity() {
+            self.all.retain(|pipeline| pipeline.strong_count() > 0);
+        }
+        self.all.push(Arc::downgrade(pipeline));
+    }
+}
+
 /// The writes of one connection's latest pipeline that have been forwarded.
 pub struct ForwardedWrites {
     repeats: Arc<ExpectedRepeats>,
-    applied: RefCell<AppliedWrites>,
-    is_all_answered: Cell<bool>,
+    pipeline: Arc<Mutex<Pipeline>>,
+    /// They are known once the client has named a library that sends requests again.
+    siblings: OnceCell<Arc<Mutex<Siblings>>>,
 }
 
 impl ForwardedWrites {
     pub fn new(repeats: Arc<ExpectedRepeats>) -> Self {
-        Self { repeats, applied: RefCell::default(), is_all_answered: true.into() }
+        Self { repeats, pipeline: Arc::default(), siblings: OnceCell::new() }
     }
 
     /// `client` is all that the client's next connection would have in common with this one.
     pub fn handle_library(&self, name: &str, client: impl Hash) {
-        if let Some(library) = ResendingLibrary::named(name) {
-            let client = self.repeats.hasher.hash_one((name, client));
-            self.applied.borrow_mut().handle_resending_client(client, library);
-        }
+        let Some(library) = ResendingLibrary::named(name) else { return };
+        let client = self.repeats.hasher.hash_one((name, client));
+        lock(&self.pipeline).applied.handle_resending_client(client, library);
+        self.siblings.get_or_init(|| {
+            let siblings = self.repeats.siblings_of(client);
+            lock(&siblings).add(&self.pipeline);
+            siblings
+        });
+    }
+
+    /// Takes the connection's socket, if its writes are remembered.
+    pub fn set_socket(&self, socket: impl FnOnce() -> Option<Arc<ClientSocket>>) {
+        lock(&self.pipeline).socket = self.siblings.get().and_then(|_| socket());
     }
 
     pub fn handle_input(&self, bytes: usize) {
-        let (mut applied, begins_piece) = (self.applied.borrow_mut(), self.is_all_answered.take());
-        if applied.is_kept() {
-            applied.handle_input(bytes, begins_piece, self.repeats.now());
+        let mut pipeline = lock(&self.pipeline);
+        let begins_piece = !std::mem::replace(&mut pipeline.awaits_replies, true);
+        pipeline.is_settled = false;
+        if pipeline.applied.is_kept() {
+            pipeline.applied.handle_input(bytes, begins_piece, self.repeats.now());
         }
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.applied.borrow().held_bytes()
+        lock(&self.pipeline).applied.held_bytes()
     }
 
     /// Notes the writes among `parts`, and ends those that may repeat abandoned ones. Those are noted too, since
     /// this connection may time out in its turn.
     pub fn screen(&self, parts: &mut [Part]) {
-        let mut applied = self.applied.borrow_mut();
-        if !applied.is_kept() {
-            return;
+        let Some(siblings) = self.siblings.get() else { return };
+        let fingerprint = |part: &Part| Fingerprint::of([&part.request[..]]);
+        let Some(first) = parts.iter().find(|part| !part.is_repeatable) else { return };
+        let first = LazyCell::new(|| fingerprint(first));
+        for sibling in
+            lock(siblings).overdue(self.repeats.now()).filter(|it| !Arc::ptr_eq(it, &self.pipeline))
+        {
+            let mut sibling = lock(&sibling);
+            if sibling.applied.contains(*first) {
+                sibling.review(&self.repeats);
+            }
         }
+        let applied = &mut lock(&self.pipeline).applied;
         for part in parts.iter_mut().filter(|part| !part.is_repeatable) {
-            let request = Fingerprint::of([&part.request[..]]);
+            let request = fingerprint(part);
             let is_repeat = self.repeats.has_any.load(Acquire)
-                && self.repeats.update(|abandoned| abandoned.take_resend(&applied, request));
+                && self.repeats.update(|abandoned| abandoned.take_resend(applied, request));
             if is_repeat {
                 part.reply = frames::error(RESENT);
                 part.next = NextTry::None;
@@ -106,28 +221,46 @@ impl ForwardedWrites {
 
     /// The client has been sent all its replies.
     pub fn handle_pipeline_end(&self) {
-        let mut applied = self.applied.borrow_mut();
-        if !self.is_all_answered.replace(true) && applied.is_kept() {
-            applied.handle_replies_sent(self.repeats.now());
+        let mut pipeline = lock(&self.pipeline);
+        if std::mem::take(&mut pipeline.awaits_replies) && pipeline.applied.is_kept() {
+            pipeline.applied.handle_replies_sent(self.repeats.now());
         }
     }
 
     /// Replies have been sent, but have not reached the client.
     pub fn handle_lost_replies(&self) {
-        self.is_all_answered.set(false);
+        lock(&self.pipeline).awaits_replies = true;
     }
 
     /// The client has waited, and hung up.
     pub fn abandon(&self) {
-        let mut applied = self.applied.borrow_mut();
-        if !self.is_all_answered.get() && applied.is_kept() {
-            self.repeats.update(|abandoned| abandoned.take_over(&mut applied));
+        let mut pipeline = lock(&self.pipeline);
+        if pipeline.awaits_replies && pipeline.applied.is_kept() {
+            self.repeats.update(|abandoned| abandoned.take_over(&mut pipeline.applied));
         }
     }
 
     /// The client may have left its last replies unread.
     pub fn handle_reset(&self) {
-        let mut applied = self.applied.borrow_mut();
-        self.repeats.update(|abandoned| abandoned.handle_reset(&mut applied, self.repeats.now()));
+        let applied = &mut lock(&self.pipeline).applied;
+        self.repeats.update(|abandoned| abandoned.handle_reset(applied, self.repeats.now()));
+    }
+
+    /// Call this once the session has ended. redis-py shuts a connection down before it closes that. So if a reply has
+    /// arrived just after its timeout, the reset that shows so comes behind an orderly close.
+    pub async fn await_crossed_reset(&self) {
+        let may_yet_be_reset = || {
+            let (mut pipeline, now) = (lock(&self.pipeline), self.repeats.now());
+            if !pipeline.applied.follows_slow_reply(now) {
+                return false;
+            }
+            pipeline.review(&self.repeats);
+            let state = pipeline.socket.as_ref().map(|socket| socket.peer_state());
+            pipeline.applied.age(now).is_some()
+                && matches!(state, Some(PeerState::Finished { .. } | PeerState::Reset))
+        };
+        while may_yet_be_reset() {
+            tokio::time::sleep(LISTING_TIME).await;
+        }
     }
 }

@@ -67,6 +67,11 @@ impl ScriptBodies {
         }
     }
 
+    /// Whether the script with this digest names `PUBLISH`, or is unknown here.
+    pub fn may_name_publish(&self, digest: &[u8]) -> bool {
+        self.get(digest).is_none_or(|body| names_publish(&body))
+    }
+
     pub fn clear(&self) {
         *self.table() = ScriptTable::default();
     }
@@ -82,4 +87,13 @@ fn with_args<T>(request: &[u8], read: impl FnOnce(RequestArgs<'_>) -> T) -> T {
         (RequestParser::default(), ParseLimits { bytes: u32::MAX, words: u32::MAX });
     let parsed = parser.parse(request, &mut ParseProgress::default(), limits).ok().flatten();
     read(parsed.expect("it has been parsed before").args)
+}
+
+/// Whether a script's body or argument has the name of that command in it.
+pub fn names_publish(text: &[u8]) -> bool {
+    const NAME: &[u8] = b"publish";
+    let mut starts = memchr::memchr2_iter(b'p', b'P', text);
+    starts.any(|start| {
+        text.get(start..start + NAME.len()).is_some_and(|it| it.eq_ignore_ascii_case(NAME))
+    })
 }

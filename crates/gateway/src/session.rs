@@ -19,10 +19,11 @@ use crate::caller::{Caller, Via};
 use crate::client_io::{ClientIo, Reading};
 use crate::connection::{self, Connection};
 use crate::nodes::Nodes;
-use crate::part::Part;
+use crate::part::{Part, Publishing};
 use crate::split::{Joining, split};
 use crate::subscriber::{Delivery, Subscriber};
 use crate::transaction::Transaction;
+use crate::watch_reports::Receipts;
 use crate::{blocking, every_node, frames};
 
 /// These are no more than a node's, so no client can make a node close a link that others share.
@@ -47,6 +48,7 @@ pub struct Session {
     account: Rc<Account>,
     commands: SessionCommands,
     subscriber: Option<Subscriber>,
+    receipts: Receipts,
     wave: Wave,
     /// How many requests have been taken since the session last waited for one.
     pipeline_requests: usize,
@@ -96,6 +98,7 @@ impl Session {
             account,
             commands: SessionCommands { connection, transaction: Transaction::default() },
             subscriber: None,
+            receipts: Receipts::default(),
             wave: Wave { most_requests: FIRST_WAVE_REQUESTS, ..Wave::default() },
             is_closing: false,
         }
@@ -120,13 +123,19 @@ impl Session {
     /// Serves the client to the end. Whatever has been forwarded is answered, unless the client has given up on it.
     pub async fn run(mut self) {
         self.io.handle_login();
-        if self.serve().await.is_ok() {
-            // The node must not go on counting a subscriber that is only being read to its end.
-            self.subscriber = None;
-            // A watch must count as lost before its client can connect again.
-            self.commands.transaction = Transaction::default();
+        let outcome = self.serve().await;
+        // The node must not go on counting a subscriber that is only being read to its end.
+        self.subscriber = None;
+        // A watch must count as lost before its client can connect again.
+        self.commands.transaction = Transaction::default();
+        if outcome.is_ok() {
             _ = self.io.close().await;
         }
+        let (receipts, forwarded) =
+            (std::mem::take(&mut self.receipts), self.commands.connection.forwarded.clone());
+        drop(self);
+        receipts.finish().await;
+        forwarded.await_crossed_reset().await;
     }
 
     async fn serve(&mut self) -> io::Result<()> {
@@ -169,6 +178,7 @@ impl Session {
             NextStep::RunWave => self.run_wave().await?,
             NextStep::Read if self.io.has_hung_up() => {
                 if !self.io.is_reset() {
+                    self.commands.transaction.leave_marked_watch(&self.nodes.left_watches);
                     Box::pin(self.commands.give_up_watch()).await;
                 }
                 self.is_closing = true;
@@ -253,7 +263,12 @@ impl Session {
             }
             let route = commands::route(args);
             let is_forwarded = |route: &Route| caller.is_some() && is_plain && !runs_alone(route);
-            if !is_first && !route.as_ref().is_ok_and(|it| is_forwarded(it) && wave.admits(it)) {
+            if !is_first
+                && !route.as_ref().is_ok_and(|it| {
+                    is_forwarded(it)
+                        && wave.admits(it, Publishing::of(it, args, &self.nodes.gateway.scripts))
+                })
+            {
                 break NextStep::RunWave;
             }
             let request = &input[used..used + length];
@@ -274,8 +289,7 @@ impl Session {
                 }
             };
             let (part_count, request) = (wave.parts.len(), Bytes::copy_from_slice(request));
-            let joining =
-                split(&route, args, request, self.nodes.gateway.args.divide, &mut wave.parts);
+            let joining = split(&route, args, request, &self.nodes.gateway, &mut wave.parts);
             wave.requests.push((joining, wave.parts.len() - part_count));
         };
         io.consume(used);
@@ -358,6 +372,10 @@ impl Session {
         } else {
             self.io.push(reply);
         }
+        self.commands.transaction.start_reports(&mut self.io, &mut self.receipts);
+        if name == "client|setinfo" {
+            self.commands.connection.forwarded.set_socket(|| self.io.shared_socket());
+        }
         Ok(())
     }
 
@@ -391,10 +409,14 @@ impl Session {
 
 impl Wave {
     /// Whether a request that only needs forwarding may go out together with those that the wave has.
-    fn admits(&self, route: &Route) -> bool {
+    fn admits(&self, route: &Route, publishing: Publishing) -> bool {
         let Some(last) = self.parts.last() else { return true };
         // A message must follow the writes before it, and a script with no declared key may use any.
         match (last.slot, route.slot) {
+            (Some(_), Some(_)) if publishing == Publishing::Likely => {
+                let earlier = self.parts.iter().rfind(|part| part.publishing == Publishing::Likely);
+                earlier.is_none_or(|part| part.slot == route.slot)
+            }
             (Some(_), Some(_)) => true,
             (None, None) => !last.is_script() && !route.name.starts_with("eval"),
             _ => false,
@@ -487,13 +509,13 @@ impl SessionCommands {
             "client" => return connection.client(route.name, args),
             _ => {}
         }
-        let can_lose_watch = connection.can_lose_watch(args);
+        let marked_since = connection.marked_since(args);
         let caller = connection.caller.as_mut().expect("the client has logged in");
         match route.name {
             "multi" => transaction.begin(),
-            "exec" => transaction.execute(caller, can_lose_watch).await,
+            "exec" => transaction.execute(caller, marked_since).await,
             "discard" => transaction.discard(caller).await,
-            "watch" => transaction.watch(caller, route, args, can_lose_watch).await,
+            "watch" => transaction.watch(caller, route, args, marked_since).await,
             _ if transaction.is_open() && (route.may_block || !runs_alone(route)) => {
                 transaction.enqueue(caller, route, args)
             }
@@ -519,13 +541,8 @@ impl SessionCommands {
             // This is the request that the client was logged in for.
             _ => {
                 let mut parts = Vec::new();
-                let joining = split(
-                    route,
-                    args,
-                    frames::request_of(args),
-                    caller.nodes.gateway.args.divide,
-                    &mut parts,
-                );
+                let joining =
+                    split(route, args, frames::request_of(args), &caller.nodes.gateway, &mut parts);
                 caller.call_all(&mut parts, Via::Shared).await;
                 joining.join(&mut parts)
             }

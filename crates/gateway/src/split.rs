@@ -6,8 +6,9 @@ use commands::{Route, SecondRun, slot_of};
 use resp::RequestArgs;
 use rustc_hash::FxHashMap;
 
+use crate::Gateway;
 use crate::frames::{self, error_in};
-use crate::part::Part;
+use crate::part::{Part, Publishing};
 
 /// Which requests on several slots a gateway divides.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -70,11 +71,13 @@ pub fn split(
     route: &Route,
     args: RequestArgs<'_>,
     request: Bytes,
-    dividing: Dividing,
+    gateway: &Gateway,
     parts: &mut Vec<Part>,
 ) -> Joining {
     let (words_per_key, joining) = match route.name {
-        _ if !route.crosses_slots || dividing == Dividing::Nothing => (0, Joining::Whole),
+        _ if !route.crosses_slots || gateway.args.divide == Dividing::Nothing => {
+            (0, Joining::Whole)
+        }
         "del" | "unlink" | "exists" | "touch" => (1, Joining::Sum),
         "mget" => (1, Joining::Values(Vec::new())),
         "mset" if args.len() % 2 == 1 => (2, Joining::AllOk),
@@ -83,7 +86,8 @@ pub fn split(
     let is_harmless_twice =
         route.is_repeatable || SecondRun::of_write(route.name, args) == SecondRun::Overwrites;
     if let Joining::Whole = joining {
-        parts.push(Part { is_harmless_twice, ..Part::of(route, request) });
+        let publishing = Publishing::of(route, args, &gateway.scripts);
+        parts.push(Part { is_harmless_twice, publishing, ..Part::of(route, request) });
         return joining;
     }
     let (mut commands, mut index_of_slot, mut order) =

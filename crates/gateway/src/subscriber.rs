@@ -41,19 +41,19 @@ pub enum Delivery {
 
 impl Subscriber {
     pub async fn open(caller: &mut Caller) -> Self {
-        let marker = OwnPing::new();
         // This leaves the caller with a home that answers.
-        caller.call(Part::new(None, marker.request(), true), Via::Shared).await;
+        caller.call(Part::new(None, frames::request(&["HELLO"]), true), Via::Shared).await;
         let ((sender, frames), home) = (mpsc::channel(QUEUED_MESSAGES), caller.home());
         let (pool, account) = (caller.pool.clone(), caller.account.clone());
         let subscription = Subscription { frames: sender, account: account.clone() };
+        let link = caller.nodes.open_link(&home, &pool, LinkUse::Subscriber(subscription));
         Self {
-            link: caller.nodes.open_link(&home, &pool, LinkUse::Subscriber(subscription)),
+            marker: OwnPing::new(link.id()),
+            link,
             _first_pool: pool.clone(),
             pool,
             account,
             frames,
-            marker,
             login_replies: 0,
             is_restricted: false,
         }

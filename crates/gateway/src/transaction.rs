@@ -7,23 +7,30 @@
 //! ioredis replaces a closed connection in silence, and goes on with its transaction there. So its `WATCH` leaves a
 //! mark at the node, which counts as lost if the watch's link ends, and each connection's first transaction looks for
 //! that (journal/1331). A watch that ends in good order must therefore end with `UNWATCH` or `EXEC` on its link.
+//! `watch_reports` covers a link that outlasts its client.
 
 use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
 use cluster::HashSlot;
-use commands::Route;
+use cluster::timeouts::WATCH_UNMARK_DELAY;
+use commands::{LOST_WATCH_ERROR, Route};
 use resp::RequestArgs;
 use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
 
 use crate::budget::Holding;
 use crate::caller::{Caller, Via};
+use crate::client_io::ClientIo;
 use crate::frames;
 use crate::link::Link;
 use crate::nodes::Address;
-use crate::part::{Part, PartKind};
+use crate::part::{Part, PartKind, Publishing};
+use crate::retries::RETRY_TIME;
 use crate::split::{Dividing, Effect, Joining, first_error, split};
+use crate::watch_reports::{LeftWatches, Receipts, report_presence};
 
 const CROSS_SLOT: &str = "CROSSSLOT a transaction is all or nothing only within one slot: give its keys one hash tag, \
                           send them in a pipeline with no MULTI, or see the gateway's --divide";
@@ -38,6 +45,8 @@ pub struct Transaction {
     queue: Option<Queue>,
     watch: Option<Watch>,
     has_executed: bool,
+    /// The link of the `EXEC` that has just ended a watch with a mark.
+    awaits_receipt: Option<Rc<Link>>,
 }
 
 #[derive(Default)]
@@ -57,6 +66,8 @@ struct Watch {
     link: (Address, Rc<Link>),
     /// Whether no transaction may run on the link, as when the slot has moved before a later `WATCH`.
     is_broken: bool,
+    /// If the watch has a mark, the task that reports on its client. It ends with the watch.
+    reporter: Option<JoinSet<()>>,
 }
 
 impl Transaction {
@@ -82,6 +93,29 @@ impl Transaction {
         self.watch.iter_mut().for_each(|watch| watch.is_broken = true);
     }
 
+    /// Call this once the reply to a request has been added to `io`.
+    pub fn start_reports(&mut self, io: &mut ClientIo, receipts: &mut Receipts) {
+        if let Some(link) = self.awaits_receipt.take() {
+            match io.reply_position() {
+                Some(position) => receipts.send_at(position, link),
+                None => link.reset(),
+            }
+        }
+        if let Some(Watch { link: (_, link), reporter: Some(reporter), .. }) = &mut self.watch
+            && reporter.is_empty()
+            && let Some(socket) = io.shared_socket()
+        {
+            reporter.spawn_local(report_presence(socket, link.clone()));
+        }
+    }
+
+    /// The connection has been closed in good order.
+    pub fn leave_marked_watch(&mut self, left_watches: &LeftWatches) {
+        if let Some(watch) = self.watch.take_if(|watch| watch.reporter.is_some()) {
+            left_watches.keep(watch.link.1);
+        }
+    }
+
     pub fn mark_dirty(&mut self) {
         if let Some(queue) = &mut self.queue {
             queue.is_dirty = true;
@@ -101,8 +135,7 @@ impl Transaction {
             .then(|| scripts.eval_for(&request, &mut FxHashSet::default()));
         let request = eval.flatten().unwrap_or(request);
         let (first, length) = (queue.parts.len(), request.len());
-        let joining =
-            split(route, args, request, caller.nodes.gateway.args.divide, &mut queue.parts);
+        let joining = split(route, args, request, &caller.nodes.gateway, &mut queue.parts);
         queue.commands.push((joining, first..queue.parts.len()));
         caller
             .account
@@ -115,15 +148,13 @@ impl Transaction {
         caller: &mut Caller,
         route: &Route,
         args: RequestArgs<'_>,
-        can_be_lost: bool,
+        marked_since: Option<Instant>,
     ) -> Bytes {
         if self.is_open() {
             return frames::error("ERR WATCH inside MULTI is not allowed");
         }
-        let part = || Part {
-            uses_mark: can_be_lost,
-            ..Part::new(route.slot, frames::request_of(args), true)
-        };
+        let part =
+            || Part { marked_since, ..Part::new(route.slot, frames::request_of(args), true) };
         let is_unsaved = |reply: &[u8]| reply.starts_with(b"-UNCERTAIN");
         let Some(watch) = &mut self.watch else {
             let mut reply = caller.call(part(), Via::Own).await;
@@ -132,7 +163,9 @@ impl Transaction {
                 reply = caller.call(part(), Via::Own).await;
             }
             let link = caller.take_own_link().filter(|_| !frames::is_error(&reply));
-            self.watch = link.map(|link| Watch { slot: route.slot, link, is_broken: false });
+            let reporter = marked_since.map(|_| JoinSet::new());
+            self.watch =
+                link.map(|link| Watch { slot: route.slot, link, is_broken: false, reporter });
             return reply;
         };
         if route.crosses_slots || route.slot != watch.slot {
@@ -168,12 +201,16 @@ impl Transaction {
         self.unwatch(caller).await
     }
 
-    pub async fn execute(&mut self, caller: &mut Caller, can_lose_watch: bool) -> Bytes {
+    pub async fn execute(&mut self, caller: &mut Caller, marked_since: Option<Instant>) -> Bytes {
         let Some(mut queue) = self.queue.take() else {
             return frames::error("ERR EXEC without MULTI");
         };
         let is_first = !std::mem::replace(&mut self.has_executed, true);
-        let reply = queue.execute(caller, &mut self.watch, can_lose_watch && is_first).await;
+        let marked_watch = self.watch.as_ref().filter(|watch| watch.reporter.is_some());
+        let marked_link = marked_watch.map(|watch| watch.link.1.clone());
+        let marked_since = marked_since.filter(|_| is_first);
+        let reply = queue.execute(caller, &mut self.watch, marked_since).await;
+        self.awaits_receipt = marked_link.filter(|_| self.watch.is_none());
         self.unwatch(caller).await;
         queue.remember_scripts(caller, &reply);
         caller.account.set(Holding::Queue, 0);
@@ -187,7 +224,7 @@ impl Queue {
         &mut self,
         caller: &mut Caller,
         watch: &mut Option<Watch>,
-        uses_mark: bool,
+        marked_since: Option<Instant>,
     ) -> Bytes {
         if self.is_dirty {
             return frames::error(ABORTED);
@@ -195,7 +232,7 @@ impl Queue {
         let groups = self.group_by_slot();
         let transaction_of = |(slot, indexes): &(Option<HashSlot>, Vec<usize>)| {
             let commands = Vec::from_iter(indexes.iter().map(|&index| &self.parts[index]));
-            Part { uses_mark, ..Part::transaction(*slot, &commands) }
+            Part { marked_since, ..Part::transaction(*slot, &commands) }
         };
         let mut transactions = Vec::from_iter(groups.iter().map(transaction_of));
         match watch {
@@ -215,6 +252,16 @@ impl Queue {
             }
             None if !self.may_be_divided(caller.nodes.gateway.args.divide) => {
                 return frames::error(CROSS_SLOT);
+            }
+            None if transactions
+                .iter()
+                .filter(|it| it.publishing == Publishing::Likely)
+                .count()
+                > 1 =>
+            {
+                for transaction in transactions.chunks_mut(1) {
+                    caller.call_all(transaction, Via::Shared).await;
+                }
             }
             None => caller.call_all(&mut transactions, Via::Shared).await,
         }
@@ -280,7 +327,17 @@ impl Watch {
     /// had changed, and its client starts again from `WATCH`.
     async fn execute(self, caller: &mut Caller, transaction: Part) -> Bytes {
         let link = self.link;
-        let transaction = caller.call_over(&link, transaction).await;
+        let deadline = Instant::now() + RETRY_TIME;
+        let mut transaction = caller.call_over(&link, transaction).await;
+        // The node keeps this watch while another is in doubt.
+        while transaction.is_open() && transaction.reply == frames::error(LOST_WATCH_ERROR) {
+            if Instant::now() > deadline || caller.has_given_up() {
+                link.1.ask(&["UNWATCH"]).await;
+                break;
+            }
+            sleep(WATCH_UNMARK_DELAY).await;
+            transaction = caller.call_over(&link, transaction).await;
+        }
         if !frames::is_error(&transaction.reply) {
             caller.restore_own_link(link);
         }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use auth::KEEPALIVE_TIME;
 use node::{Probe, ProbeOutcome};
+pub use runtime::send_queue::tcp_info;
 use socket2::{SockRef, TcpKeepalive};
 
 /// The state in which the other end has acknowledged all that was sent, and the end of it.
@@ -114,20 +115,6 @@ impl StrainMeter {
 /// Whether the other end has all that a socket had sent when its sending side was shut down.
 pub fn is_delivered(socket: &impl AsRawFd) -> bool {
     tcp_info(socket).is_ok_and(|it| it.tcpi_state == TCP_FIN_WAIT2)
-}
-
-#[allow(unsafe_code)]
-pub fn tcp_info(socket: &impl AsRawFd) -> io::Result<libc::tcp_info> {
-    let mut info = std::mem::MaybeUninit::<libc::tcp_info>::zeroed();
-    let (file, mut bytes) = (socket.as_raw_fd(), size_of_val(&info) as libc::socklen_t);
-    let start = info.as_mut_ptr().cast();
-    // SAFETY: the kernel writes at most `bytes`, and any bytes are valid for a struct of integers.
-    unsafe {
-        match libc::getsockopt(file, libc::IPPROTO_TCP, libc::TCP_INFO, start, &raw mut bytes) {
-            0 => Ok(info.assume_init()),
-            _ => Err(io::Error::last_os_error()),
-        }
-    }
 }
 
 #[cfg(test)]

@@ -13,3 +13,18 @@ pub fn unacknowledged_bytes(socket: BorrowedFd<'_>) -> io::Result<u64> {
         _ => Err(io::Error::last_os_error()),
     }
 }
+
+/// All that TCP tells of a connection.
+#[allow(unsafe_code)]
+pub fn tcp_info(socket: &impl AsRawFd) -> io::Result<libc::tcp_info> {
+    let mut info = std::mem::MaybeUninit::<libc::tcp_info>::zeroed();
+    let (file, mut bytes) = (socket.as_raw_fd(), size_of_val(&info) as libc::socklen_t);
+    let start = info.as_mut_ptr().cast();
+    // SAFETY: the kernel writes at most `bytes`, and any bytes are valid for a struct of integers.
+    unsafe {
+        match libc::getsockopt(file, libc::IPPROTO_TCP, libc::TCP_INFO, start, &raw mut bytes) {
+            0 => Ok(info.assume_init()),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+}

@@ -1,24 +1,30 @@
 //! `STRIPEWELL GATEWAY`, and a node's part in what [`crate::gateway_link`] describes.
 
+use std::time::Duration;
+
+use cluster::MonoTime;
 use resp::RequestArgs;
 
 use super::COMMAND_TABLE;
 use crate::acl::DenialContext;
 use crate::arg::ArgExt;
 use crate::failure::{CommandFailure, CommandResult, SYNTAX, fail};
-use crate::gateway_link::{GatewayLink, OWN_PING_PREFIX, Refusal};
+use crate::gateway_link::{GatewayLink, GatewayLinkId, PublisherStamp, Refusal};
+use crate::pubsub::PubSubAction;
 use crate::request::{ClientSession, CommandSpec, MultiQueue, RequestContext, authorize};
 
 pub fn gateway(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
+    let (client, now) = (context.client, context.host.now());
     let (verb, session) = (&args[2], context.session());
     match (&mut session.gateway_link, args.len()) {
         // A gateway of 0.2.0 names its links first, and would pass this on for any of the clients that share one.
-        (None, 3) if session.name.is_empty() => {
+        (None, 4) if session.name.is_empty() => {
             let is_shared = verb.is_keyword("shared");
             if !is_shared && !verb.is_keyword("own") {
                 return fail(SYNTAX);
             }
-            let link = GatewayLink { is_shared, ..GatewayLink::default() };
+            let id = GatewayLinkId(args[3].integer()?);
+            let link = GatewayLink { id, is_shared, ..GatewayLink::default() };
             session.gateway_link = Some(link.into());
         }
         (Some(link), 4) if verb.is_keyword("batch") => {
@@ -27,7 +33,29 @@ pub fn gateway(context: &mut RequestContext, args: RequestArgs) -> CommandResult
             link.batch_left = count.and_then(|count| count.checked_add(1)).ok_or(SYNTAX)?;
             link.refused_slots.clear();
         }
-        (Some(link), 3) if verb.is_keyword("mark") => link.wants_mark = true,
+        (Some(link), 4) if verb.is_keyword("mark") => {
+            let age = Duration::from_millis(args[3].integer()?.try_into().or(Err(SYNTAX))?);
+            link.marked_client_since = Some(MonoTime(0) + (now - MonoTime(0)).saturating_sub(age));
+        }
+        (Some(link), 6) if verb.is_keyword("stamp") => {
+            let [gateway, connection, serial] = [3, 4, 5].map(|index| args[index].integer());
+            link.stamp = Some(PublisherStamp {
+                gateway: gateway?,
+                connection: connection?,
+                serial: serial?,
+            });
+        }
+        (Some(_), 3) if verb.is_keyword("heard") => session.watches.marks().handle_heard(now),
+        (Some(_), 3) if verb.is_keyword("receipt") => {
+            context.shared.lost_watches.handle_relayed_receipt(client)
+        }
+        (Some(_), 4) if verb.is_keyword("follow") || verb.is_keyword("succeed") => {
+            let other = GatewayLinkId(args[3].integer()?);
+            if verb.is_keyword("succeed") {
+                close_link(context, other);
+            }
+            context.shared.observers.pubsub.actions.push(PubSubAction::Follow(other));
+        }
         // The gateway answers some commands by means of others, and the user's rules must still decide.
         (Some(_), 4..) if verb.is_keyword("check") => {
             let (request, RequestContext { shared, meter, now_us, .. }) = (args.skip(3), &*context);
@@ -45,11 +73,21 @@ pub fn gateway(context: &mut RequestContext, args: RequestArgs) -> CommandResult
     Ok(())
 }
 
+/// The gateway has given a link up, but its reset may be lost, or behind requests that have yet to run.
+fn close_link(context: &mut RequestContext, id: GatewayLinkId) {
+    let is_it =
+        |session: &ClientSession| session.gateway_link.as_ref().is_some_and(|link| link.id == id);
+    if let Some((&client, _)) = context.shared.sessions.iter().find(|(_, session)| is_it(session)) {
+        context.shared.kill(client);
+    }
+}
+
 /// Whether this is a request that a gateway makes for itself, with whatever login it has.
 pub fn is_gateways_own(session: &ClientSession, command: &CommandSpec, args: RequestArgs) -> bool {
-    let is_own_ping = || args.get(1).is_some_and(|it| it.starts_with(OWN_PING_PREFIX.as_bytes()));
-    session.gateway_link.is_some()
-        && (command.name == "cluster|slots" || (command.name == "ping" && is_own_ping()))
+    let Some(link) = &session.gateway_link else { return false };
+    let is_own_ping =
+        || args.get(1).is_some_and(|it| it.starts_with(link.id.own_ping_prefix().as_bytes()));
+    command.name == "cluster|slots" || (command.name == "ping" && is_own_ping())
 }
 
 /// Whether the request would overtake an earlier one of its batch, which has been refused.
@@ -79,7 +117,9 @@ pub fn handle_outcome_for_gateway(
     if error.is_some() && args[0].is_keyword("multi") {
         session.queue.get_or_insert_with(MultiQueue::default).dirty = true;
     }
-    link.wants_mark &= !args[0].is_keyword("watch") && !args[0].is_keyword("exec");
+    if args[0].is_keyword("watch") || args[0].is_keyword("exec") {
+        link.marked_client_since = None;
+    }
     link.batch_left = link.batch_left.saturating_sub(1);
     if link.batch_left == 0 {
         link.refused_slots.clear();

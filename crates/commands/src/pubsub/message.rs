@@ -35,6 +35,18 @@ impl TopicKind {
             Self::ShardChannel => Some(slot_of(name)),
         }
     }
+
+    /// Whether a topic could match the channel of an event. A pattern is judged by its first, literal bytes.
+    pub(crate) fn may_match_events(self, name: &[u8]) -> bool {
+        let wildcard = match self {
+            Self::Channel => None,
+            Self::Pattern => name.iter().position(|byte| b"*?[\\".contains(byte)),
+            Self::ShardChannel => return false,
+        };
+        [KEYSPACE_PREFIX, KEYEVENT_PREFIX].iter().any(|prefix| {
+            name.starts_with(prefix) || wildcard.is_some_and(|end| prefix.starts_with(&name[..end]))
+        })
+    }
 }
 
 /// Where a message came from.

@@ -19,6 +19,8 @@ pub enum PubSubAction {
     Publish(Option<LaneId>, Message),
     /// Keep the reply back until the whole cluster would send this topic's messages here.
     Confirm(TopicKind, TopicName),
+    /// Send the later messages of this gateway's link only after those that another of its links has left here.
+    Follow(crate::GatewayLinkId),
 }
 
 #[derive(Default)]

@@ -53,6 +53,16 @@ impl Subscriptions {
         self.subscribers.keys().copied()
     }
 
+    /// The clients that have a subscription which an event of a key could match.
+    pub fn subscribers_to_events(&self) -> impl Iterator<Item = ClientId> {
+        self.subscribers().filter(|&client| {
+            let has_any = |kind: TopicKind| {
+                self.topics_of(client, kind).any(|name| kind.may_match_events(name))
+            };
+            TopicKind::ALL.into_iter().any(has_any)
+        })
+    }
+
     /// Whether a client has this subscription.
     pub fn has(&self, client: ClientId, kind: TopicKind, name: &[u8]) -> bool {
         self.subscribers.get(&client).is_some_and(|it| it.topics[kind as usize].contains(name))

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU64;
 
 use cluster::{LaneId, MapVersion, MonoTime, NodeId};
-use commands::Message;
+use commands::{GatewayLinkId, Message, PublisherStamp};
 use probes::{RarePath, Rule, follows_rule, reach};
 use rustc_hash::FxHashMap;
 
@@ -40,6 +40,12 @@ pub struct Publication {
     pub written_at: Option<MapVersion>,
     /// The connection whose reply waits for the batch. Its messages are sent in the order of its requests.
     pub conn: Option<ConnId>,
+    /// The name of the gateway's link whose messages these follow, if the connection is one. It outlasts the connection.
+    pub link: Option<GatewayLinkId>,
+    /// The place of the messages among those of that gateway's client.
+    pub stamp: Option<PublisherStamp>,
+    /// Another link of that gateway, whose unsent messages must go first too.
+    pub followed_link: Option<GatewayLinkId>,
     /// What the transaction made or saw. If this is not saved, the messages are dropped.
     pub own_gates: Vec<ReplyGate>,
     /// The connection's writes since its last batch. The messages are sent whatever becomes of these.
@@ -49,6 +55,7 @@ pub struct Publication {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Sequence {
     Conn(ConnId),
+    Link(GatewayLinkId),
     Lane(LaneId),
 }
 
@@ -90,12 +97,16 @@ struct Batch {
     lane: Option<LaneId>,
     written_at: Option<MapVersion>,
     conn: Option<ConnId>,
+    link: Option<GatewayLinkId>,
+    stamp: Option<PublisherStamp>,
     purpose: TicketPurpose,
     /// Whether the connection's reply still waits.
     holds_reply: bool,
     unsent_predecessors: u8,
     next_of_conn: Option<BatchId>,
     next_of_lane: Option<BatchId>,
+    /// The batches of other links that wait for this one.
+    followers: Vec<BatchId>,
     since: MonoTime,
 }
 
@@ -137,8 +148,17 @@ impl Batches {
     }
 
     pub fn add(&mut self, publication: Publication, now: MonoTime) -> BatchId {
-        let Publication { messages, lane, written_at, conn, mut own_gates, mut earlier_gates } =
-            publication;
+        let Publication {
+            messages,
+            lane,
+            written_at,
+            conn,
+            link,
+            stamp,
+            followed_link,
+            mut own_gates,
+            mut earlier_gates,
+        } = publication;
         if !follows_rule(Rule::PublishOnceSaved) {
             own_gates.clear();
             earlier_gates.clear();
@@ -159,19 +179,26 @@ impl Batches {
             bytes,
             lane,
             conn,
+            link,
+            stamp,
             holds_reply: conn.is_some(),
             unsent_predecessors: 0,
             next_of_conn: None,
             next_of_lane: None,
+            followers: Vec::new(),
             since: now,
         };
+        if let Some(&tail) = followed_link.and_then(|link| self.tails.get(&Sequence::Link(link))) {
+            self.batch_mut(tail).followers.push(id);
+            batch.unsent_predecessors += 1;
+        }
         for sequence in batch.sequences() {
             let Some(tail) = self.tails.insert(sequence, id) else { continue };
             let tail = self.batches.get_mut(&tail).expect("a tail is unsent");
             batch.unsent_predecessors += 1;
             match sequence {
                 Sequence::Lane(_) => tail.next_of_lane = Some(id),
-                Sequence::Conn(_) => {
+                Sequence::Conn(_) | Sequence::Link(_) => {
                     tail.next_of_conn = Some(id);
                     // The tail waits for the connection's writes from before `earlier_gates`.
                     batch.awaited += usize::from(tail.stage == Stage::Saving);
@@ -190,8 +217,10 @@ impl Batches {
         id
     }
 
-    /// Lets the batches go on whose writes have been saved, or never will be.
-    pub fn check_gates(&mut self, peers: &Peers<'_>) {
+    /// Lets the batches go on whose writes have been saved, or will not be by this node. Returns whether it has dropped
+    /// events of keys. An heir may yet save their write.
+    pub fn check_gates(&mut self, peers: &Peers<'_>) -> bool {
+        let mut has_dropped_events = false;
         let mut passed = Vec::new();
         self.gates.retain(|_, gates| {
             while let Some(&AwaitedGate { ref gate, batch: id, is_own }) = gates.front() {
@@ -200,7 +229,8 @@ impl Batches {
                     GateState::Pending if peers.now - batch.since < SAVE_TIMEOUT => break,
                     GateState::Pending | GateState::Failed if is_own => {
                         reach(RarePath::MessageOfUnsavedWrite);
-                        batch.messages.clear();
+                        has_dropped_events |=
+                            batch.messages.drain(..).any(|(it, _)| it.is_key_event());
                     }
                     _ => {}
                 }
@@ -210,6 +240,14 @@ impl Batches {
             !gates.is_empty()
         });
         passed.into_iter().for_each(|id| self.complete(id));
+        has_dropped_events
+    }
+
+    /// The earliest version of the map under which a write was made whose messages have yet to be sent.
+    pub fn earliest_unsent_write(&self) -> Option<MapVersion> {
+        let unsent =
+            self.batches.values().filter(|it| it.lane.is_some() && !it.messages.is_empty());
+        unsent.filter_map(|it| it.written_at).min()
     }
 
     pub fn has_steps(&self) -> bool {
@@ -234,6 +272,10 @@ impl Batches {
 
     pub fn written_at(&self, id: BatchId) -> Option<MapVersion> {
         self.batches[&id].written_at
+    }
+
+    pub fn stamp(&self, id: BatchId) -> Option<PublisherStamp> {
+        self.batches[&id].stamp
     }
 
     /// The connection whose request has made a batch.
@@ -282,14 +324,16 @@ impl Batches {
 
     /// A batch's messages have been handed to the links, so those behind it may follow.
     pub fn handle_sent(&mut self, id: BatchId) {
-        let batch = self.batches.get(&id).expect("it is being sent");
+        let batch = self.batches.get_mut(&id).expect("it is being sent");
         self.bytes -= batch.bytes;
         for sequence in batch.sequences() {
             if self.tails.get(&sequence) == Some(&id) {
                 self.tails.remove(&sequence);
             }
         }
-        for next in [batch.next_of_conn, batch.next_of_lane].into_iter().flatten() {
+        let followers = std::mem::take(&mut batch.followers);
+        for next in [batch.next_of_conn, batch.next_of_lane].into_iter().flatten().chain(followers)
+        {
             self.batch_mut(next).unsent_predecessors -= 1;
             self.send_if_first(next);
         }
@@ -346,7 +390,8 @@ impl Batches {
 
 impl Batch {
     fn sequences(&self) -> impl Iterator<Item = Sequence> + use<> {
-        let conn = self.conn.filter(|_| follows_rule(Rule::PublisherOrder));
-        conn.map(Sequence::Conn).into_iter().chain(self.lane.map(Sequence::Lane))
+        let publisher = self.link.map(Sequence::Link).or(self.conn.map(Sequence::Conn));
+        let publisher = publisher.filter(|_| follows_rule(Rule::PublisherOrder));
+        publisher.into_iter().chain(self.lane.map(Sequence::Lane))
     }
 }

@@ -6,14 +6,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use cluster::{MapVersion, MemberState, MonoTime, NodeId};
+use cluster::{MemberState, MonoTime, NodeId};
 use commands::{Message, TopicKind};
 use probes::{RarePath, Rule, follows_rule, reach};
 
-use super::BatchId;
 use super::peers::Peers;
 use super::timers::TICKET_TIMEOUT;
 use super::witnesses::Witnesses;
+use super::{BatchId, OrderMarks};
 use crate::transport::PubSubMessage;
 
 /// About what a message takes here and in its link, beside its bytes.
@@ -24,6 +24,8 @@ struct SentMessage {
     sent_at: MonoTime,
     /// The batch that waits for it, if one does.
     batch: Option<BatchId>,
+    /// Whether its client's next message may come from another node. To overtake this one would close subscribers.
+    can_be_overtaken: bool,
 }
 
 #[derive(Default)]
@@ -42,8 +44,12 @@ impl Feed {
         self.undelivered.partition_point(|it| self.is_stalled || now - it.sent_at >= TICKET_TIMEOUT)
     }
 
-    fn release_overdue(&mut self, released: &mut Vec<BatchId>, now: MonoTime) {
-        let overdue = self.undelivered.range_mut(..self.overdue_count(now));
+    fn release_overdue(&mut self, released: &mut Vec<BatchId>, peer: NodeId, peers: &Peers<'_>) {
+        let is_up = peers.state_of(peer) == Some(MemberState::Up);
+        let is_worth_waiting_for =
+            |it: &SentMessage| it.can_be_overtaken && is_up && (peers.now - it.sent_at < TICKET_TIMEOUT);
+        let overdue = self.undelivered.range_mut(..self.overdue_count(peers.now));
+        let overdue = overdue.filter(|message| !is_worth_waiting_for(message));
         released.extend(overdue.filter_map(|message| message.batch.take()));
     }
 }
@@ -69,7 +75,7 @@ impl Feeds {
     pub fn send(
         &mut self,
         to: NodeId,
-        (message, written_at): (&Message, Option<MapVersion>),
+        (message, OrderMarks { written_at, stamp, can_be_overtaken }): (&Message, OrderMarks),
         (batch, is_unpaced): (BatchId, bool),
         most_bytes: usize,
         peers: &mut Peers<'_>,
@@ -88,18 +94,22 @@ impl Feeds {
             return false;
         }
         let bytes = OVERHEAD_BYTES + message.size_bytes();
-        let is_awaited =
-            state != MemberState::Dead && !(feed.is_stalled && feed.witnesses.know(peers));
+        let is_awaited = match state {
+            MemberState::Dead => false,
+            MemberState::Up if can_be_overtaken => true,
+            _ => !(feed.is_stalled && feed.witnesses.know(peers)),
+        };
         feed.undelivered.push_back(SentMessage {
             bytes,
             sent_at: peers.now,
             batch: is_awaited.then_some(batch),
+can_be_overtaken,
         });
         feed.bytes += bytes;
         self.bytes[usize::from(feed.is_stalled)] += bytes;
         let is_sharded = message.kind() == TopicKind::ShardChannel;
         let (channel, payload) = (message.channel(), message.payload());
-        peers.send(to, PubSubMessage::Deliver { is_sharded, channel, payload, written_at });
+        peers.send(to, PubSubMessage::Deliver { is_sharded, channel, payload, written_at, stamp });
         // Each tick looks after the witnesses from then on.
         if is_awaited && feed.is_stalled && feed.undelivered.len() == 1 {
             feed.witnesses.appoint(to, &mut self.latest_question, peers);
@@ -115,9 +125,9 @@ impl Feeds {
         released: &mut Vec<BatchId>,
         peers: &Peers<'_>,
     ) {
-        for feed in self.feeds.values_mut() {
+        for (&peer, feed) in &mut self.feeds {
             if feed.witnesses.handle_answer(witness, question) && feed.witnesses.know(peers) {
-                feed.release_overdue(released, peers.now);
+                feed.release_overdue(released, peer, peers);
             }
         }
     }
@@ -140,7 +150,7 @@ impl Feeds {
         // The gap is told at its end, so that a client which subscribes again is not in it.
         let is_gap_over = feed.undelivered.is_empty() && std::mem::take(&mut feed.has_gap);
         if is_gap_over && follows_rule(Rule::TellOfGap) {
-            peers.send(peer, PubSubMessage::Gap);
+            peers.send(peer, PubSubMessage::Gap { is_of_events: false });
         }
         if feed.undelivered.is_empty() {
             feed.witnesses.dismiss(peer, peers);
@@ -156,7 +166,7 @@ impl Feeds {
                 feed.witnesses.appoint(peer, &mut self.latest_question, peers);
             }
             if peers.has_ended(peer) || feed.witnesses.know(peers) {
-                feed.release_overdue(released, peers.now);
+                feed.release_overdue(released, peer, peers);
             }
             let is_kept = !feed.undelivered.is_empty() && peers.state_of(peer).is_some();
             if is_kept {

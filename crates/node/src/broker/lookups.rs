@@ -11,6 +11,7 @@ use super::batches::{BatchId, Batches};
 use super::directory::{Directory, Listing};
 use super::doubts::Doubts;
 use super::peers::Peers;
+use super::questions::Questioner;
 use super::timers::LOOKUP_TIMEOUT;
 use crate::transport::PubSubMessage;
 
@@ -71,9 +72,10 @@ impl Lookups {
             since: asker.peers.now,
         };
         asker.batches.expect(batch);
-        match question.put(self.latest_number, asker, &mut self.doubts) {
+        let number = Questioner::Lookups.number(self.latest_number);
+        match question.put(number, asker, &mut self.doubts) {
             Some(nodes) => question.close(nodes, asker.batches),
-            None => _ = self.open.insert(self.latest_number, question),
+            None => _ = self.open.insert(number, question),
         }
     }
 
@@ -132,8 +134,7 @@ impl Question {
             }
             Subject::Reached(node) => {
                 if self.sent_to.replace(node).is_none() {
-                    let version = peers.map.version();
-                    peers.send(node, PubSubMessage::Barrier { question: number, version });
+                    peers.send_barrier(node, number);
                 }
                 return None;
             }

@@ -19,11 +19,15 @@
 mod batches;
 mod directory;
 mod doubts;
+mod ended_hosts;
 mod event_order;
 mod feeds;
+mod former_owners;
 mod interests;
 mod lookups;
 mod peers;
+mod publisher_order;
+mod questions;
 mod strangers;
 mod timers;
 mod witnesses;
@@ -31,18 +35,22 @@ mod witnesses;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use cluster::{KeyEventScope, LaneId, MapVersion, MonoTime, NodeId};
-use commands::{Message, MessageOrigin, Subscriptions, TopicKind, TopicName};
+use commands::{Message, MessageOrigin, PublisherStamp, Subscriptions, TopicKind, TopicName};
 
 pub use self::batches::{BatchId, OpenedTicket, Publication};
 use self::batches::{Batches, Step};
 use self::directory::{Directory, Listing};
+use self::ended_hosts::EndedHosts;
 use self::event_order::EventOrder;
 use self::feeds::Feeds;
+use self::former_owners::FormerOwners;
 use self::interests::Interests;
 use self::lookups::{Asker, Lookups, Subject};
 pub use self::peers::Peers;
+use self::publisher_order::PublisherOrder;
+use self::questions::Questioner;
 use self::strangers::Strangers;
-use self::witnesses::{WitnessedBacklogs, is_question_to_witness};
+use self::witnesses::WitnessedBacklogs;
 use crate::ConnId;
 use crate::transport::PubSubMessage;
 
@@ -63,8 +71,18 @@ enum Sender {
 struct Arrival {
     message: Message,
     sender: Sender,
-    /// Whether it is an event that a later one of its key has overtaken.
+    /// Whether a later event of its key, or a later message of its gateway's client, has overtaken it.
     is_late: bool,
+}
+
+/// What tells whether a message has been overtaken by one from another node.
+#[derive(Clone, Copy)]
+struct OrderMarks {
+    /// For an event of a key, the version of its node's map at the write.
+    written_at: Option<MapVersion>,
+    stamp: Option<PublisherStamp>,
+    /// Whether a gateway has sent its request here only for its keys. Only the sender knows this.
+    can_be_overtaken: bool,
 }
 
 /// A peer's lookup, without its channel.
@@ -74,6 +92,13 @@ struct PeerLookup {
     question: u64,
     lane: LaneId,
     kind: TopicKind,
+}
+
+/// A peer's barrier that waits for the events of the writes before its version.
+struct HeldBarrier {
+    peer: NodeId,
+    question: u64,
+    version: MapVersion,
 }
 
 #[derive(Default)]
@@ -92,7 +117,11 @@ pub struct Broker {
     /// The messages for this node's subscribers, in order.
     inbox: VecDeque<Arrival>,
     event_order: EventOrder,
+    publisher_order: PublisherOrder,
     witnessed: WitnessedBacklogs,
+    ended_hosts: EndedHosts,
+    former_owners: FormerOwners,
+    held_barriers: Vec<HeldBarrier>,
     strangers: Strangers,
     /// The connections whose subscriptions may have missed a message.
     in_doubt: Vec<ConnId>,
@@ -100,6 +129,7 @@ pub struct Broker {
     /// How many of each peer's messages have been delivered since it was last told.
     unacknowledged: BTreeMap<NodeId, u64>,
     has_gap: bool,
+    has_gap_in_events: bool,
     has_steps_left: bool,
 }
 
@@ -111,6 +141,8 @@ impl Broker {
             && self.inbox.is_empty()
             && !self.directory.is_calling()
             && !self.has_gap
+            && !self.has_gap_in_events
+            && self.held_barriers.is_empty()
             && self.in_doubt.is_empty()
     }
 
@@ -135,7 +167,9 @@ impl Broker {
     }
 
     pub fn directory_bytes(&self) -> usize {
-        self.directory.held_bytes() + self.event_order.held_bytes()
+        self.directory.held_bytes()
+            + self.event_order.held_bytes()
+            + self.publisher_order.held_bytes()
     }
 
     /// Returns the ticket that the connection's reply waits for, if the publication names one.
@@ -170,7 +204,9 @@ impl Broker {
         if self.directory.settle(peers) {
             self.review_questions(subscriptions, peers);
         }
-        self.batches.check_gates(peers);
+        if self.batches.check_gates(peers) {
+            self.tell_of_dropped_events(peers);
+        }
         for _ in 0..STEPS_PER_TURN {
             match self.batches.poll_step() {
                 Some(Step::Route(id)) if self.unconfirmed.contains_key(&id) => {
@@ -186,6 +222,28 @@ impl Broker {
             }
         }
         self.has_steps_left = self.batches.has_steps() || !self.confirmable.is_empty();
+        if !self.held_barriers.is_empty() {
+            self.answer_held_barriers(peers);
+        }
+    }
+
+    fn answer_held_barriers(&mut self, peers: &mut Peers<'_>) {
+        let unsent = self.batches.earliest_unsent_write();
+        let is_passed =
+            |it: &mut HeldBarrier| unsent.is_none_or(|written_at| written_at >= it.version);
+        for HeldBarrier { peer, question, .. } in self.held_barriers.extract_if(.., is_passed) {
+            peers.send(peer, PubSubMessage::Answer { question, version: None, nodes: Vec::new() });
+        }
+    }
+
+    /// Nobody has asked who wants those events, so any member may.
+    fn tell_of_dropped_events(&mut self, peers: &mut Peers<'_>) {
+        self.has_gap_in_events = true;
+        if peers.map.settings.key_events.scope == KeyEventScope::Cluster {
+            for node in peers.others() {
+                peers.send(node, PubSubMessage::Gap { is_of_events: true });
+            }
+        }
     }
 
     /// The next message for this node's subscribers. It stays until [`Self::handle_delivered`].
@@ -219,6 +277,11 @@ impl Broker {
     /// Whether this node's subscribers may have missed a message, since the last call.
     pub fn take_gap(&mut self) -> bool {
         std::mem::take(&mut self.has_gap)
+    }
+
+    /// The same for the subscribers to events of keys alone.
+    pub fn take_gap_in_events(&mut self) -> bool {
+        std::mem::take(&mut self.has_gap_in_events)
     }
 
     /// The connections whose subscriptions may have missed a message, since the last call.
@@ -272,33 +335,41 @@ impl Broker {
                     self.held_lookups.push((lookup, channel.into()));
                 }
             }
+            PubSubMessage::Barrier { question, version, awaits_events: true } => {
+                self.held_barriers.push(HeldBarrier { peer, question, version });
+            }
             PubSubMessage::Barrier { question, .. } => {
                 peers.send(
                     peer,
                     PubSubMessage::Answer { question, version: None, nodes: Vec::new() },
                 );
             }
-            PubSubMessage::Answer { question, .. } if is_question_to_witness(question) => {
-                let mut released = Vec::new();
-                self.feeds.handle_witness_answer(peer, question, &mut released, peers);
-                released.into_iter().for_each(|id| batches.complete(id));
-            }
-            PubSubMessage::Answer { question, nodes, .. } => {
-                if let Some(node) = self.lookups.reached_by(question, peers) {
-                    self.interests.handle_caught_up(node, peers);
+            PubSubMessage::Answer { question, nodes, .. } => match Questioner::of(question) {
+                Questioner::Lookups => {
+                    if let Some(node) = self.lookups.reached_by(question, peers) {
+                        self.interests.handle_caught_up(node, peers);
+                    }
+                    self.lookups.handle_answer(question, nodes, batches);
                 }
-                self.lookups.handle_answer(question, nodes, batches);
-            }
+                Questioner::Witnesses => {
+                    let mut released = Vec::new();
+                    self.feeds.handle_witness_answer(peer, question, &mut released, peers);
+                    released.into_iter().for_each(|id| batches.complete(id));
+                }
+                Questioner::EndedHosts => self.ended_hosts.handle_answer(peer, question),
+                Questioner::FormerOwners => self.former_owners.handle_answer(peer, question),
+            },
             PubSubMessage::NotHome { question, .. } => {
                 let asker = &mut Asker { batches, directory, peers };
                 self.lookups.handle_not_home(peer, question, asker);
             }
-            PubSubMessage::Deliver { is_sharded, channel, payload, written_at } => {
+            PubSubMessage::Deliver { is_sharded, channel, payload, written_at, stamp } => {
                 let origin = if is_sharded { MessageOrigin::Sharded } else { MessageOrigin::Plain };
                 self.enqueue(
                     Message::new(origin, channel, payload),
                     Sender::Peer(peer),
-                    written_at.map(|version| (peer, version)),
+                    peer,
+                    OrderMarks { written_at, stamp, can_be_overtaken: false },
                 );
             }
             PubSubMessage::Delivered { count } => {
@@ -306,7 +377,8 @@ impl Broker {
                 self.feeds.handle_delivered(peer, count, &mut released, peers);
                 released.into_iter().for_each(|id| batches.complete(id));
             }
-            PubSubMessage::Gap => self.has_gap = true,
+            PubSubMessage::Gap { is_of_events: false } => self.has_gap = true,
+            PubSubMessage::Gap { is_of_events: true } => self.has_gap_in_events = true,
             PubSubMessage::Backlog(backlog) => self.witnessed.handle_backlog(peer, backlog),
         }
     }
@@ -315,6 +387,8 @@ impl Broker {
         self.directory.handle_map(peers);
         self.interests.handle_map(peers);
         self.lookups.handle_map(peers);
+        self.former_owners.handle_map(peers);
+        self.has_gap |= self.ended_hosts.handle_map(subscriptions.subscribers().len() > 0, peers);
         self.review(subscriptions, peers);
     }
 
@@ -332,6 +406,8 @@ impl Broker {
         self.review_questions(subscriptions, peers);
         self.lookups.doubts.review(&mut self.in_doubt, peers);
         self.witnessed.review(peers);
+        self.has_gap_in_events |=
+            self.former_owners.review(subscriptions.subscribers().len() > 0, peers);
         self.has_gap |= self.strangers.review(&self.interests, peers);
     }
 
@@ -413,28 +489,26 @@ impl Broker {
             let (local, scope) = (peers.local, peers.map.settings.key_events.scope);
             let is_shared_event = message.is_key_event() && scope == KeyEventScope::Cluster;
             let written_at = self.batches.written_at(id).filter(|_| is_shared_event);
+            let stamp = self.batches.stamp(id).filter(|_| !message.is_key_event());
+            let can_be_overtaken = stamp.is_some() && self.batches.routes_of(id).0.is_some();
+let marks = OrderMarks { written_at, stamp, can_be_overtaken };
             for node in nodes.into_iter().filter(|&node| node != local) {
-                if self.feeds.send(
-                    node,
-                    (&message, written_at),
-                    (id, !is_paced),
-                    backlog_bytes,
-                    peers,
-                ) {
+                if self.feeds.send(node, (&message, marks), (id, !is_paced), backlog_bytes, peers) {
                     self.batches.expect(id);
                 }
             }
             self.batches.expect(id);
-            self.enqueue(message, Sender::Batch(id), written_at.map(|version| (local, version)));
+            self.enqueue(message, Sender::Batch(id), local, marks);
         }
         self.batches.handle_sent(id);
     }
 
-    /// An event of a key comes with the node that has written it, and the version of that node's map.
-    fn enqueue(&mut self, message: Message, sender: Sender, write: Option<(NodeId, MapVersion)>) {
-        let is_late = (message.announced_key().zip(write)).is_some_and(|(key, (node, version))| {
-            self.event_order.check_is_late(key, node, version)
-        });
+    fn enqueue(&mut self, message: Message, sender: Sender, node: NodeId, marks: OrderMarks) {
+        let is_late = match (marks.stamp, message.announced_key().zip(marks.written_at)) {
+            (Some(stamp), _) => self.publisher_order.check_is_late(stamp),
+            (None, Some((key, version))) => self.event_order.check_is_late(key, node, version),
+            (None, None) => false,
+        };
         self.inbox_bytes += INBOX_OVERHEAD_BYTES + message.size_bytes();
         self.inbox.push_back(Arrival { message, sender, is_late });
     }

@@ -23,6 +23,14 @@ impl Peers<'_> {
         outbox.send(to, &PeerMessage::PubSub(message));
     }
 
+    /// Has a member answer `question` once it has this node's map, and all that this node has sent it.
+    pub(super) fn send_barrier(&mut self, to: NodeId, question: u64) {
+        self.send(
+            to,
+            PubSubMessage::Barrier { question, version: self.map.version(), awaits_events: false },
+        );
+    }
+
     /// Whether a member's link is neither stalled nor refused.
     pub(super) fn is_reachable(&self, node: NodeId) -> bool {
         self.lanes.outbox().is_reachable(node)

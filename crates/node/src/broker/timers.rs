@@ -15,6 +15,9 @@ pub const LOOKUP_TIMEOUT: Duration = Duration::from_millis(1200);
 pub const TICKET_TIMEOUT: Duration = REQUEST_HOLD_TIMEOUT;
 /// A publisher gets an error if its messages are neither delivered nor witnessed after this long.
 pub const DELIVERY_TIMEOUT: Duration = REPLY_TIMEOUT.saturating_sub(HEARTBEAT_INTERVAL);
+/// The subscribers to events are closed if an owner has been silent for this long. After a shorter pause they have
+/// missed nothing.
+pub const SILENT_OWNER_TIMEOUT: Duration = REPLY_TIMEOUT;
 /// A write that is still unsaved after this long counts as failed.
 pub const SAVE_TIMEOUT: Duration = MAX_REPLACEMENT_TIMEOUT.saturating_add(REPLY_TIMEOUT);
 

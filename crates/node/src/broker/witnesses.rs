@@ -2,50 +2,57 @@
 //!
 //! A publisher is answered even though a subscriber's node is out of reach, since the message waits in a link. That
 //! link ends with its process, and then neither side could tell the subscriber. So the sender names the nodes that it
-//! owes messages to a few *witnesses* on other hosts, and answers once they know.
+//! owes messages to a few *witnesses* on other hosts, and answers once they know. If they all end too,
+//! the subscriber's node [notices that itself](super::ended_hosts).
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cluster::NodeId;
+use cluster::{ClusterMap, NodeId};
 
 use super::peers::Peers;
+use super::questions::Questioner;
 use crate::transport::{Backlog, PubSubMessage};
 
-/// All but one of them may fail together with the sender.
+/// One more than must answer, so that a slow witness holds no publisher up.
 const WITNESS_COUNT: usize = 3;
-/// The number of a question to a witness has this bit, which that of no lookup has.
-const QUESTION_BIT: u64 = 1 << 63;
+
+/// On how many hosts besides the sender's there must be witnesses. A code with one parity may have too few for two.
+pub fn needed_hosts(map: &ClusterMap) -> usize {
+    map.stripes.iter().map(|stripe| usize::from(stripe.code.m)).fold(WITNESS_COUNT - 1, usize::min)
+}
 
 /// The sender's part: those who have been told of its backlog for one node.
 #[derive(Default)]
 pub struct Witnesses {
     /// Each has the question that followed the news, until it has answered that.
     told: BTreeMap<NodeId, Option<u64>>,
+    /// As of the last appointment.
+    needed_hosts: usize,
 }
 
 impl Witnesses {
     /// Tells further nodes of the backlog for `to`, unless enough that can be reached have been told.
     pub fn appoint(&mut self, to: NodeId, latest_question: &mut u64, peers: &mut Peers<'_>) {
-        let present = self.told.keys().filter(|&&node| peers.is_responsive(node)).count();
-        let Some(missing) = WITNESS_COUNT.checked_sub(present).filter(|it| *it > 0) else { return };
+        let present = self.told.keys().copied().filter(|&node| peers.is_responsive(node));
+        let mut hosts = hosts_with_own(present, peers);
+        if hosts.len() > WITNESS_COUNT {
+            return;
+        }
         let mut candidates = peers.others();
-        candidates.retain(|&node| {
-            node != to && !self.told.contains_key(&node) && peers.is_responsive(node)
-        });
+        candidates.retain(|&node| node != to && peers.is_responsive(node));
         // The ids are random, so this spreads the work over the cluster.
         candidates.sort_by_key(|node| node.0 ^ peers.local.0);
-        let map = peers.map;
-        let host_of = |node| map.members.get(&node).map(|member| &member.profile.host);
-        for _ in 0..missing.min(candidates.len()) {
-            let is_on_new_host = |&node: &NodeId| {
-                self.told.keys().chain([&peers.local]).all(|&other| host_of(other) != host_of(node))
-            };
-            let node = candidates.remove(candidates.iter().position(is_on_new_host).unwrap_or(0));
+        for node in candidates {
+            if hosts.len() > WITNESS_COUNT || !hosts.insert(&peers.map.members[&node].profile.host)
+            {
+                continue;
+            }
+            self.needed_hosts = needed_hosts(peers.map);
             *latest_question += 1;
-            let question = QUESTION_BIT | *latest_question;
+            let question = Questioner::Witnesses.number(*latest_question);
             self.told.insert(node, Some(question));
             peers.send(node, PubSubMessage::Backlog(Backlog { to, is_owed: true }));
-            peers.send(node, PubSubMessage::Barrier { question, version: map.version() });
+            peers.send_barrier(node, question);
         }
     }
 
@@ -54,10 +61,11 @@ impl Witnesses {
         self.told.get_mut(&node).and_then(|open| open.take_if(|it| *it == question)).is_some()
     }
 
-    /// Whether some witness knows of the backlog, and none that can be reached has yet to answer.
+    /// Whether enough witnesses that have not ended know of the backlog.
     pub fn know(&self, peers: &Peers<'_>) -> bool {
-        self.told.values().any(Option::is_none)
-            && self.told.iter().all(|(&node, open)| open.is_none() || !peers.is_responsive(node))
+        let knowing =
+            self.told.iter().filter(|&(&node, open)| open.is_none() && !peers.has_ended(node));
+        hosts_with_own(knowing.map(|(&node, _)| node), peers).len() > self.needed_hosts.max(1)
     }
 
     /// The backlog for `to` has been delivered, or that node has gone.
@@ -70,8 +78,13 @@ impl Witnesses {
     }
 }
 
-pub fn is_question_to_witness(question: u64) -> bool {
-    question & QUESTION_BIT != 0
+/// The hosts of some members, and that of this node.
+fn hosts_with_own<'m>(
+    members: impl Iterator<Item = NodeId>,
+    peers: &Peers<'m>,
+) -> BTreeSet<&'m str> {
+    let members = members.chain([peers.local]).filter_map(|node| peers.map.members.get(&node));
+    members.map(|member| &*member.profile.host).collect()
 }
 
 /// A witness's part: each sender, with a node that it owes messages.
@@ -91,7 +104,7 @@ impl WitnessedBacklogs {
         let lost = Vec::from_iter(self.0.extract_if(.., |&(sender, _)| peers.has_ended(sender)));
         for (_, to) in lost {
             if to != peers.local && peers.state_of(to).is_some() {
-                peers.send(to, PubSubMessage::Gap);
+                peers.send(to, PubSubMessage::Gap { is_of_events: false });
             }
         }
     }

@@ -2,7 +2,7 @@
 //! wait for it.
 
 use cluster::{FromNode, KeyEventFlags, KeyEventFlagsChange, MapVersion, MonoTime, NodeId};
-use commands::{Message, PubSubAction, TopicKind};
+use commands::{ClientId, GatewayLinkId, Message, PubSubAction, TopicKind};
 use keyspace::ExpiredItem;
 
 use super::replies::ReplyQueue;
@@ -50,6 +50,7 @@ impl RequestRunner {
     pub(super) fn handle_pubsub_actions(
         &mut self,
         conn: ConnId,
+        client: ClientId,
         replies: &mut ReplyQueue,
         lanes: &mut LaneTable,
         now: MonoTime,
@@ -57,9 +58,16 @@ impl RequestRunner {
         // A key that the request has found expired did so before the request changed it.
         self.publish_expiries(lanes, now);
         let (mut publication, mut topics) = (Publication::default(), Vec::new());
+        let (link, stamp) = self.engine.gateway_publisher(client);
+        publication.stamp = stamp;
         for action in self.engine.pubsub_actions().drain(..) {
             match action {
                 PubSubAction::Confirm(kind, name) => topics.push((kind, name)),
+                PubSubAction::Follow(other) => {
+                    let empty =
+                        Publication { link, followed_link: Some(other), ..Publication::default() };
+                    self.messaging.broker.publish(empty, now);
+                }
                 PubSubAction::Publish(lane, message) => {
                     publication.lane = lane;
                     publication.messages.push(message);
@@ -77,7 +85,7 @@ impl RequestRunner {
             return;
         }
         if !publication.messages.is_empty() {
-            self.publish(publication, conn, replies, now);
+            self.publish(publication, conn, link, replies, now);
         }
         // If a transaction has both, this ticket does for the two: it opens once the messages have been sent.
         if !topics.is_empty() {
@@ -89,6 +97,7 @@ impl RequestRunner {
         &mut self,
         mut publication: Publication,
         conn: ConnId,
+        link: Option<GatewayLinkId>,
         replies: &mut ReplyQueue,
         now: MonoTime,
     ) {
@@ -102,6 +111,7 @@ impl RequestRunner {
         }
         if has_published || is_full {
             publication.conn = Some(conn);
+            publication.link = link;
             publication.earlier_gates = replies.take_unpublished_writes();
         }
         let ticket = self.messaging.broker.publish(publication, now);
@@ -202,7 +212,12 @@ impl Node {
         }
         let (clients, context, actions) = self.split_borrows();
         if clients.runner.messaging.broker.take_gap() {
-            clients.close_subscribers("another node could not reach this one for too long");
+            clients.close_subscribers(
+                "other nodes have ended, or could not reach this one for too long",
+            );
+        }
+        if clients.runner.messaging.broker.take_gap_in_events() {
+            clients.close_subscribers_to_events();
         }
         clients.close_subscribers_in_doubt();
         clients.deliver_messages(&context, actions);

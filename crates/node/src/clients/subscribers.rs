@@ -110,6 +110,19 @@ impl ClientConns {
     /// Closes every subscriber, since that is the only way to tell a client that it has missed messages.
     pub(super) fn close_subscribers(&mut self, why: &str) {
         let subscribers = Vec::from_iter(self.runner.engine.subscriptions().subscribers());
+        self.close_for_gap(subscribers, why);
+    }
+
+    pub(super) fn close_subscribers_to_events(&mut self) {
+        let subscribers =
+            Vec::from_iter(self.runner.engine.subscriptions().subscribers_to_events());
+        self.close_for_gap(
+            subscribers,
+            "a node has failed, and the events of its last writes may be lost",
+        );
+    }
+
+    fn close_for_gap(&mut self, subscribers: Vec<ClientId>, why: &str) {
         if !subscribers.is_empty() {
             reach(RarePath::SubscribersClosed);
             tracing::warn!(

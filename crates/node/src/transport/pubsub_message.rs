@@ -1,7 +1,7 @@
 //! What nodes say to each other for publish and subscribe. `broker` has the protocol.
 
 use cluster::{LaneId, MapVersion, NodeId, wire};
-use commands::TopicKind;
+use commands::{PublisherStamp, TopicKind};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -40,6 +40,9 @@ pub enum PubSubMessage<'a> {
     Barrier {
         question: u64,
         version: MapVersion,
+        /// Whether the answer must also follow the events of the receiver's writes under all earlier versions.
+        #[serde(with = "wire::AddedField::<3>")]
+        awaits_events: bool,
     },
     /// The map of this version has all the nodes.
     Answer {
@@ -62,13 +65,20 @@ pub enum PubSubMessage<'a> {
         /// For an event of a key, the version of the sender's map at the write.
         #[serde(with = "wire::AddedField::<3>")]
         written_at: Option<MapVersion>,
+        /// For a message of a gateway's client.
+        #[serde(with = "wire::AddedField::<3>")]
+        stamp: Option<PublisherStamp>,
     },
     /// So many more of the receiver's messages are in their subscribers' buffers.
     Delivered {
         count: u64,
     },
     /// Messages have been dropped or lost that the receiver's subscribers may have wanted.
-    Gap,
+    Gap {
+        /// Whether all of them were events of keys.
+        #[serde(with = "wire::AddedField::<3>")]
+        is_of_events: bool,
+    },
     /// To a witness.
     #[serde(with = "wire::AddedVariant::<3>")]
     Backlog(Backlog),
@@ -99,7 +109,7 @@ impl PubSubMessage<'_> {
             | Self::CensusDone { .. }
             | Self::Deliver { .. }
             | Self::Delivered { .. }
-            | Self::Gap
+            | Self::Gap { .. }
             | Self::Backlog(_) => None,
         }
     }

@@ -48,8 +48,7 @@ fn connections_after_outage(cluster: &TestCluster, count: usize) -> Result<Vec<T
 }
 
 fn cut_off(sockets: &[TcpStream], outage: Duration) -> Result<()> {
-    let drop_all = [SockFilter::new(libc::BPF_RET as u16, 0, 0, 0)];
-    sockets.iter().try_for_each(|it| SockRef::from(it).attach_filter(&drop_all))?;
+    sockets.iter().try_for_each(lose_all_input)?;
     sleep(outage);
     sockets.iter().try_for_each(|it| SockRef::from(it).detach_filter())?;
     Ok(())
@@ -246,6 +245,11 @@ fn a_reset_loses_no_watch_whose_exec_has_been_answered() -> Result<()> {
         await_only_client(&mut client)?;
     }
     Ok(())
+}
+
+/// Has a socket lose every packet that comes to it.
+pub fn lose_all_input(socket: &TcpStream) -> Result<()> {
+    Ok(SockRef::from(socket).attach_filter(&[SockFilter::new(libc::BPF_RET as u16, 0, 0, 0)])?)
 }
 
 /// Has a socket lose every packet that carries data, and keep bare acknowledgements.

@@ -4,7 +4,9 @@ use cluster::KeyEventScope;
 use controller::AdminRequest;
 
 use super::{CONTROLLERS, cluster};
+use crate::actor::ActorId;
 use crate::direct_client::DirectClient;
+use crate::faults::Fault;
 use crate::network::MachineState;
 use crate::time::millis;
 use crate::world::World;
@@ -150,8 +152,7 @@ fn known_bug_a_blocked_xread_of_new_entries_skips_one_when_its_lane_moves() {
 }
 
 #[test]
-#[should_panic(expected = "it is open")]
-fn known_bug_the_event_of_a_node_s_last_write_is_lost_with_that_node() {
+fn a_subscriber_is_closed_if_the_event_of_a_node_s_last_write_ends_with_that_node() {
     let mut world = quiet_cluster();
     let (key, writer, subscriber) = listen_to_a_key(&mut world);
     let (owner, spare) = (world.holder(0), world.spares()[2]);
@@ -161,4 +162,74 @@ fn known_bug_the_event_of_a_node_s_last_write_is_lost_with_that_node() {
     world.start_all(&[owner]);
     world.wait(8000);
     assert_has_message_or_is_closed(subscriber, &mut world, "incrby");
+}
+
+#[test]
+fn only_subscribers_to_events_are_closed_if_an_owner_falls_silent_for_good() {
+    let mut world = quiet_cluster();
+    let (key, writer, subscriber) = listen_to_a_key(&mut world);
+    let (owner, spare) = (world.holder(0), world.spares()[2]);
+    let [to_all, to_chat] = ["*", "chat:*"].map(|pattern| {
+        let client = DirectClient::connect_to(&mut world, spare);
+        assert!(client.ask(&mut world, &["PSUBSCRIBE", pattern]).contains("psubscribe"));
+        client
+    });
+    world.cut(&[owner], &[spare], 1000);
+    assert_eq!(writer.ask_briefly(&mut world, &["INCR", &key], millis(20)), ":2\r\n");
+    world.end_all(&[owner], MachineState::PoweredOff);
+    world.wait(5000);
+    assert_has_message_or_is_closed(subscriber, &mut world, "incrby");
+    assert_has_message_or_is_closed(to_all, &mut world, "incrby");
+    assert!(to_chat.take_replies_if_open(&mut world).is_some());
+}
+
+#[test]
+fn an_owner_s_brief_silence_and_its_planned_stop_close_no_subscriber_to_events() {
+    let mut world = cluster("3+2", 8, |it| it.keeps_lanes = true);
+    world.stop_clients().unwrap();
+    let (key, _, subscriber) = listen_to_a_key(&mut world);
+    let owner = world.holder(0);
+    world.cut(&[owner], &[&CONTROLLERS[..], &world.nodes_except(&[owner])].concat(), 1000);
+    world.wait(8000);
+    let ActorId::Node(address) = owner else { unreachable!("an owner is a node") };
+    world.inject(Fault::Terminate(address));
+    world.wait(8000);
+    let at_heir = DirectClient::connect(&mut world, &key);
+    assert_ne!(at_heir.owner, owner);
+    assert_eq!(at_heir.ask(&mut world, &["DEL", &key]), ":1\r\n");
+    assert!(subscriber.take_replies_if_open(&mut world).is_some_and(|it| it.ends_with("del\r\n")));
+}
+
+#[test]
+fn a_subscriber_is_closed_if_an_heir_saves_a_write_whose_owner_has_dropped_its_event() {
+    let mut world = quiet_cluster();
+    let (key, writer, subscriber) = listen_to_a_key(&mut world);
+    let owner = world.holder(0);
+    // An idle owner has no lease.
+    writer.ask_briefly(&mut world, &["GET", &key], millis(10));
+    // The parities get the write, but their answers do not come back in time.
+    let others = [&CONTROLLERS[..], &world.nodes_except(&[owner])].concat();
+    world.inject(Fault::Stall(others.clone(), vec![owner], millis(1500)));
+    writer.ask_briefly(&mut world, &["INCR", &key], millis(5));
+    world.cut(&[owner], &others, 1500);
+    world.wait(6000);
+    let reader = DirectClient::connect(&mut world, &key);
+    assert_eq!(reader.ask(&mut world, &["GET", &key]), "$1\r\n2\r\n");
+    assert_has_message_or_is_closed(subscriber, &mut world, "incrby");
+}
+
+#[test]
+fn a_subscriber_is_closed_if_a_sender_ends_together_with_all_its_witnesses() {
+    let mut world = cluster("3+2", 9, |_| {});
+    world.stop_clients().unwrap();
+    let (channel, sender, spares) = (world.key_at(0), world.holder(0), world.spares());
+    let [publisher, subscriber] =
+        [sender, spares[0]].map(|it| DirectClient::connect_to(&mut world, it));
+    assert!(subscriber.ask(&mut world, &["SUBSCRIBE", &channel]).contains("subscribe"));
+    assert_eq!(publisher.ask(&mut world, &["PUBLISH", &channel, "first"]), ":0\r\n");
+    world.cut(&[sender], &spares[..1], 2000);
+    assert_eq!(publisher.ask(&mut world, &["PUBLISH", &channel, "second"]), ":0\r\n");
+    world.restart_all(&world.nodes_except(&spares[..1]));
+    world.wait(10_000);
+    assert_has_message_or_is_closed(subscriber, &mut world, "second");
 }

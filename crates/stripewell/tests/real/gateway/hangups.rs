@@ -10,9 +10,9 @@ use rustix::process::Signal;
 use super::*;
 
 /// A client that hangs up after this long has timed out.
-const CLIENT_TIMEOUT: Duration = Duration::from_millis(700);
+pub const CLIENT_TIMEOUT: Duration = Duration::from_millis(700);
 
-fn tell_nodes(cluster: &TestCluster, words: &[&str]) -> Result<()> {
+pub fn tell_nodes(cluster: &TestCluster, words: &[&str]) -> Result<()> {
     for address in cluster.addresses() {
         assert_eq!(RawClient::connect(address)?.call(words)?, "OK");
     }

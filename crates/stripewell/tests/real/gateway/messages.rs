@@ -1,6 +1,6 @@
 //! Messages through a gateway keep their order, and a subscriber that could miss some is closed.
 
-use testkit::ProcessId;
+use testkit::{LinkMode, ProcessId};
 
 use super::*;
 use crate::fixture::await_repair;
@@ -17,6 +17,13 @@ fn find_node(
         }
     }
     anyhow::bail!("no node has given the answer")
+}
+
+fn await_messages(node: &mut RawClient, count: usize) -> Result<()> {
+    wait_for("the node to take the messages", TEST_TIMEOUT, || {
+        ensure!(node.call(&["INFO", "commandstats"])?.contains(&format!("cmdstat_publish:calls={count},")));
+        Ok(())
+    })
 }
 
 #[test]
@@ -72,10 +79,7 @@ fn no_message_overtakes_one_whose_link_to_its_node_has_broken() -> Result<()> {
     cluster.pause(ProcessId::Controller(0));
     cluster.pause(ProcessId::Node((taker + 1) % 4));
     publisher.stream.write_all(earlier.as_bytes())?;
-    wait_for("the node to take the messages", TEST_TIMEOUT, || {
-        ensure!(admin.call(&["INFO", "commandstats"])?.contains("cmdstat_publish:calls=17,"));
-        Ok(())
-    })?;
+    await_messages(&mut admin, 17)?;
     admin.call(&["CLIENT", "KILL", "TYPE", "normal"])?.parse::<u64>()?;
     (0..16).try_for_each(|_| publisher.reply().map(drop))?;
     for room in 0..16 {
@@ -86,4 +90,102 @@ fn no_message_overtakes_one_whose_link_to_its_node_has_broken() -> Result<()> {
         ensure!(message.ends_with(b"earlier\r\n"), "{}", message.escape_ascii());
     }
     Ok(())
+}
+
+#[test]
+fn no_message_overtakes_an_uncertain_one_that_waits_behind_an_unsaved_write() -> Result<()> {
+    let mut cluster = TestCluster::start(small_plan())?;
+    let mut gateway = TestGateway::start(&cluster, "")?;
+    let mut publisher = gateway.client()?;
+    publisher.call(&["PUBLISH", "news", "0"])?.parse::<u64>()?;
+    let taker =
+        find_node(&cluster, &["INFO", "commandstats"], |it| it.contains("cmdstat_publish"))?;
+    let address = cluster.address(taker);
+    let (mut admin, mut subscriber) =
+        (RawClient::connect(&address)?, RawClient::connect(&address)?);
+    // The key names a channel too, whose home is then that node.
+    let key = admin.own_key()?;
+    subscriber.call(&["SUBSCRIBE", &key])?;
+    cluster.pause(ProcessId::Controller(0));
+    let mut others = (0..4).filter(|&node| node != taker).map(ProcessId::Node);
+    let parity = loop {
+        let node = others.next().context("no node has a parity of the key")?;
+        cluster.pause(node);
+        let is_parity = publisher.call(&["SET", &key, &format!("{node:?}")])? != "OK";
+        cluster.resume(node);
+        if is_parity {
+            break node;
+        }
+    };
+    // One of these is on the publisher's thread.
+    let mut writers = [gateway.client()?, gateway.client()?];
+    for writer in &mut writers {
+        wait_for("a write to be saved", TEST_TIMEOUT, || Ok(writer.call(&["APPEND", &key, "x"])?.parse::<u64>()?))?;
+    }
+    // Requests that the gateway reads together share a link.
+    gateway.process.pause();
+    writers.iter_mut().try_for_each(|writer| writer.send(&["APPEND", &key, "x"], 1))?;
+    publisher.send(&["PUBLISH", &key, "earlier"], 1)?;
+    cluster.pause(parity);
+    gateway.process.resume();
+    await_messages(&mut admin, 2)?;
+    admin.call(&["CLIENT", "KILL", "TYPE", "normal"])?.parse::<u64>()?;
+    publisher.reply()?;
+    publisher.call(&["PUBLISH", &key, "later"])?;
+    cluster.resume(parity);
+    let message = subscriber.exchange(b"")?;
+    ensure!(message.ends_with(b"earlier\r\n"), "{}", message.escape_ascii());
+    Ok(())
+}
+
+#[test]
+fn the_messages_of_scripts_and_transactions_in_many_slots_keep_their_pipeline_s_order() -> Result<()>
+{
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "--divide transactions")?;
+    let (mut publisher, mut subscriber) = (gateway.stock_client()?, gateway.stock_client()?);
+    let mut subscription = subscriber.as_pubsub();
+    subscription.subscribe("news")?;
+    let (mut scripts, mut transaction) = (redis::pipe(), redis::pipe());
+    for number in 0..200 {
+        scripts.cmd("EVAL").arg("redis.call('PUBLISH', 'news', KEYS[1])").arg(1).arg(number);
+        transaction.atomic().set(number, 1).publish("news", number);
+    }
+    for requests in [scripts, transaction] {
+        requests.exec(&mut publisher)?;
+        for number in 0..200 {
+            assert_eq!(subscription.get_message()?.get_payload::<usize>()?, number);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn no_transaction_s_message_arrives_behind_a_later_one_from_another_node() -> Result<()> {
+    let mut cluster =
+        TestCluster::start(testkit::ClusterPlan { breakable_links: true, ..small_plan() })?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let (mut publisher, mut subscriber) =
+        (gateway.client()?, RawClient::connect(cluster.address(0))?);
+    let keys = [
+        RawClient::connect(cluster.address(1))?.own_key()?,
+        RawClient::connect(cluster.address(2))?.own_key()?,
+    ];
+    let channel = &keys[1];
+    subscriber.call(&["SUBSCRIBE", channel])?;
+    let mut publish = |key: &str, text: &str| -> Result<()> {
+        let replies =
+            pipeline(&mut publisher, &format!("MULTI, GET {key}, PUBLISH {channel} {text}, EXEC"))?;
+        ensure!(replies[3].contains("-> *2"), "{replies:?}");
+        Ok(())
+    };
+    cluster.pause(ProcessId::Controller(0));
+    cluster.network().set(ProcessId::Node(1), ProcessId::Node(0), LinkMode::Cut);
+    publish(&keys[0], "earlier")?;
+    publish(&keys[1], "later")?;
+    ensure!(subscriber.exchange(b"")?.ends_with(b"later\r\n"));
+    cluster.network().heal();
+    let next = subscriber.exchange(b"");
+    ensure!(next.is_err(), "it has got {}", next?.escape_ascii());
+    read_until_closed(subscriber.stream).map(drop)
 }

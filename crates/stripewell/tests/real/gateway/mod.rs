@@ -4,6 +4,7 @@ mod failures;
 mod hangups;
 mod messages;
 mod neighbours;
+mod repeats;
 mod rights;
 mod scripts;
 mod watches;
@@ -16,6 +17,7 @@ use redis::Commands;
 use testkit::raw_client::{RawClient, connect, read_until_closed};
 use testkit::{ChildProcess, ReservedPort, SourceServers, TEST_TIMEOUT, TestCluster, wait_for};
 
+use crate::hangups::lose_all_input;
 use crate::program::{small_plan, stripewell};
 use crate::stock_clients::{installed, python};
 use crate::tls::TestCertificates;
@@ -62,6 +64,14 @@ fn pipeline(client: &mut RawClient, commands: &str) -> Result<Vec<String>> {
     client.stream.write_all((commands.replace(", ", "\r\n") + "\r\n").as_bytes())?;
     let reply = |command| Ok(format!("{command} -> {}", client.exchange(b"")?.escape_ascii()));
     commands.split(", ").map(reply).collect()
+}
+
+fn await_value(gateway: &TestGateway, key: &str, value: &str) -> Result<()> {
+    let mut reader = gateway.client()?;
+    wait_for("a write to run", TEST_TIMEOUT, || {
+        ensure!(reader.call(&["GET", key])? == value);
+        Ok(())
+    })
 }
 
 #[test]

@@ -12,10 +12,14 @@ user local on nopass ~* +@all
 ";
 
 fn cluster_with_users() -> Result<(TestCluster, tempfile::NamedTempFile)> {
+    start_with_users(small_plan())
+}
+
+fn start_with_users(plan: testkit::ClusterPlan) -> Result<(TestCluster, tempfile::NamedTempFile)> {
     let users = tempfile::NamedTempFile::new()?;
     std::fs::write(&users, USERS)?;
     let node_flags = vec!["--acl-file".to_owned(), users.path().display().to_string()];
-    Ok((TestCluster::start(testkit::ClusterPlan { node_flags, ..small_plan() })?, users))
+    Ok((TestCluster::start(testkit::ClusterPlan { node_flags, ..plan })?, users))
 }
 
 fn log_in(gateway: &TestGateway, user: &str) -> Result<RawClient> {
@@ -43,7 +47,11 @@ fn a_user_needs_no_right_to_the_commands_that_a_gateway_adds() -> Result<()> {
     for channel in ["a", "b", "c"] {
         ensure!(listener.call(&["SUBSCRIBE", channel])?.starts_with("Array"));
     }
-    ensure!(listener.call(&["PING"])?.starts_with("-NOPERM"));
+    for client in [&mut listener, &mut log_in(&gateway, "listener")?] {
+        for ping in [&["PING"][..], &["PING", "gateway:x"], &["PING", "gateway:0:"]] {
+            ensure!(client.call(ping)?.starts_with("-NOPERM"), "{ping:?}");
+        }
+    }
     Ok(())
 }
 
@@ -67,7 +75,17 @@ fn a_gateway_s_client_keeps_no_right_of_its_former_user() -> Result<()> {
 
 #[test]
 fn a_gateway_beyond_loopback_admits_no_user_that_takes_any_password() -> Result<()> {
-    let (cluster, _users) = cluster_with_users()?;
+    check_exposed_gateway(small_plan())
+}
+
+#[test]
+fn a_gateway_beside_nodes_of_0_2_0_admits_no_such_user_and_checks_the_right_to_keys() -> Result<()>
+{
+    crate::released::plan_of("0.2.0").map_or(Ok(()), check_exposed_gateway)
+}
+
+fn check_exposed_gateway(plan: testkit::ClusterPlan) -> Result<()> {
+    let (cluster, _users) = start_with_users(plan)?;
     let (port, nodes) = (ReservedPort::reserve()?, cluster.addresses().join(","));
     let command = stripewell(&format!("gateway --at {nodes} --listen 0.0.0.0:{}", port.number()));
     let _gateway = ChildProcess::spawn(command, &cluster.dir().join("gateway.log"))?;
@@ -75,6 +93,9 @@ fn a_gateway_beyond_loopback_admits_no_user_that_takes_any_password() -> Result<
     ensure!(client.call(&["AUTH", "local", "guess"])?.starts_with("-DENIED"));
     ensure!(client.call(&["GET", "key"])?.starts_with("-NOAUTH"));
     assert_eq!(client.call(&["AUTH", "root", "secret"])?, "OK");
+    ensure!(client.call(&["KEYS", "*"])?.starts_with("Array"));
+    assert_eq!(client.call(&["AUTH", "low", "secret"])?, "OK");
+    ensure!(client.call(&["KEYS", "*"])?.starts_with("-NOPERM"));
     Ok(())
 }
 

@@ -28,7 +28,7 @@ fn released_plan() -> Option<ClusterPlan> {
 }
 
 /// Eight nodes of a release with state directories, unless that release is not in the git history.
-fn plan_of(release: &str) -> Option<ClusterPlan> {
+pub fn plan_of(release: &str) -> Option<ClusterPlan> {
     let home = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../target/released").join(release);
     if home.join("not-in-history").exists() {
         eprintln!("skipped: release {release} is not in the git history");

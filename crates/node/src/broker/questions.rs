@@ -1,0 +1,23 @@
+//! The numbers of questions. An answer names only its question, so the number says which part has asked.
+
+/// The part of the broker that has put a question.
+#[derive(Clone, Copy)]
+pub enum Questioner {
+    Lookups,
+    Witnesses,
+    EndedHosts,
+    FormerOwners,
+}
+
+const SERIAL_BITS: u32 = 62;
+
+impl Questioner {
+    pub fn number(self, serial: u64) -> u64 {
+        (self as u64) << SERIAL_BITS | serial
+    }
+
+    pub fn of(number: u64) -> Self {
+        [Self::Lookups, Self::Witnesses, Self::EndedHosts, Self::FormerOwners]
+            [(number >> SERIAL_BITS) as usize]
+    }
+}
