@@ -12,6 +12,7 @@ use crate::caller::{Caller, Via};
 use crate::frames;
 use crate::part::{Part, PartKind};
 use crate::split::Dividing;
+use crate::wait_limit::WaitLimit;
 
 /// Keys of several slots are polled, first at the one interval and at last at the other.
 const FIRST_POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -24,6 +25,7 @@ pub async fn run(caller: &mut Caller, route: &Route, args: RequestArgs<'_>) -> B
     if is_pop && route.crosses_slots && caller.nodes.gateway.args.divide != Dividing::Nothing {
         return poll(caller, args).await;
     }
+    let wait_limit = WaitLimit::of(route.name, args, Instant::now()).map(Box::new);
     let request = match route.name {
         "xread" => match with_last_ids(caller, args).await {
             Ok(request) => request,
@@ -31,7 +33,8 @@ pub async fn run(caller: &mut Caller, route: &Route, args: RequestArgs<'_>) -> B
         },
         _ => frames::request_of(args),
     };
-    caller.call(Part::new(route.slot, request, route.is_repeatable), Via::Blocking).await
+let part = Part { wait_limit, ..Part::new(route.slot, request, route.is_repeatable) };
+    caller.call(part, Via::Blocking).await
 }
 
 /// An `XREAD` in which each `$` is replaced by the id of its stream's last entry. The request may have to be sent

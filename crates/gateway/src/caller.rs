@@ -177,7 +177,7 @@ impl Caller {
         }
         self.stamp(parts);
         let mut schedule = RetrySchedule::new(parts.len(), via == Via::Blocking);
-        let mut retry = Retry::Now;
+        let (mut retry, mut is_retry) = (Retry::Now, false);
         while retry != Retry::Never {
             if retry == Retry::AfterRefresh {
                 self.nodes.refresh(&self.pool).await;
@@ -186,6 +186,10 @@ impl Caller {
                 refuse_writes(parts);
             }
             let began = Instant::now();
+            if is_retry && let [Part { request, wait_limit: Some(limit), .. }] = parts {
+                *request = limit.shorten(request, began);
+            }
+            is_retry = true;
             self.try_once(parts, via, retry != Retry::Unordered, began).await;
             if !parts.iter().any(Part::is_open) || self.account.is_evicted() {
                 return;

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use commands::GatewayLinkId;
-use resp::{
+use resp::{ParseLimits, ParseProgress, RequestParser, 
     BadReply, ReplyWriter, RequestArgs, RespReply, RespVersion, encode_request, parse_integer,
 };
 
@@ -28,6 +28,14 @@ impl OwnPing {
     pub fn is_answered_by(&self, frame: &[u8]) -> bool {
         frame.strip_suffix(b"\r\n").is_some_and(|frame| frame.ends_with(self.0.as_bytes()))
     }
+}
+
+/// Reads a client's request once more.
+pub fn with_args<T>(request: &[u8], read: impl FnOnce(RequestArgs<'_>) -> T) -> T {
+    let (mut parser, limits) =
+        (RequestParser::default(), ParseLimits { bytes: u32::MAX, words: u32::MAX });
+    let parsed = parser.parse(request, &mut ParseProgress::default(), limits).ok().flatten();
+    read(parsed.expect("it has been parsed before").args)
 }
 
 /// One of the requests of `commands/src/gateway_link.rs`.

@@ -34,6 +34,7 @@ mod split;
 mod stray_messages;
 mod subscriber;
 mod transaction;
+mod wait_limit;
 mod watch_reports;
 mod worker;
 

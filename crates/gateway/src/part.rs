@@ -20,6 +20,7 @@ use crate::frames::{self, error_in};
 use crate::link::{LinkFailure, NodeRelease};
 use crate::nodes::{Address, NO_NODE, is_about_login, join_address};
 use crate::scripts::{ScriptBodies, names_publish};
+use crate::wait_limit::WaitLimit;
 
 pub const UNCERTAIN: &str = "UNCERTAIN the gateway lost its connection to the key's node; the write may or may not be applied";
 const OUT_OF_STEP: &str =
@@ -51,6 +52,7 @@ pub struct Part {
     pub marked_since: Option<Instant>,
     pub publishing: Publishing,
     pub stamp: Option<Box<PublisherStamp>>,
+    pub wait_limit: Option<Box<WaitLimit>>,
     pub next: NextTry,
     /// What the client gets if the part is not tried again.
     pub reply: Bytes,
@@ -149,6 +151,7 @@ impl Part {
             marked_since: None,
             publishing: Publishing::Never,
             stamp: None,
+wait_limit: None,
             next: NextTry::AtOwner,
             reply: Bytes::new(),
         }

@@ -5,10 +5,9 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::{Mutex, MutexGuard};
 
 use bytes::Bytes;
-use resp::{ParseLimits, ParseProgress, RequestArgs, RequestParser};
 use rustc_hash::FxHashSet;
 
-use crate::frames;
+use crate::frames::{self, with_args};
 
 /// Beyond this, the oldest are forgotten. Their clients get `NOSCRIPT`, as after a restart of Redis.
 const MAX_BYTES: usize = 16 << 20;
@@ -79,14 +78,6 @@ impl ScriptBodies {
     fn table(&self) -> MutexGuard<'_, ScriptTable> {
         self.0.lock().expect("nothing panics under this lock")
     }
-}
-
-/// Reads a client's request once more.
-fn with_args<T>(request: &[u8], read: impl FnOnce(RequestArgs<'_>) -> T) -> T {
-    let (mut parser, limits) =
-        (RequestParser::default(), ParseLimits { bytes: u32::MAX, words: u32::MAX });
-    let parsed = parser.parse(request, &mut ParseProgress::default(), limits).ok().flatten();
-    read(parsed.expect("it has been parsed before").args)
 }
 
 /// Whether a script's body or argument has the name of that command in it.

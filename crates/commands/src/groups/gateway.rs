@@ -10,8 +10,15 @@ use crate::acl::DenialContext;
 use crate::arg::ArgExt;
 use crate::failure::{CommandFailure, CommandResult, SYNTAX, fail};
 use crate::gateway_link::{GatewayLink, GatewayLinkId, PublisherStamp, Refusal};
+use crate::cost::RecentRuns;
+use crate::meter::TRIAL_US;
 use crate::pubsub::PubSubAction;
-use crate::request::{ClientSession, CommandSpec, MultiQueue, RequestContext, authorize};
+use crate::request::{ClientSession, CommandFlag, CommandHandler, CommandSpec, MultiQueue, RequestContext, authorize};
+
+/// Costly requests may keep a shared link busy for one part in so many of the time.
+const COSTLY_SHARE: u64 = 10;
+/// They may use the share of this much time in advance.
+const COSTLY_CREDIT: Duration = Duration::from_millis(100);
 
 pub fn gateway(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     let (client, now) = (context.client, context.host.now());
@@ -98,6 +105,29 @@ pub fn must_skip(session: &ClientSession, command: &CommandSpec, args: RequestAr
             && command.name != "asking"
             && command.slot(args).is_ok_and(|slot| link.refused_slots.contains(&slot))
     })
+}
+
+/// A request has run for so long.
+#[inline]
+pub fn charge_gateway_link(context: &mut RequestContext, took_us: u64) {
+    if took_us >= TRIAL_US {
+        let now = context.host.now();
+        if let Some(link) = &mut context.session().gateway_link {
+            link.costly_until = link.costly_until.max(now) + Duration::from_micros(took_us * COSTLY_SHARE);
+        }
+    }
+}
+
+/// Whether a request must come again on a link of its own, since costly ones would queue on this shared link. The node
+/// is fair only among connections, and knows an overload only by their number (journal/1347).
+#[inline(never)]
+pub fn must_leave_shared_link(context: &RequestContext, command: &CommandSpec) -> bool {
+    let link = context.shared.sessions[&context.client].gateway_link.as_ref();
+    let is_for_keys = matches!(command.handler, CommandHandler::Data(_)) || command.name == "exec" || command.name.starts_with("eval");
+    link.is_some_and(|link| link.is_shared && (link.costly_until - context.host.now() > COSTLY_CREDIT))
+        && is_for_keys
+        && !command.has_flag(CommandFlag::Fast)
+        && context.shared.costs.predict_us(command.name, RecentRuns::default()) >= TRIAL_US
 }
 
 /// Call this with the outcome of each attempt at a request on a gateway's link.

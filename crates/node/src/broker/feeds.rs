@@ -46,8 +46,9 @@ impl Feed {
 
     fn release_overdue(&mut self, released: &mut Vec<BatchId>, peer: NodeId, peers: &Peers<'_>) {
         let is_up = peers.state_of(peer) == Some(MemberState::Up);
-        let is_worth_waiting_for =
-            |it: &SentMessage| it.can_be_overtaken && is_up && (peers.now - it.sent_at < TICKET_TIMEOUT);
+        let is_worth_waiting_for = |it: &SentMessage| {
+            it.can_be_overtaken && is_up && (peers.now - it.sent_at < TICKET_TIMEOUT)
+        };
         let overdue = self.undelivered.range_mut(..self.overdue_count(peers.now));
         let overdue = overdue.filter(|message| !is_worth_waiting_for(message));
         released.extend(overdue.filter_map(|message| message.batch.take()));
@@ -103,7 +104,7 @@ impl Feeds {
             bytes,
             sent_at: peers.now,
             batch: is_awaited.then_some(batch),
-can_be_overtaken,
+            can_be_overtaken,
         });
         feed.bytes += bytes;
         self.bytes[usize::from(feed.is_stalled)] += bytes;

@@ -491,7 +491,7 @@ impl Broker {
             let written_at = self.batches.written_at(id).filter(|_| is_shared_event);
             let stamp = self.batches.stamp(id).filter(|_| !message.is_key_event());
             let can_be_overtaken = stamp.is_some() && self.batches.routes_of(id).0.is_some();
-let marks = OrderMarks { written_at, stamp, can_be_overtaken };
+            let marks = OrderMarks { written_at, stamp, can_be_overtaken };
             for node in nodes.into_iter().filter(|&node| node != local) {
                 if self.feeds.send(node, (&message, marks), (id, !is_paced), backlog_bytes, peers) {
                     self.batches.expect(id);

@@ -2,9 +2,11 @@
 //!
 //! At all times, a subscription gets each message at most once and in its publisher's order, and a script's
 //! message tells only of a write that was saved. After each storm, every subscription that is still connected
-//! must have every message whose publisher was answered.
+//! must have every message whose publisher was answered. Where the nodes share events of keys, that goes for the
+//! event of each answered script too.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 
 use cluster::ClusterMap;
 use resp::{RespReply, encode_request};
@@ -27,7 +29,13 @@ const SHARD_CHANNEL: &str = "shard";
 const SCRIPT: &str =
     "return redis.call('publish', ARGV[1], redis.call('incr', KEYS[1]) .. ':' .. ARGV[2])";
 
+/// The same, and then causes an event of a key that is named after the next message's number.
+const SCRIPT_WITH_EVENT: &str = "redis.call('publish', ARGV[1], redis.call('incr', KEYS[1]) .. ':' .. ARGV[2]) \
+    local key = 'event{' .. KEYS[1] .. '}' .. (ARGV[2] + 1) redis.call('append', key, 'x') return redis.call('del', key)";
+const EVENT_CHANNEL: &str = "__keyevent@0__:append";
+
 pub struct MessagingClient {
+    pub hears_events: bool,
     pub actor: ActorId,
     rng: SimRng,
     conns: Vec<MessagingConn>,
@@ -50,7 +58,7 @@ struct MessagingConn {
 
 enum Pending {
     Ignored,
-    Publish(usize),
+    Publish(Range<usize>),
     Subscribe(String),
     Unsubscribe(String),
 }
@@ -74,6 +82,7 @@ struct SentMessage {
 impl MessagingClient {
     pub fn new(actor: ActorId, rng: SimRng) -> Self {
         Self {
+            hears_events: false,
             actor,
             rng,
             conns: Vec::new(),
@@ -88,6 +97,13 @@ impl MessagingClient {
     pub fn handle_forfeit(&mut self) {
         self.counter += 1;
         self.counter_values.clear();
+    }
+
+    /// Turns the events of strings on, over a connection that is idle.
+    pub fn ask_for_events(&mut self) {
+        if let Some(conn) = self.conns.iter_mut().find(|conn| conn.pending.is_empty()) {
+            conn.send(&["CONFIG", "SET", "notify-keyspace-events", "E$"], Pending::Ignored);
+        }
     }
 
     /// Says what is still missing, if anything is.
@@ -166,13 +182,15 @@ impl MessagingClient {
         let Some(index) = self.rng.any(suitable) else { return };
         match kind {
             0..=2 => {
-                self.publish(index, &["EVAL", SCRIPT, "1", &counter_key], channel);
+                let script = if self.hears_events { SCRIPT_WITH_EVENT } else { SCRIPT };
+                self.publish(index, &["EVAL", script, "1", &counter_key], channel);
                 // This one has no write of its own to wait for, and must not overtake the other.
                 self.publish(index, &["PUBLISH"], channel);
             }
             3 if self.rng.chance(0.2) => self.toggle(index, "S", SHARD_CHANNEL),
             3 => self.publish(index, &["SPUBLISH"], SHARD_CHANNEL),
             4 if self.rng.chance(0.3) => self.toggle(index, "P", PATTERN),
+            5 if self.hears_events => self.toggle(index, "", EVENT_CHANNEL),
             4 | 5 => self.toggle(index, "", channel),
             _ => {
                 for _ in 0..self.rng.between(1, 4) {
@@ -202,8 +220,19 @@ impl MessagingClient {
     fn publish(&mut self, index: usize, words: &[&str], channel: &'static str) {
         let (conn, number) = (&mut self.conns[index], self.messages.len());
         let counter = self.counter;
-        self.messages.push(SentMessage { channel, conn: conn.number, counter, is_answered: false });
-        conn.send(&[words, &[channel, &number.to_string()]].concat(), Pending::Publish(number));
+        let event = words.contains(&SCRIPT_WITH_EVENT).then_some(EVENT_CHANNEL);
+        for channel in [channel].into_iter().chain(event) {
+            self.messages.push(SentMessage {
+                channel,
+                conn: conn.number,
+                counter,
+                is_answered: false,
+            });
+        }
+        conn.send(
+            &[words, &[channel, &number.to_string()]].concat(),
+            Pending::Publish(number..self.messages.len()),
+        );
     }
 
     /// Subscribes, or now and then ends the subscription if there is one.
@@ -235,8 +264,8 @@ impl MessagingClient {
                 continue;
             }
             match (conn.pending.pop_front().ok_or("a reply to no request")?, reply) {
-                (Pending::Publish(number), RespReply::Integer(_)) => {
-                    self.messages[number].is_answered = true;
+                (Pending::Publish(numbers), RespReply::Integer(_)) => {
+                    self.messages[numbers].iter_mut().for_each(|it| it.is_answered = true);
                 }
                 (Pending::Subscribe(topic), RespReply::Push(_)) => {
                     let owed_from = self.messages.len();
@@ -260,6 +289,12 @@ impl MessagingClient {
         topic: &str,
         payload: &str,
     ) -> Result<(), String> {
+        let payload = match payload.strip_prefix("event{").and_then(|key| key.split_once('}')) {
+            Some((_, number)) => number,
+            // It is of another client's key.
+            None if topic == EVENT_CHANNEL => return Ok(()),
+            None => payload,
+        };
         let (value, number) = payload.split_once(':').unwrap_or(("", payload));
         let number: usize = number.parse().map_err(|_| format!("nobody published {payload}"))?;
         let message = &self.messages[number];

@@ -21,7 +21,10 @@ fn find_node(
 
 fn await_messages(node: &mut RawClient, count: usize) -> Result<()> {
     wait_for("the node to take the messages", TEST_TIMEOUT, || {
-        ensure!(node.call(&["INFO", "commandstats"])?.contains(&format!("cmdstat_publish:calls={count},")));
+        ensure!(
+            node.call(&["INFO", "commandstats"])?
+                .contains(&format!("cmdstat_publish:calls={count},"))
+        );
         Ok(())
     })
 }
@@ -120,7 +123,9 @@ fn no_message_overtakes_an_uncertain_one_that_waits_behind_an_unsaved_write() ->
     // One of these is on the publisher's thread.
     let mut writers = [gateway.client()?, gateway.client()?];
     for writer in &mut writers {
-        wait_for("a write to be saved", TEST_TIMEOUT, || Ok(writer.call(&["APPEND", &key, "x"])?.parse::<u64>()?))?;
+        wait_for("a write to be saved", TEST_TIMEOUT, || {
+            Ok(writer.call(&["APPEND", &key, "x"])?.parse::<u64>()?)
+        })?;
     }
     // Requests that the gateway reads together share a link.
     gateway.process.pause();

@@ -41,3 +41,20 @@ fn a_command_that_runs_in_slices_leaves_a_gateway_s_shared_links() -> Result<()>
     ensure!(is_sent_away, "the copy has run on a shared link");
     Ok(())
 }
+
+#[test]
+fn a_cheap_request_does_not_wait_behind_a_gateway_s_crowd_of_costly_ones() -> Result<()> {
+    const CROWD: u64 = 400;
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let mut crowd = (0..CROWD).map(|_| gateway.client()).collect::<Result<Vec<_>>>()?;
+    let mut bystander = gateway.client()?;
+    for client in crowd.iter_mut().chain([&mut bystander]) {
+        assert_eq!(client.call(&["SET", "count", "0"])?, "OK");
+    }
+    let script = "for i = 1, 500000 do end return redis.call('incr', KEYS[1])";
+    crowd.iter_mut().try_for_each(|client| client.send(&["EVAL", script, "1", "count"], 1))?;
+    let reply = bystander.call(&["GET", "count"])?;
+    ensure!(reply.parse::<u64>().is_ok_and(|count| count < CROWD / 4), "it has waited for {reply} scripts");
+    Ok(())
+}
