@@ -33,7 +33,7 @@ pub async fn run(caller: &mut Caller, route: &Route, args: RequestArgs<'_>) -> B
         },
         _ => frames::request_of(args),
     };
-let part = Part { wait_limit, ..Part::new(route.slot, request, route.is_repeatable) };
+    let part = Part { wait_limit, ..Part::new(route.slot, request, route.is_repeatable) };
     caller.call(part, Via::Blocking).await
 }
 

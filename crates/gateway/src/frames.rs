@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use commands::GatewayLinkId;
-use resp::{ParseLimits, ParseProgress, RequestParser, 
-    BadReply, ReplyWriter, RequestArgs, RespReply, RespVersion, encode_request, parse_integer,
+use resp::{
+    BadReply, ParseLimits, ParseProgress, ReplyWriter, RequestArgs, RequestParser, RespReply,
+    RespVersion, encode_request, parse_integer,
 };
 
 pub const OK: Bytes = Bytes::from_static(b"+OK\r\n");

@@ -151,7 +151,7 @@ impl Part {
             marked_since: None,
             publishing: Publishing::Never,
             stamp: None,
-wait_limit: None,
+            wait_limit: None,
             next: NextTry::AtOwner,
             reply: Bytes::new(),
         }

@@ -22,7 +22,7 @@ impl WaitLimit {
     /// There is none if the command waits for ever, or if a node will refuse its timeout.
     pub fn of(name: &str, args: RequestArgs<'_>, now: Instant) -> Option<Self> {
         let block_option = || {
- let mut at = 1;
+            let mut at = 1;
             while !args.get(at)?.eq_ignore_ascii_case(b"block") {
                 match &*args[at].to_ascii_lowercase() {
                     b"streams" => return None,
@@ -47,7 +47,11 @@ impl WaitLimit {
     /// The same request, with the time that is left.
     pub fn shorten(&self, request: &[u8], now: Instant) -> Bytes {
         let left = (self.deadline - now).max(SHORTEST_WAIT);
-        let timeout = if self.is_in_milliseconds { left.as_millis().to_string() } else { format!("{:.3}", left.as_secs_f64()) };
+        let timeout = if self.is_in_milliseconds {
+            left.as_millis().to_string()
+        } else {
+            format!("{:.3}", left.as_secs_f64())
+        };
         with_args(request, |args| {
             let mut words = Vec::from_iter(args.iter());
             words[self.index] = timeout.as_bytes();

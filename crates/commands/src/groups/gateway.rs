@@ -8,12 +8,14 @@ use resp::RequestArgs;
 use super::COMMAND_TABLE;
 use crate::acl::DenialContext;
 use crate::arg::ArgExt;
+use crate::cost::RecentRuns;
 use crate::failure::{CommandFailure, CommandResult, SYNTAX, fail};
 use crate::gateway_link::{GatewayLink, GatewayLinkId, PublisherStamp, Refusal};
-use crate::cost::RecentRuns;
 use crate::meter::TRIAL_US;
 use crate::pubsub::PubSubAction;
-use crate::request::{ClientSession, CommandFlag, CommandHandler, CommandSpec, MultiQueue, RequestContext, authorize};
+use crate::request::{
+    ClientSession, CommandFlag, CommandHandler, CommandSpec, MultiQueue, RequestContext, authorize,
+};
 
 /// Costly requests may keep a shared link busy for one part in so many of the time.
 const COSTLY_SHARE: u64 = 10;
@@ -113,7 +115,8 @@ pub fn charge_gateway_link(context: &mut RequestContext, took_us: u64) {
     if took_us >= TRIAL_US {
         let now = context.host.now();
         if let Some(link) = &mut context.session().gateway_link {
-            link.costly_until = link.costly_until.max(now) + Duration::from_micros(took_us * COSTLY_SHARE);
+            link.costly_until =
+                link.costly_until.max(now) + Duration::from_micros(took_us * COSTLY_SHARE);
         }
     }
 }
@@ -123,9 +126,12 @@ pub fn charge_gateway_link(context: &mut RequestContext, took_us: u64) {
 #[inline(never)]
 pub fn must_leave_shared_link(context: &RequestContext, command: &CommandSpec) -> bool {
     let link = context.shared.sessions[&context.client].gateway_link.as_ref();
-    let is_for_keys = matches!(command.handler, CommandHandler::Data(_)) || command.name == "exec" || command.name.starts_with("eval");
-    link.is_some_and(|link| link.is_shared && (link.costly_until - context.host.now() > COSTLY_CREDIT))
-        && is_for_keys
+    let is_for_keys = matches!(command.handler, CommandHandler::Data(_))
+        || command.name == "exec"
+        || command.name.starts_with("eval");
+    link.is_some_and(|link| {
+        link.is_shared && (link.costly_until - context.host.now() > COSTLY_CREDIT)
+    }) && is_for_keys
         && !command.has_flag(CommandFlag::Fast)
         && context.shared.costs.predict_us(command.name, RecentRuns::default()) >= TRIAL_US
 }

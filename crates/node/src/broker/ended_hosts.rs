@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cluster::NodeId;
+use cluster::{MemberState, NodeId};
 
 use super::peers::Peers;
 use super::questions::Questioner;
@@ -15,8 +15,8 @@ use super::witnesses::needed_hosts;
 
 #[derive(Default)]
 pub struct EndedHosts {
-    /// The host of each other member that had not ended in the last map.
-    living: BTreeMap<NodeId, String>,
+    /// The host and the state of each other member, in the last map.
+    members: BTreeMap<NodeId, (String, MemberState)>,
     /// The hosts on which members have ended, since all last answered.
     hosts: BTreeSet<String>,
     /// The members that have yet to answer the latest barrier.
@@ -31,16 +31,24 @@ impl EndedHosts {
     pub fn handle_map(&mut self, has_subscribers: bool, peers: &mut Peers<'_>) -> bool {
         let witnesses = needed_hosts(peers.map).min(self.fewest_witnesses.unwrap_or(usize::MAX));
         self.fewest_witnesses = Some(witnesses);
-        let ended = Vec::from_iter(self.living.extract_if(.., |&node, _| peers.has_ended(node)));
-        for node in peers.others().into_iter().filter(|&node| !peers.has_ended(node)) {
-            self.living
+        // A member that is called dead may only be cut off. So it counts once more when it leaves the map.
+        let dropped = self.members.extract_if(.., |&node, _| peers.state_of(node).is_none());
+        let mut ended = Vec::from_iter(dropped.map(|(_, (host, _))| host));
+        for (&node, member) in peers.map.members.iter().filter(|(node, _)| **node != peers.local) {
+            let (host, state) = self
+                .members
                 .entry(node)
-                .or_insert_with(|| peers.map.members[&node].profile.host.to_string());
+                .or_insert_with(|| (member.profile.host.clone(), member.state));
+            if std::mem::replace(state, member.state) != MemberState::Dead
+                && member.state == MemberState::Dead
+            {
+                ended.push(host.clone());
+            }
         }
         if ended.is_empty() {
             return false;
         }
-        self.hosts.extend(ended.into_iter().map(|(_, host)| host));
+        self.hosts.extend(ended);
         let has_gap = self.hosts.len() > witnesses;
         // Later subscribers are owed no earlier message.
         if has_gap || !has_subscribers {
@@ -49,7 +57,8 @@ impl EndedHosts {
             return has_gap;
         }
         self.latest_serial += 1;
-        self.awaited = self.living.keys().copied().collect();
+        self.awaited =
+            self.members.keys().copied().filter(|&node| !peers.has_ended(node)).collect();
         for &node in &self.awaited {
             peers.send_barrier(node, Questioner::EndedHosts.number(self.latest_serial));
         }

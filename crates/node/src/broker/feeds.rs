@@ -35,6 +35,8 @@ struct Feed {
     /// Whether the peer was not responsive when last looked at. A batch then waits only for the witnesses.
     is_stalled: bool,
     has_gap: bool,
+    /// The batches whose messages have been dropped before witnesses knew of the backlog.
+    unwitnessed: Vec<BatchId>,
     witnesses: Witnesses,
 }
 
@@ -52,6 +54,7 @@ impl Feed {
         let overdue = self.undelivered.range_mut(..self.overdue_count(peers.now));
         let overdue = overdue.filter(|message| !is_worth_waiting_for(message));
         released.extend(overdue.filter_map(|message| message.batch.take()));
+        released.append(&mut self.unwitnessed);
     }
 }
 
@@ -92,11 +95,12 @@ impl Feeds {
         if feed.has_gap || (is_full && !feed.undelivered.is_empty()) {
             reach(RarePath::MessageDropped);
             feed.has_gap = true;
-            return false;
+            let is_awaited = !message.is_key_event() && !feed.witnesses.know(peers);
+            feed.unwitnessed.extend(is_awaited.then_some(batch));
+            return is_awaited;
         }
         let bytes = OVERHEAD_BYTES + message.size_bytes();
         let is_awaited = match state {
-            MemberState::Dead => false,
             MemberState::Up if can_be_overtaken => true,
             _ => !(feed.is_stalled && feed.witnesses.know(peers)),
         };
@@ -151,9 +155,10 @@ impl Feeds {
         // The gap is told at its end, so that a client which subscribes again is not in it.
         let is_gap_over = feed.undelivered.is_empty() && std::mem::take(&mut feed.has_gap);
         if is_gap_over && follows_rule(Rule::TellOfGap) {
-            peers.send(peer, PubSubMessage::Gap { is_of_events: false });
+            peers.send(peer, PubSubMessage::Gap);
         }
         if feed.undelivered.is_empty() {
+            released.append(&mut feed.unwitnessed);
             feed.witnesses.dismiss(peer, peers);
         }
     }
@@ -163,13 +168,15 @@ impl Feeds {
         self.bytes = [0; 2];
         self.feeds.retain(|&peer, feed| {
             feed.is_stalled = !peers.is_responsive(peer);
-            if feed.overdue_count(peers.now) > 0 && !peers.has_ended(peer) {
+            // A node that has been dropped from the map closes its subscribers. One that is called dead may come back.
+            let is_member = peers.state_of(peer).is_some();
+            if is_member && (feed.has_gap || feed.overdue_count(peers.now) > 0) {
                 feed.witnesses.appoint(peer, &mut self.latest_question, peers);
             }
-            if peers.has_ended(peer) || feed.witnesses.know(peers) {
+            if !is_member || feed.witnesses.know(peers) {
                 feed.release_overdue(released, peer, peers);
             }
-            let is_kept = !feed.undelivered.is_empty() && peers.state_of(peer).is_some();
+            let is_kept = !feed.undelivered.is_empty() && is_member;
             if is_kept {
                 self.bytes[usize::from(feed.is_stalled)] += feed.bytes;
             }

@@ -241,7 +241,7 @@ impl Broker {
         self.has_gap_in_events = true;
         if peers.map.settings.key_events.scope == KeyEventScope::Cluster {
             for node in peers.others() {
-                peers.send(node, PubSubMessage::Gap { is_of_events: true });
+                peers.send(node, PubSubMessage::GapInEvents(()));
             }
         }
     }
@@ -377,8 +377,8 @@ impl Broker {
                 self.feeds.handle_delivered(peer, count, &mut released, peers);
                 released.into_iter().for_each(|id| batches.complete(id));
             }
-            PubSubMessage::Gap { is_of_events: false } => self.has_gap = true,
-            PubSubMessage::Gap { is_of_events: true } => self.has_gap_in_events = true,
+            PubSubMessage::Gap => self.has_gap = true,
+            PubSubMessage::GapInEvents(()) => self.has_gap_in_events = true,
             PubSubMessage::Backlog(backlog) => self.witnessed.handle_backlog(peer, backlog),
         }
     }

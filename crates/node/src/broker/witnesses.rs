@@ -87,25 +87,31 @@ fn hosts_with_own<'m>(
     members.map(|member| &*member.profile.host).collect()
 }
 
-/// A witness's part: each sender, with a node that it owes messages.
+/// A witness's part. For each sender and a node that it owes messages, it has the sender's state as last seen.
 #[derive(Default)]
-pub struct WitnessedBacklogs(BTreeSet<(NodeId, NodeId)>);
+pub struct WitnessedBacklogs(BTreeMap<(NodeId, NodeId), Option<MemberState>>);
 
 impl WitnessedBacklogs {
     pub fn handle_backlog(&mut self, sender: NodeId, Backlog { to, is_owed }: Backlog) {
         if is_owed {
-            self.0.insert((sender, to));
+            self.0.insert((sender, to), Some(MemberState::Up));
         } else {
             self.0.remove(&(sender, to));
         }
     }
 
+    /// A sender that is called dead may only be cut off. So its gap is told once more when it leaves the map.
     pub fn review(&mut self, peers: &mut Peers<'_>) {
-        let lost = Vec::from_iter(self.0.extract_if(.., |&(sender, _)| peers.has_ended(sender)));
-        for (_, to) in lost {
-            if to != peers.local && peers.state_of(to).is_some() {
-                peers.send(to, PubSubMessage::Gap { is_of_events: false });
+        self.0.retain(|&(sender, to), last_state| {
+            let (state, is_to_member) = (peers.state_of(sender), peers.state_of(to).is_some());
+            if std::mem::replace(last_state, state) != state
+                && peers.has_ended(sender)
+                && is_to_member
+                && to != peers.local
+            {
+                peers.send(to, PubSubMessage::Gap);
             }
-        }
+            state.is_some() && is_to_member
+        });
     }
 }

@@ -74,14 +74,13 @@ pub enum PubSubMessage<'a> {
         count: u64,
     },
     /// Messages have been dropped or lost that the receiver's subscribers may have wanted.
-    Gap {
-        /// Whether all of them were events of keys.
-        #[serde(with = "wire::AddedField::<3>")]
-        is_of_events: bool,
-    },
+    Gap,
     /// To a witness.
     #[serde(with = "wire::AddedVariant::<3>")]
     Backlog(Backlog),
+    /// The same as `Gap`, for events of keys alone.
+    #[serde(with = "wire::AddedVariant::<3>")]
+    GapInEvents(()),
 }
 
 /// Whether the sender has messages for a node that it cannot reach.
@@ -109,7 +108,8 @@ impl PubSubMessage<'_> {
             | Self::CensusDone { .. }
             | Self::Deliver { .. }
             | Self::Delivered { .. }
-            | Self::Gap { .. }
+            | Self::Gap
+            | Self::GapInEvents(())
             | Self::Backlog(_) => None,
         }
     }

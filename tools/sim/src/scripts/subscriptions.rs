@@ -233,3 +233,15 @@ fn a_subscriber_is_closed_if_a_sender_ends_together_with_all_its_witnesses() {
     world.wait(10_000);
     assert_has_message_or_is_closed(subscriber, &mut world, "second");
 }
+
+#[test]
+fn a_few_nodes_that_are_cut_off_together_answer_no_publisher() {
+    let mut world = quiet_cluster();
+    let (channel, spares) = (world.key_at(0), world.spares());
+    let publisher = DirectClient::connect_to(&mut world, spares[0]);
+    assert_eq!(publisher.ask(&mut world, &["PUBLISH", &channel, "first"]), ":0\r\n");
+    world.reject(&spares, &[&CONTROLLERS[..], &world.nodes_except(&spares)].concat(), 60_000);
+    world.wait_until(|it| it.map().members.len() == 5);
+    let reply = publisher.ask_briefly(&mut world, &["PUBLISH", &channel, "second"], millis(3500));
+    assert!(reply.starts_with("-CLUSTERDOWN"), "{reply}");
+}

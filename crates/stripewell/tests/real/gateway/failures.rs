@@ -203,7 +203,11 @@ fn a_blocked_command_keeps_its_timeout_when_its_lane_moves() -> Result<()> {
     let cluster = TestCluster::start(small_plan())?;
     let gateway = TestGateway::start(&cluster, "")?;
     let key = RawClient::connect(cluster.address(0))?.own_key()?;
-    let commands = [format!("BLMOVE {key} {key} LEFT LEFT 12"), format!("BLMPOP 12 1 {key} LEFT"), format!("XREAD COUNT 1 BLOCK 12000 STREAMS {key} $")];
+    let commands = [
+        format!("BLMOVE {key} {key} LEFT LEFT 12"),
+        format!("BLMPOP 12 1 {key} LEFT"),
+        format!("XREAD COUNT 1 BLOCK 12000 STREAMS {key} $"),
+    ];
     let (began, mut waiters) = (std::time::Instant::now(), Vec::new());
     for command in commands {
         waiters.push_mut(gateway.client()?).send(&Vec::from_iter(command.split(' ')), 1)?;
@@ -212,7 +216,11 @@ fn a_blocked_command_keeps_its_timeout_when_its_lane_moves() -> Result<()> {
     cluster.run(&["drain", &cluster.address(0)])?;
     for waiter in &mut waiters {
         assert_eq!(waiter.reply()?, "Null");
-        ensure!((11..18).contains(&began.elapsed().as_secs()), "it has waited {:?}", began.elapsed());
+        ensure!(
+            (11..18).contains(&began.elapsed().as_secs()),
+            "it has waited {:?}",
+            began.elapsed()
+        );
     }
     Ok(())
 }

@@ -55,6 +55,9 @@ fn a_cheap_request_does_not_wait_behind_a_gateway_s_crowd_of_costly_ones() -> Re
     let script = "for i = 1, 500000 do end return redis.call('incr', KEYS[1])";
     crowd.iter_mut().try_for_each(|client| client.send(&["EVAL", script, "1", "count"], 1))?;
     let reply = bystander.call(&["GET", "count"])?;
-    ensure!(reply.parse::<u64>().is_ok_and(|count| count < CROWD / 4), "it has waited for {reply} scripts");
+    ensure!(
+        reply.parse::<u64>().is_ok_and(|count| count < CROWD / 4),
+        "it has waited for {reply} scripts"
+    );
     Ok(())
 }

@@ -1,0 +1,25 @@
+# 1349 A node that was called dead went on publishing
+
+Subject: clients. State: current.
+
+A node that hears no controller and misses most of its peers takes no messages, and "dead" is no longer taken for final.
+
+**Found** by a developer (a model), in a sweep of the simulator. About one seed in 2,000 lost an answered message at a subscriber that stayed open. After [1341](1341-a-sender-ended-with-all-its-witnesses.md), seeds 91012741 and 91021189 still did, of about 3,000 that have messages.
+
+**Cause.** A firewall rejected the connections of some nodes with no lanes, so the map called them dead, and later dropped them. They went on answering publishers, as each other's witnesses, since only a node that is cut off from one of its own stripes refused. The subscriber's node had assumed a gap when they "died", but its clients had subscribed again since.
+
+The same mistake, that a dead node has ended, was in three more places:
+
+- A message for a dead node was answered with no witnesses, though that node can come back with its subscribers.
+- A witness forgot a dead sender's backlog once it had told of the gap.
+- The count of ended hosts left out a dead node's removal.
+
+A message that was dropped for a full feed was also answered before any witness knew.
+
+**Fix.** A node refuses messages and subscriptions while it hears no controller and misses most of the peers that it has links to. A node's death and its removal each count as its end, and only its removal spares its messages their witnesses.
+
+To require a controller would stop all messages whenever the controllers are down.
+
+**Test.** `a_few_nodes_that_are_cut_off_together_answer_no_publisher`.
+
+**Cost.** With no controller, a node that has lost most of its peers answers `PUBLISH` with `CLUSTERDOWN`. After a crash, the first messages for the dead node's channels wait for witnesses.
