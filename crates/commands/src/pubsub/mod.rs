@@ -6,6 +6,8 @@ mod subscriptions;
 mod topics;
 
 use cluster::{KeyEventFlags, LaneId};
+
+use crate::gateway_link::GatewayLinkId;
 use resp::OwnedArgs;
 
 pub use self::message::{KEYEVENT_PREFIX, Message, MessageOrigin, TopicKind, write_change};
@@ -20,7 +22,7 @@ pub enum PubSubAction {
     /// Keep the reply back until the whole cluster would send this topic's messages here.
     Confirm(TopicKind, TopicName),
     /// Send the later messages of this gateway's link only after those that another of its links has left here.
-    Follow(crate::GatewayLinkId),
+    Follow(GatewayLinkId),
 }
 
 #[derive(Default)]

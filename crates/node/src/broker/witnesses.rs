@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cluster::{ClusterMap, NodeId};
+use cluster::{ClusterMap, MemberState, NodeId};
 
 use super::peers::Peers;
 use super::questions::Questioner;
