@@ -354,6 +354,7 @@ What was decided.
 - [1021 RSA signatures](1021-rsa-signatures.md). AWS-LC makes the RSA signature of a handshake, and ring does everything else.
 - [1111 Goodput at fixed loads](1111-goodput-at-fixed-loads.md). `measure overload` now offers fixed loads on connections that began in calm, because its first form measured neither twice capacity nor a surge.
 - [1330 A queue of events closed every client](1330-a-queue-of-events-closed-every-client.md). A client is closed only for bytes that its close would free.
+- [1347 A crowd queued on a gateway's shared links](1347-a-crowd-queued-on-a-gateways-shared-links.md). Costly requests get a tenth of a shared link's time, and the rest take links of their own.
 - [1406 A starved crowd is an overload](1406-a-starved-crowd-is-an-overload.md). A node is also overloaded once sixteen connections have had no request run for 1.5 s.
 
 ## Commands and clients
@@ -452,7 +453,15 @@ What was decided.
 - [1335 A long pipeline got round a gateway's guards](1335-a-long-pipeline-got-round-a-gateways-guards.md). Once requests have waited for 50 ms, a gateway reads up to 64 MiB ahead.
 - [1336 A gateway's probe did not pass a load balancer](1336-a-gateways-probe-did-not-pass-a-load-balancer.md). A gateway no longer probes: it stops the held writes of any client that hangs up late, and answers them with errors.
 - [1337 An idle worker's exit destroyed other workers' jobs](1337-an-idle-workers-exit-destroyed-other-workers-jobs.md). A gateway's polls take links of their own, and a link is reset only for a write that has itself been held up.
-- [1338 A message overtook one whose link had broken](1338-a-message-overtook-one-whose-link-had-broken.md). After a `PUBLISH` has got `UNCERTAIN`, a gateway holds that client's next message for 1.5 s.
+- [1338 A message overtook one whose link had broken](1338-a-message-overtook-one-whose-link-had-broken.md). After a `PUBLISH` has got `UNCERTAIN`, a gateway holds that client's next message for 1.5 s. *Replaced by [1342](1342-a-link-follows-the-link-that-it-replaces.md).*
+- [1339 A gateway's link outlasted its client's watch](1339-a-gateways-link-outlasted-its-clients-watch.md). A broken watch on a gateway's link stops the first transaction of any newer connection, until the gateway shows that its own client is still there.
+- [1340 Events ended with their node](1340-events-ended-with-their-node.md). The subscribers to events are closed when an owner fails, unless it had said that it had sent all its events.
+- [1341 A sender ended with all its witnesses](1341-a-sender-ended-with-all-its-witnesses.md). A node assumes a gap if members on three hosts end before all others have answered it.
+- [1342 A link follows the link that it replaces](1342-a-link-follows-the-link-that-it-replaces.md). A gateway names the link of an uncertain message, and the node puts the client's next message behind that link's.
+- [1343 A repeat came before the news of its timeout](1343-a-repeat-came-before-the-news-of-its-timeout.md). Before a gateway forwards a write, it asks the kernel about the client's other connections that have the same write.
+- [1344 A client's messages came from several nodes](1344-a-clients-messages-came-from-several-nodes.md). A gateway numbers each client's messages, and a subscriber that would get one out of order is closed.
+- [1348 A move restarted a blocked command's timeout](1348-a-move-restarted-a-blocked-commands-timeout.md). A gateway sends a blocking command again with the time that is left.
+- [1349 A node that was called dead went on publishing](1349-a-node-that-was-called-dead-went-on-publishing.md). A node that hears no controller and misses most of its peers takes no messages, and "dead" is no longer taken for final.
 - [1350 A late write needs evidence](1350-a-late-write-needs-evidence.md). A node drops the write of a client that has closed only if it has seen that write held up, since a silence alone proves nothing.
 - [1351 A lost mark is uncertain](1351-a-lost-mark-is-uncertain.md). A transaction that may have lost its watch gets `UNCERTAIN`, since it may repeat one that was saved.
 - [1352 A mark lasts until its reply arrives](1352-a-mark-lasts-until-its-reply-arrives.md). A watch's mark is cleared only once the client's kernel has acknowledged the reply to `EXEC`.
@@ -500,6 +509,8 @@ What was decided.
 - [1323 Anyone could log in as the import's user](1323-anyone-could-log-in-as-the-imports-user.md). With no secret, that user exists only on loopback.
 - [1324 Invisible characters and settings' names passed as secrets](1324-invisible-characters-and-settings-names-passed-as-secrets.md). Unicode's own tables decide what is invisible.
 - [1325 Names of keys leaked to users who may not list them](1325-names-of-keys-leaked-to-users-who-may-not-list-them.md). Events follow the rules on keys, and a forbidden scan cannot be got round.
+- [1345 A client could send the gateway's own ping](1345-a-client-could-send-the-gateways-own-ping.md). The ping that needs no right now names its link's random number.
+- [1346 Beside old nodes, a gateway took no answer for yes](1346-beside-old-nodes-a-gateway-took-no-answer-for-yes.md). If a node of 0.2.0 does not know a question about rights, the gateway tries the thing itself.
 
 ## Backups, and moving in
 
