@@ -49,7 +49,8 @@ pub fn check_input(bytes: &[u8]) {
     }
 }
 
-/// Only a request that changes subscriptions gets several replies, one for each.
+/// Only a request that changes subscriptions gets several replies, one for each. Inside a transaction they all count
+/// as one item of the array, as in Redis, so that as many replies follow the array as it has not counted.
 fn check_reply(mut bytes: &[u8]) {
     let mut replies = Vec::new();
     while !bytes.is_empty() {
@@ -57,11 +58,23 @@ fn check_reply(mut bytes: &[u8]) {
         replies.push(reply);
         bytes = &bytes[length..];
     }
-    let is_change = |reply: &RespReply<'_>| match reply {
-        RespReply::Array(items) | RespReply::Push(items) => {
-            items.len() == 3 && items[0].as_bytes().is_some_and(|it| it.ends_with(b"subscribe"))
-        }
-        _ => false,
+    let Some((first, rest)) = replies.split_first() else { return };
+    let mut answers = match first {
+        RespReply::Array(items) if kind_of_change(first).is_none() => Vec::from_iter(items),
+        _ => vec![first],
     };
-    assert!(replies.len() == 1 || replies.iter().all(is_change));
+    answers.extend(rest);
+    let kinds = Vec::from_iter(answers.into_iter().map(kind_of_change));
+    let further_changes = kinds.windows(2).filter(|pair| pair[0].is_some() && pair[0] == pair[1]);
+    assert!(rest.len() <= further_changes.count(), "{replies:?}");
+}
+
+/// The command that a reply confirms, if that changes a subscription.
+fn kind_of_change<'a>(reply: &'a RespReply<'_>) -> Option<&'a [u8]> {
+    match reply {
+        RespReply::Array(items) | RespReply::Push(items) if items.len() == 3 => {
+            items[0].as_bytes().filter(|it| it.ends_with(b"subscribe"))
+        }
+        _ => None,
+    }
 }

@@ -24,6 +24,11 @@ fn request() -> impl Strategy<Value = Vec<u8>> {
     })
 }
 
+#[test]
+fn a_transaction_may_subscribe_to_several_channels_at_once() {
+    check_input(b"\0multi\r\npsubscribe a b\r\nmset k k\r\nexec\r\n");
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(3000))]
 
