@@ -81,6 +81,9 @@ pub struct RestoreJob {
     pub orphaned: LaneSet,
     /// The closed lanes that have lost two. Their source may be what kills them, so no third loads it.
     pub suspended: LaneSet,
+    /// Why the job is [`RestorePhase::Impossible`].
+    #[serde(with = "wire::AddedField::<3>")]
+    pub obstacle: Option<String>,
 }
 
 impl RestoreSource {
@@ -115,6 +118,7 @@ impl RestoreJob {
             skipped,
             orphaned,
             suspended,
+            obstacle: None,
         }
     }
 
@@ -154,12 +158,24 @@ pub enum RestorePhase {
     /// The job is a flush. The owners empty their closed lanes, each by one write, and a lane is opened
     /// once that is saved.
     Flushing,
+    /// The owners build their closed lanes from the source, report their lengths, and change nothing.
+    Trying,
+    /// A lane could not be built, or a node would lack the room, so every lane was opened again unchanged.
+    Impossible,
 }
 
 impl RestorePhase {
+    /// The first cluster version that has [`Self::Trying`].
+    pub const TRIAL_VERSION: crate::ProtocolVersion = crate::ProtocolVersion(3);
+
     /// Whether the job has ended in its check, and so has changed nothing.
     pub fn is_refusal(self) -> bool {
-        matches!(self, Self::Refused | Self::Unchecked)
+        matches!(self, Self::Refused | Self::Unchecked | Self::Impossible)
+    }
+
+    /// Whether the owners read the job's source, if it has one.
+    pub fn reads_source(self) -> bool {
+        matches!(self, Self::Trying | Self::Loading)
     }
 }
 
@@ -273,6 +289,20 @@ pub struct RestoreStats {
     pub errors: Vec<String>,
     /// Why some slots have been left empty.
     pub skipped: Vec<String>,
+    /// How far the restore may fill this node.
+    #[serde(default, with = "wire::AddedField::<3>")]
+    pub room: RestoreRoom,
+}
+
+/// Lengths of the lanes of one node, as a restore's bounds on them or as its needs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreRoom {
+    /// All its lanes together.
+    pub total_bytes: u64,
+    /// Its parities together.
+    pub parity_bytes: u64,
+    /// Its longest lane.
+    pub lane_bytes: u64,
 }
 
 /// What an owner has found or done in a closed lane. Each is reported only once it is saved.
@@ -285,4 +315,6 @@ pub enum LaneRestoreState {
     /// The lane has been overwritten with all its keys from the source. If there is none, the lane is
     /// not half written, or in a flush, is empty.
     Loaded,
+    /// A trial has built the lane, and found it to be this long.
+    Built(u32),
 }

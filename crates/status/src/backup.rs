@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ClusterStatus, NodeStatus, format};
 
+/// Begins the error of a restore whose trial has found a node too small.
+pub const KEYS_DO_NOT_FIT: &str = "the keys do not fit";
 /// A backup that is further behind than this gets a warning. It is under 2 s in calm, and a new owner
 /// takes some seconds to copy its lanes.
 const WARNING_LAG: Duration = Duration::from_secs(10);
@@ -201,7 +203,8 @@ impl RestoreStatus {
         };
         let reports = || reports_by_node().map(|(_, report)| report);
         // The fault may be one node's own, such as a missing mount.
-        let errors = Vec::from_iter(reports_by_node().flat_map(|(node, report)| {
+        let trying = reports_by_node().filter(|_| job.obstacle.is_none());
+        let errors = Vec::from_iter(trying.flat_map(|(node, report)| {
             report.errors.iter().map(|error| format!("{error} (at {})", node.address))
         }));
         let sum =
@@ -209,12 +212,10 @@ impl RestoreStatus {
         let slots_of = |lanes: &LaneSet| {
             Vec::from_iter(map.slots.iter().filter(|it| lanes.contains(it.lane)).copied())
         };
-        let suspension = |range| {
-            let slots = format::slots(&[range], 1);
-            format!("slots {slots}: two nodes in turn have failed while restoring them")
-        };
         let suspended = slots_of(&job.suspended.intersection(&job.closed));
-        let suspensions: Vec<_> = suspended.into_iter().map(suspension).collect();
+        let obstacles = Vec::from_iter(
+            suspended.into_iter().map(describe_suspension).chain(job.obstacle.clone()),
+        );
         // A job that has only cancelled lanes left loads nothing, and no command must take it for its own.
         let is_partly_cancelled = !job.is_of_all_lanes && !job.cancelled.is_empty();
         let is_cancelled = is_partly_cancelled && job.to_be_loaded().is_empty();
@@ -237,7 +238,7 @@ impl RestoreStatus {
             loaded_bytes: sum(|it| it.loaded_bytes),
             store_reads: sum(|it| it.store_reads),
             loaded_keys: sum(|it| it.loaded_keys),
-            errors: in_order_of_slots(errors.iter().chain(&suspensions)),
+            errors: in_order_of_slots(errors.iter().chain(&obstacles)),
             skipped: in_order_of_slots(reports().flat_map(|it| &it.skipped)),
         })
     }
@@ -258,6 +259,12 @@ impl RestoreStatus {
                 "A cancelled restore has left slots {} empty. `stripewell restore --cancel` lists them \
                  all, and ends this warning.",
                 format::slots(&self.skipped_slots, 8)
+            ));
+        }
+        if self.phase.is_refusal() {
+            let reason = self.errors.first().map(|it| format!(": {it}")).unwrap_or_default();
+            return Some(format!(
+                "A restore was refused, and has changed nothing{reason}. `stripewell restore --cancel` ends this warning."
             ));
         }
         if self.closed_slots.is_empty() {
@@ -292,6 +299,12 @@ impl RestoreStatus {
         }
         Some(warning)
     }
+}
+
+/// The error of slots whose lane is [suspended](cluster::RestoreJob::suspended).
+pub fn describe_suspension(range: SlotRange) -> String {
+    let slots = format::slots(&[range], 1);
+    format!("slots {slots}: two nodes in turn have failed while restoring them")
 }
 
 /// Sorts the nodes' errors, each of which begins with its slots.

@@ -254,6 +254,7 @@ impl RestoreJob {
             skipped: self.skipped,
             orphaned: self.orphaned,
             suspended: self.suspended,
+            obstacle: None,
         }
     }
 }

@@ -188,6 +188,8 @@ pub enum RestoreScope {
     Unfinished,
     /// Those that the job in the map had restored, and whose loss has been accepted since.
     GivenUp,
+    /// All, whatever they hold, once a trial has shown that all can be loaded and will fit.
+    EverythingAfterTrial,
 }
 
 /// What came of an [`AdminRequest`].

@@ -6,6 +6,7 @@ use cluster::{
 };
 use status::format;
 
+use super::restore_trial::{self, Verdict};
 use super::{MapBuilder, Objection, PlanInput};
 use crate::{LossList, RestoreScope, UnverifiedKeys};
 
@@ -16,12 +17,31 @@ pub(crate) fn begin_restore(
     source: &RestoreSource,
     scope: RestoreScope,
 ) -> Result<(), Objection> {
+    let scope = match (scope, &builder.map.settings.restore) {
+        (RestoreScope::Unfinished, Some(job)) if job.phase.is_refusal() => {
+            return Err("the restore has just been refused: see `stripewell status`"
+                .to_owned()
+                .into());
+        }
+        (RestoreScope::Unfinished, Some(job)) if job.phase == RestorePhase::Trying => {
+            RestoreScope::EverythingAfterTrial
+        }
+        // A trial that fails opens every lane, which it may not do to one that is half written.
+        (RestoreScope::EverythingAfterTrial, Some(job)) if job.is_loading() => {
+            RestoreScope::Everything
+        }
+        _ => scope,
+    };
     check_restore(&builder.map, scope)?;
     let (source, lanes) = (Some(source.clone()), lanes_in_scope(&builder.map, scope));
-    if scope == RestoreScope::EverythingIfEmpty {
-        begin_on_every_lane(builder, id, source, RestorePhase::Checking);
-    } else {
-        begin_loading(builder, (id, source), scope, lanes.iter());
+    match scope {
+        RestoreScope::EverythingIfEmpty => {
+            begin_on_every_lane(builder, id, source, RestorePhase::Checking)
+        }
+        RestoreScope::EverythingAfterTrial => {
+            begin_on_every_lane(builder, id, source, RestorePhase::Trying)
+        }
+        _ => begin_loading(builder, (id, source), scope, lanes.iter()),
     }
     Ok(())
 }
@@ -41,6 +61,10 @@ pub(crate) fn begin_flush(builder: &mut MapBuilder, id: u64) -> Result<(), Objec
 /// Objects to a restore of `scope` that could not begin, or could not finish.
 pub(crate) fn check_restore(map: &ClusterMap, scope: RestoreScope) -> Result<(), Objection> {
     super::import::check_no_import(map)?;
+    let version = RestorePhase::TRIAL_VERSION;
+    if scope == RestoreScope::EverythingAfterTrial && map.settings.cluster_version < version {
+        return Err(format!("the trial of a restore needs cluster version {version}").into());
+    }
     let is_writing =
         |job: &RestoreJob| job.phase != RestorePhase::Checking && !job.closed.is_empty();
     let is_under_way = map.settings.restore.as_ref().is_some_and(is_writing);
@@ -98,9 +122,9 @@ pub(crate) fn check_writable(map: &ClusterMap, lanes: &LaneSet) -> Result<(), Ob
 /// The lanes that a restore closes, besides those that are closed or lost already.
 fn lanes_in_scope(map: &ClusterMap, scope: RestoreScope) -> LaneSet {
     match scope {
-        RestoreScope::Everything | RestoreScope::EverythingIfEmpty => {
-            map.slots.iter().map(|range| range.lane).collect()
-        }
+        RestoreScope::Everything
+        | RestoreScope::EverythingIfEmpty
+        | RestoreScope::EverythingAfterTrial => map.slots.iter().map(|range| range.lane).collect(),
         RestoreScope::GivenUp => {
             map.settings.restore.iter().flat_map(|job| job.given_up.iter()).collect()
         }
@@ -161,7 +185,7 @@ pub(crate) fn note_given_up(builder: &mut MapBuilder, slots: &[SlotRange]) {
 /// Counts the closed lanes whose owners in `before` have failed, and have heirs in this version.
 pub(crate) fn note_failed_restorers(before: &ClusterMap, builder: &mut MapBuilder) {
     let (map, version) = (&builder.map, builder.version());
-    let is_reading = |job: &&RestoreJob| job.is_loading() && job.source.is_some();
+    let is_reading = |job: &&RestoreJob| job.phase.reads_source() && job.source.is_some();
     let job = map.settings.restore.as_ref().filter(is_reading);
     let Some(job) = job.filter(|job| job.began != version) else { return };
     let has_failed = |node| map.members.get(&node).is_none_or(|it| it.state != MemberState::Up);
@@ -198,13 +222,24 @@ pub(crate) fn advance_restore(builder: &mut MapBuilder, input: &PlanInput) {
             job.closed = LaneSet::default();
         }
         // A stripe may stay short of nodes for good, so the restore could not finish.
-        RestorePhase::Checking if job.closed.iter().any(|lane| is_unwritable(&lane)) => {
+        RestorePhase::Checking | RestorePhase::Trying
+            if job.closed.iter().any(|lane| is_unwritable(&lane)) =>
+        {
             job.phase = RestorePhase::Unchecked;
             job.closed = LaneSet::default();
         }
         RestorePhase::Checking if states().all(|it| it == Some(LaneRestoreState::Empty)) => {
             job.phase = RestorePhase::Loading;
         }
+        RestorePhase::Trying => match restore_trial::judge(&job, &reports, &builder.map, input) {
+            Verdict::Pending => {}
+            Verdict::CanFinish => job.phase = RestorePhase::Loading,
+            Verdict::Obstacle(reason) => {
+                job.phase = RestorePhase::Impossible;
+                job.closed = LaneSet::default();
+                job.obstacle = Some(reason);
+            }
+        },
         RestorePhase::Loading | RestorePhase::Flushing
             if states().any(|it| it == Some(LaneRestoreState::Loaded)) =>
         {

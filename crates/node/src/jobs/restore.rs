@@ -6,6 +6,8 @@
 //! The controllers open it once its present owner reports that all of it is saved. Any later owner
 //! of a lane that is still closed simply starts again.
 //!
+//! In a [trial](RestorePhase::Trying), a lane is built in the same way, and only its length is kept.
+//!
 //! A lane's first bytes tell any owner its [`OverwriteStage`]. So a restore that is cancelled empties only
 //! the lanes that are half written, and opens the intact ones even if their stripes can save nothing.
 
@@ -103,8 +105,11 @@ impl RestoreScheduler {
                     data.progress_mut().restore = Some(RestoreStep::Flushing);
                 }
                 Some(job) => {
-                    data.forget_keys(&mut io);
-                    data.forget_backup();
+                    // After a trial, the lane may be opened as it is.
+                    if job.phase != RestorePhase::Trying {
+                        data.forget_keys(&mut io);
+                        data.forget_backup();
+                    }
                     data.progress_mut().restore = Some(match job.source {
                         None => RestoreStep::Inspecting,
                         Some(_) if job.suspended.contains(id) => RestoreStep::Suspended,
@@ -207,7 +212,8 @@ impl RestoreScheduler {
         let (data, _) = table.data_mut(id).expect("it is closed");
         self.is_writing |= request.is_none();
         data.progress_mut().restore = Some(
-            request.map_or_else(|| writing(LoadedLane::default(), data), RestoreStep::Building),
+            request
+                .map_or_else(|| self.step_with(LoadedLane::default(), data), RestoreStep::Building),
         );
     }
 
@@ -225,21 +231,34 @@ impl RestoreScheduler {
             return;
         };
         data.progress_mut().restore = Some(match outcome {
-            StoreOutcome::Loaded(lane) => writing(lane, data),
+            StoreOutcome::Loaded(lane) => self.step_with(lane, data),
             StoreOutcome::Failed(error) => self.fail(error, retry_at),
             // Each attempt would leave a thread behind, so only the operator starts another.
             StoreOutcome::Crashed(cause) => {
                 let error = BackupError::Object("a checkpoint".to_owned(), ObjectFlaw::InvalidLane);
                 let error = error.in_slots(data.superblock().slots().into());
                 match self.skips_damage {
-                    true => {
-                        writing(LoadedLane { skipped: vec![error], ..Default::default() }, data)
-                    }
+                    true => self
+                        .step_with(LoadedLane { skipped: vec![error], ..Default::default() }, data),
                     false => self.fail(format!("{error} ({cause})"), MonoTime(u64::MAX)),
                 }
             }
             _ => unreachable!("a load gives a lane"),
         });
+    }
+
+    /// What follows once a lane has been built.
+    fn step_with(&mut self, lane: LoadedLane, data: &DataLane) -> RestoreStep {
+        if self.phase == RestorePhase::Trying {
+            return self.report(LaneRestoreState::Built(lane.bytes.len() as u32), Vec::new());
+        }
+        RestoreStep::Writing(LaneWrite {
+            lane,
+            written_bytes: 0,
+            is_announced: false,
+            generation: data.generation(),
+            refused_since: None,
+        })
     }
 
     /// Takes the next step of a lane's write, unless another lane has had this turn's.
@@ -368,6 +387,7 @@ impl RestoreScheduler {
             loaded_keys,
             errors,
             skipped: self.skipped.clone(),
+            room: table.reservations().restore_room(),
         }
     }
 }
@@ -456,14 +476,4 @@ fn building_limits(table: &LaneTable) -> (usize, u32) {
 
 fn retry_delay(table: &LaneTable) -> Duration {
     table.limits().backup_interval * INTERVALS_PER_RETRY
-}
-
-fn writing(lane: LoadedLane, data: &DataLane) -> RestoreStep {
-    RestoreStep::Writing(LaneWrite {
-        lane,
-        written_bytes: 0,
-        is_announced: false,
-        generation: data.generation(),
-        refused_since: None,
-    })
 }

@@ -1,7 +1,7 @@
 //! The memory that lanes have set aside to grow into. A write runs only in room that its lane and
 //! every follower have reserved, so no follower has to refuse a delta.
 
-use cluster::{ClusterMap, LaneId, LaneSet};
+use cluster::{ClusterMap, LaneId, LaneSet, RestoreRoom};
 
 use crate::memory::limits::GrowthLimits;
 
@@ -21,6 +21,8 @@ pub struct MemoryReservations {
     parity_bytes: u64,
     /// The part of the total that will soon be freed. It counts against no limit but the node's room.
     transient_bytes: u64,
+    /// The part of the total that the state directory's files take beyond their lanes, and will not free soon.
+    file_overhead_bytes: u64,
     /// How far the total may grow in the state directory's file system.
     file_limit_bytes: u64,
     /// All the room that the node has for lanes. The limits keep a part of it for those that it may inherit.
@@ -36,6 +38,7 @@ impl MemoryReservations {
             first_parities: Vec::new(),
             parity_bytes: 0,
             transient_bytes: 0,
+            file_overhead_bytes: 0,
             file_limit_bytes: u64::MAX,
             room_bytes: u64::MAX,
         }
@@ -81,6 +84,14 @@ impl MemoryReservations {
 
     pub fn restore_limits(&self) -> GrowthLimits {
         self.restoring.1
+    }
+
+    /// How long the lanes could be if all of them were restored.
+    pub fn restore_room(&self) -> RestoreRoom {
+        let GrowthLimits { total_bytes, lane_bytes, parity_bytes } = self.restore_limits();
+        let total_bytes =
+            total_bytes.min(self.file_limit_bytes).saturating_sub(self.file_overhead_bytes);
+        RestoreRoom { total_bytes, parity_bytes, lane_bytes }
     }
 
     /// How long one lane may grow, if memory is bounded.
@@ -130,6 +141,7 @@ impl MemoryReservations {
     pub fn recount(&mut self, lanes: impl Iterator<Item = (LaneId, u64)>) {
         (self.total_bytes, self.transient_bytes) = (0, 0);
         self.parity_bytes = 0;
+        self.file_overhead_bytes = 0;
         lanes.for_each(|(lane, bytes)| self.add(lane, bytes));
     }
 
@@ -147,6 +159,7 @@ impl MemoryReservations {
         let uncounted_bytes = file_bytes.saturating_sub(self.total_bytes);
         self.total_bytes += uncounted_bytes;
         self.transient_bytes += transient_bytes.min(uncounted_bytes);
+        self.file_overhead_bytes += uncounted_bytes.saturating_sub(transient_bytes);
     }
 
     fn add(&mut self, lane: LaneId, bytes: u64) {

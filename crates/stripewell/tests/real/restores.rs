@@ -1,6 +1,7 @@
 //! Restores into real clusters: after a mistake or a loss, through faults, and from damaged backups.
 
 mod flushes;
+mod trials;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -13,7 +14,6 @@ use backup::{BackupKeys, BackupSurvey, KeyPiece, KeySource, MemoryStore, SlotSpa
 use cluster::SlotRange;
 use redis::cmd;
 use status::{ClusterStatus, Health};
-use testkit::known_bug::{self, Outcome};
 use testkit::program::CapturedRun;
 use testkit::{ClusterPlan, ProcessId, S3Server, TEST_TIMEOUT, TestCluster, wait_for};
 
@@ -142,7 +142,11 @@ fn a_restore_that_is_run_again_never_moves_on_past_the_mistake() {
         let part = files_in(Path::new(&url)).into_iter().find(is_first_part).context("no part")?;
         let hidden = dir.path().join("part");
         fs::rename(&part, &hidden)?;
-        expect_refusal(&cluster, &["restore", "--replace", "--until", &until], "is missing")?;
+        expect_refusal(
+            &cluster,
+            &["restore", "--replace", "--skip-trial", "--until", &until],
+            "is missing",
+        )?;
         let again = ["restore", "--replace", "--until", "0s ago"];
         expect_refusal(&cluster, &again, "an earlier moment is unfinished")?;
 
@@ -171,6 +175,8 @@ fn while_hidden<T>(url: &str, pattern: &str, work: impl FnOnce() -> Result<T>) -
 /// Runs a restore whose command fails, since the first lane's pages are hidden meanwhile, and waits
 /// until the nodes have finished it by themselves. Returns what the command has printed.
 fn interrupt(cluster: &TestCluster, url: &str, words: &[&str]) -> Result<String> {
+    let skip_trial = words.contains(&"--replace").then_some("--skip-trial");
+    let words = &[words, skip_trial.as_slice()].concat();
     let printed =
         while_hidden(url, "/pages/00000-", || expect_refusal(cluster, words, "is missing"))?;
     await_status(cluster, "the restore to finish", |status| {
@@ -274,7 +280,11 @@ fn a_restore_of_lost_slots_overwrites_none_that_a_cancelled_one_has_left_closed(
     let (_dir, url) = backup_dir();
     let (mut cluster, until) = spoilt_cluster(&url)?;
     let lost = while_hidden(&url, "/pages/", || {
-        expect_refusal(&cluster, &["restore", "--until", &until, "--replace"], "is missing")?;
+        expect_refusal(
+            &cluster,
+            &["restore", "--until", &until, "--replace", "--skip-trial"],
+            "is missing",
+        )?;
         let lost = lose_first_lane(&mut cluster)?;
         expect_refusal(&cluster, &["restore", "--cancel", "--stall-timeout", "1"], "no progress")?;
         Ok(lost)
@@ -290,7 +300,11 @@ fn a_restore_of_every_slot_does_not_go_on_with_one_that_is_partly_cancelled() ->
     let (_dir, url) = backup_dir();
     let (mut cluster, until) = spoilt_cluster(&url)?;
     let lost = while_hidden(&url, "/pages/", || {
-        expect_refusal(&cluster, &["restore", "--until", &until, "--replace"], "is missing")?;
+        expect_refusal(
+            &cluster,
+            &["restore", "--until", &until, "--replace", "--skip-trial"],
+            "is missing",
+        )?;
         let lost = lose_first_lane(&mut cluster)?;
         expect_refusal(&cluster, &["restore", "--cancel", "--stall-timeout", "1"], "no progress")?;
         expect_refusal(&cluster, &["restore", "--lost", "--until", &until], "is missing")?;
@@ -509,7 +523,11 @@ fn a_damaged_object_is_an_error_that_names_its_slots_and_the_rest_can_be_restore
         ensure!(printed.contains("left empty:\n    slots 0-") && !first_exists()?, printed);
         oracle.check_key(last)?;
 
-        expect_refusal(&cluster, &["restore", "--from", &url, "--replace"], "is truncated")?;
+        expect_refusal(
+            &cluster,
+            &["restore", "--from", &url, "--replace", "--skip-trial"],
+            "is truncated",
+        )?;
         fs::write(&part, sound)?;
         cluster.run(&restore)?;
         oracle.check()
@@ -657,40 +675,14 @@ fn a_cancelled_restore_names_the_slots_that_it_had_replaced() -> Result<()> {
     let (_dir, url) = backup_dir();
     let (cluster, until) = spoilt_cluster(&url)?;
     let printed = while_hidden(&url, "/pages/00000-", || {
-        expect_refusal(&cluster, &["restore", "--until", &until, "--replace"], "is missing")?;
+        expect_refusal(
+            &cluster,
+            &["restore", "--until", &until, "--replace", "--skip-trial"],
+            "is missing",
+        )?;
         cluster.run(&["restore", "--cancel"])
     })?;
     let named = printed.split_once("and stay so: ").and_then(|it| it.1.split_once("-16383"));
     let first: u16 = named.with_context(|| printed.clone())?.0.parse()?;
     expect_all(&cluster, |slot| Some(if slot >= first { "good" } else { "mistake" }))
-}
-
-#[test]
-fn known_bug_a_backup_that_does_not_fit_costs_the_keys_that_it_began_to_replace() -> Result<()> {
-    known_bug::expect_failure(|| {
-        let (_dir, url) = backup_dir();
-        let source = start(plan(3, (2, 1), &["--backup", &url]));
-        let mut client = client_of(&source);
-        for number in 0..1900 {
-            let key = number.to_string();
-            ask::<()>(&mut client, &key, cmd("SET").arg(&key).arg(noise(number, 50_000)))?;
-        }
-        source.run(&["backup", "--stall-timeout", "120"])?;
-        drop(source);
-
-        let node_flags = vec!["--memory".into(), "64MiB".into()];
-        let small = start(ClusterPlan {
-            node_flags,
-            controller_flags: vec!["--stripes".into(), "6".into()],
-            ..plan(4, (2, 1), &[])
-        });
-        set_all(&small, "present")?;
-        expect_refusal(
-            &small,
-            &["restore", "--from", &url, "--replace", "--stall-timeout", "20"],
-            "",
-        )?;
-        let printed = small.run(&["restore", "--cancel"])?;
-        Ok(if printed.contains("left empty") { Outcome::Shown(printed) } else { Outcome::Held })
-    })
 }
