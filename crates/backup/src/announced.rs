@@ -9,7 +9,7 @@ use cluster::RestoreSource;
 use crate::catalog::ChosenCheckpoint;
 use crate::plan::EntryCache;
 use crate::reader::BackupReader;
-use crate::{BackupError, CheckpointName, SlotSpan};
+use crate::{BackupError, CheckpointName, ObjectFlaw, SlotSpan};
 
 /// Returns the `checkpoint` of `slots`, which is one of those `chosen`, if its log reaches the announced moment.
 pub(crate) fn check_announced(
@@ -38,6 +38,22 @@ pub(crate) fn check_announced(
     })
 }
 
+/// What an `error` means that was met in a lane's pages or log. The command has listed all those objects, so it
+/// knows which are missing. It has not read them, so it knows of no other damage.
+pub(crate) fn judge_lane_error(
+    source: &RestoreSource,
+    chosen: &[ChosenCheckpoint],
+    slots: SlotSpan,
+    error: BackupError,
+) -> BackupError {
+    let is_missing = matches!(error, BackupError::Object(_, ObjectFlaw::Missing));
+    if is_missing && source.damaged_slots.is_some() && !is_known_damage(source, chosen, slots) {
+        BackupError::OtherView(error.into())
+    } else {
+        error
+    }
+}
+
 fn is_known_damage(source: &RestoreSource, chosen: &[ChosenCheckpoint], slots: SlotSpan) -> bool {
     match &source.damaged_slots {
         Some(damaged) => {
@@ -50,7 +66,7 @@ fn is_known_damage(source: &RestoreSource, chosen: &[ChosenCheckpoint], slots: S
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use cluster::{ClusterId, HashSlot, MapVersion, NodeId};
     use stripe::Geometry;
 
@@ -60,17 +76,27 @@ mod tests {
         NewObject, ObjectStore, SegmentName,
     };
 
-    const CLUSTER: ClusterId = ClusterId(1);
+    pub const CLUSTER: ClusterId = ClusterId(1);
     const LOW: SlotSpan = SlotSpan { first: 0, last: 99 };
-    const HIGH: SlotSpan = SlotSpan { first: 100, last: 199 };
+    pub const HIGH: SlotSpan = SlotSpan { first: 100, last: 199 };
 
     /// A backup of empty lanes, each of which is complete up to its own moment.
     fn store_with(lanes: &[(SlotSpan, u64)]) -> MemoryStore {
+        store_of_version(1, lanes)
+    }
+
+    pub fn without_pages(store: MemoryStore) -> MemoryStore {
+        store.objects.borrow_mut().retain(|name, _| !name.contains("/pages/"));
+        store
+    }
+
+    /// The same as [`store_with`], by owners that began in this version of the map.
+    pub fn store_of_version(version: u64, lanes: &[(SlotSpan, u64)]) -> MemoryStore {
         let store = MemoryStore::default();
         let put = |it: NewObject| store.put(it.name(), it.encode()).unwrap();
         for (node, &(slots, complete_at_us)) in (1..).zip(lanes) {
-            let log = LogName { node: NodeId(node), began: MapVersion(1) };
-            let rank = CheckpointRank { generation: 1, version: MapVersion(1), number: 0 };
+            let log = LogName { node: NodeId(node), began: MapVersion(version) };
+            let rank = CheckpointRank { generation: 1, version: MapVersion(version), number: 0 };
             let name = CheckpointName { slots, rank, log, first_segment: 0 };
             let manifest = Manifest { chain: 0, place: 0, parts: 1, last_segment: 0 };
             put(NewObject::manifest(name.manifest(CLUSTER, 1), manifest));
@@ -112,6 +138,21 @@ mod tests {
         assert_eq!(read(&store, announced(500)), other_view(BackupError::Behind));
         assert_eq!(read(&store, skipping(Some(&[]))), other_view(BackupError::Behind));
         assert_eq!(read(&store, skipping(Some(&[HIGH]))), Ok(1));
+    }
+
+    #[test]
+    fn missing_pages_are_skipped_only_if_the_command_has_missed_them_too() {
+        let (whole, partial) =
+            (store_with(&[(HIGH, 500)]), without_pages(store_with(&[(HIGH, 500)])));
+        let after_survey_of = |store: &MemoryStore| {
+            let errors = crate::BackupSurvey::read(store, CLUSTER)
+                .unwrap()
+                .missing_parts(&[HIGH], None)
+                .unwrap();
+            skipping(Some(&Vec::from_iter(errors.into_iter().flat_map(|it| it.slots))))
+        };
+        assert_eq!(read(&partial, after_survey_of(&partial)), Ok(1));
+        assert!(matches!(read(&partial, after_survey_of(&whole)), Err(BackupError::OtherView(_))));
     }
 
     #[test]

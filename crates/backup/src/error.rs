@@ -30,6 +30,11 @@ pub enum BackupError {
     /// The log ends before the moment that the operator was told.
     #[error("their log ends before the moment that was announced")]
     Behind,
+    /// A running cluster prunes each checkpoint before the reader has finished with it.
+    #[error(
+        "the cluster replaces their checkpoints faster than they can be read: raise --backup-log-retention"
+    )]
+    Outrun,
     /// The reader lacks what the operator's command has just found, so the two do not see the same objects.
     #[error(
         "{STORE_FAILED}: it does not show what the command found in it, since {0}. Check that the \

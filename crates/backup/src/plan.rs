@@ -121,6 +121,35 @@ impl<'a> BackupSurvey<'a> {
         Ok(RestorePlan { errors: SlotsError::merge(errors), ..plan })
     }
 
+    /// The slots whose checkpoints lack some part. This takes a listing for each lane, so [`Self::plan`] leaves it out.
+    pub fn missing_parts(
+        &self,
+        slots: &[SlotSpan],
+        until_us: Option<u64>,
+    ) -> Result<Vec<SlotsError>, BackupError> {
+        let (all, cluster) = (self.catalog.choose_for_restore(until_us)?, self.reader.cluster);
+        let chosen = slots.iter().flat_map(|&it| catalog::overlapping(&all, it));
+        let chosen = Vec::from_iter(chosen.filter_map(|it| Some((it.slots, it.checkpoint?))));
+        let mut errors = Vec::new();
+        for batch in chosen.chunks(REQUESTS_AT_ONCE) {
+            let checkpoints = Vec::from_iter(batch.iter().map(|&(_, checkpoint)| checkpoint));
+            let folders =
+                checkpoints.iter().map(|(name, _)| (name.parts_folder(cluster), String::new()));
+            let listings = self.reader.store.list(&Vec::from_iter(folders))?;
+            let found = self.reader.manifests(&checkpoints)?.into_iter().zip(listings);
+            for (&(slots, (name, _)), (manifest, listed)) in batch.iter().zip(found) {
+                // The plan reports a manifest that cannot be read.
+                let Ok(manifest) = manifest else { continue };
+                let listed = BTreeSet::from_iter(listed.into_iter().map(|it| it.name));
+                let mut parts = (0..manifest.parts).map(|number| name.part(cluster, number));
+                let missing = parts.find(|part| !listed.contains(part));
+                errors
+                    .extend(missing.map(|part| flawed(&part, ObjectFlaw::Missing).in_slots(slots)));
+            }
+        }
+        Ok(errors)
+    }
+
     /// Finds the manifests that a log says were stored, and that would be chosen, but are gone.
     /// Without this check their slots would quietly go back to an earlier owner's chain.
     fn lost_manifests(

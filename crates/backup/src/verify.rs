@@ -5,10 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use cluster::ClusterId;
 use stripe::{Geometry, LaneImage};
 
+use crate::catalog::overlapping;
 use crate::load::{VisitedLane, visit_keys};
 use crate::reader::BackupReader;
 use crate::segment_index::SegmentIndexCache;
-use crate::{Catalog, CheckpointName, KeyPiece, ObjectStore, SlotSpan, SlotsError};
+use crate::{BackupError, Catalog, CheckpointName, KeyPiece, ObjectStore, SlotSpan, SlotsError};
+
+/// How many times in a row a checkpoint may be pruned while it is being read.
+const MAX_SUCCESSORS: u32 = 8;
 
 /// One checkpoint, with its log as far as its last restore point, or else the next checkpoint of its slots.
 #[derive(Clone, Debug)]
@@ -75,7 +79,16 @@ impl VerifyStep {
         store: &dyn ObjectStore,
         geometry: Geometry,
     ) -> Result<VerifiedLanes, SlotsError> {
-        let Self { cluster, checkpoint: checkpoint @ (name, taken_at_us), until_us, .. } = self;
+        self.run_within(store, geometry, MAX_SUCCESSORS)
+    }
+
+    fn run_within(
+        self,
+        store: &dyn ObjectStore,
+        geometry: Geometry,
+        successors: u32,
+    ) -> Result<VerifiedLanes, SlotsError> {
+        let Self { cluster, checkpoint: checkpoint @ (name, _), until_us, .. } = self;
         let reader = BackupReader { store, cluster };
         let outcome = reader.with_lane(
             checkpoint,
@@ -105,27 +118,75 @@ impl VerifyStep {
                 })
             },
         );
-        match outcome {
-            Ok(verified) => Ok(verified),
-            // A running cluster may have removed the checkpoint meanwhile, for its age.
-            Err(_) if store.contains(&name.manifest(cluster, taken_at_us)) == Ok(false) => {
-                Ok(VerifiedLanes::default())
-            }
-            Err(error) => match self.new_point_us(store) {
-                Some(point_us) => Self { until_us: Some(point_us), ..self }.run(store, geometry),
-                None => Err(error.in_slots(name.slots)),
-            },
+        let error = match outcome {
+            Ok(verified) => return Ok(verified),
+            Err(error) => error.in_slots(name.slots),
+        };
+        let catalog = Catalog::read(store, cluster).ok();
+        let Some(steps) = catalog.and_then(|it| self.replacements_in(&it)) else {
+            return Err(error);
+        };
+        let Some(successors) = successors.checked_sub(1) else {
+            return Err(BackupError::Outrun.in_slots(name.slots));
+        };
+        steps.into_iter().try_fold(VerifiedLanes::default(), |mut verified, step| {
+            verified.add(step.run_within(store, geometry, successors)?);
+            Ok(verified)
+        })
+    }
+
+    /// The steps that take this one's place if a running cluster has pruned its objects meanwhile, as a later
+    /// `catalog` shows. Objects that are gone and have no successors were not pruned.
+    fn replacements_in(&self, catalog: &Catalog) -> Option<Vec<Self>> {
+        let name = self.checkpoint.0;
+        let mut steps = Vec::new();
+        if catalog.checkpoints.contains(&self.checkpoint) {
+            let point_us = catalog.kept_for_points().get(&name).copied();
+            let until_us = Some(point_us.filter(|&it| Some(it) != self.until_us)?);
+            steps.push(Self { until_us, current_slots: Vec::new(), ..*self });
         }
+        let latest = catalog.choose(None);
+        for chosen in overlapping(&latest, name.slots) {
+            let checkpoint = chosen.checkpoint.filter(|it| it.0.rank > name.rank)?;
+            let shared = self.current_slots.iter().filter_map(|it| it.intersection(chosen.slots));
+            let current_slots = Vec::from_iter(shared);
+            if !current_slots.is_empty() {
+                steps.push(Self { checkpoint, until_us: None, current_slots, ..*self });
+            }
+        }
+        Some(steps)
     }
 
     fn is_current(&self, key: &[u8]) -> bool {
         let slot = commands::slot_of(key).0.into();
         self.current_slots.iter().any(|span| span.indexes().contains(&slot))
     }
+}
 
-    /// The restore point that a running cluster has cut this checkpoint's log down to meanwhile.
-    fn new_point_us(&self, store: &dyn ObjectStore) -> Option<u64> {
-        let for_points = Catalog::read(store, self.cluster).ok()?.kept_for_points();
-        for_points.get(&self.checkpoint.0).copied().filter(|&it| Some(it) != self.until_us)
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryStore;
+    use crate::announced::tests::{CLUSTER, HIGH, store_of_version, without_pages};
+
+    /// Verifies the steps of a backup, which has turned into `later` before they run.
+    fn verify(later: &MemoryStore) -> Result<(), SlotsError> {
+        let catalog = Catalog::read(&store_of_version(2, &[(HIGH, 500)]), CLUSTER).unwrap();
+        verify_steps(&catalog)
+            .into_iter()
+            .try_for_each(|step| step.run(later, Geometry::REAL).map(drop))
+    }
+
+    #[test]
+    fn a_checkpoint_that_is_pruned_meanwhile_has_its_successor_read_in_its_place() {
+        let later = store_of_version(3, &[(HIGH, 600)]);
+        assert_eq!(verify(&later), Ok(()));
+        assert!(verify(&without_pages(later)).is_err());
+    }
+
+    #[test]
+    fn a_checkpoint_that_vanishes_with_no_successor_is_an_error() {
+        assert!(verify(&MemoryStore::default()).is_err());
+        assert!(verify(&store_of_version(1, &[(HIGH, 400)])).is_err());
     }
 }

@@ -34,7 +34,13 @@ enum BackupTarget {
 impl BackupArgs {
     /// What to put in the map. A directory is created here, and never by a node, where
     /// its absence may mean that a shared file system is not mounted.
-    pub(crate) fn config(&self) -> BackupConfig {
+    pub(crate) fn config(&self) -> anyhow::Result<BackupConfig> {
+        anyhow::ensure!(
+            self.backup_log_retention
+                .zip(self.backup_retention)
+                .is_none_or(|(log, all)| log <= all),
+            "--backup-log-retention cannot be longer than --backup-retention: change one, or leave one out"
+        );
         if let Some(BackupTarget::Url(StoreUrl::Directory(path))) = self.backup.clone() {
             // Failovers must not wait for a mount that hangs.
             std::thread::spawn(move || {
@@ -47,11 +53,11 @@ impl BackupArgs {
             BackupTarget::Off => controller::BackupTarget::Off,
             BackupTarget::Url(url) => controller::BackupTarget::Url(url.to_string()),
         });
-        BackupConfig {
+        Ok(BackupConfig {
             target,
             retention_s: self.backup_retention.map(|it| it.as_secs()),
             log_retention_s: self.backup_log_retention.map(|it| it.as_secs()),
-        }
+        })
     }
 
     /// The same flags, for a controller's command line.

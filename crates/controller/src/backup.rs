@@ -5,13 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cluster::{
-    BackupSettings, BackupStats, ClusterMap, LaneId, MapVersion, MemberState, MonoTime, NodeId,
-    StripeId,
+    BackupSettings, BackupStats, ClusterMap, ClusterSettings, LaneId, MapVersion, MemberState,
+    MonoTime, NodeId, ProtocolVersion, StripeId,
 };
 use status::LaneBackupProgress;
 
 /// Nodes report about this often. A backup is taken to keep up for that long after a report.
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+const DEFAULT_RETENTIONS_S: (u64, u64) =
+    (BackupSettings::DEFAULT_RETENTION.as_secs(), BackupSettings::DEFAULT_LOG_RETENTION.as_secs());
 
 /// What a controller was told about backups when it was started. Whatever it was not told stays as the map has it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -34,26 +36,36 @@ pub enum BackupTarget {
 }
 
 impl BackupConfig {
-    /// The settings that a map should have, if it has `current` and is to get this `version`.
-    pub(crate) fn settings(
-        &self,
-        current: Option<&BackupSettings>,
-        version: MapVersion,
-    ) -> Option<BackupSettings> {
+    /// Changes the `settings` of a map that is to get this `version`.
+    pub(crate) fn apply(&self, settings: &mut ClusterSettings, version: MapVersion) {
+        let current = settings.backup.take();
+        let stored = current.as_ref().map(|it| (it.retention_s, it.log_retention_s));
+        let stored = stored.or(settings.idle_retentions_s.take()).unwrap_or(DEFAULT_RETENTIONS_S);
+        // The log is never kept longer than the rest. So a setting that was left out gives way to one that is given.
+        let retention_s =
+            self.retention_s.unwrap_or(stored.0.max(self.log_retention_s.unwrap_or(0)));
+        let log_retention_s = self.log_retention_s.unwrap_or(stored.1).min(retention_s);
         let url = match &self.target {
-            Some(BackupTarget::Off) => return None,
-            Some(BackupTarget::Url(url)) => url.clone(),
-            None => current?.url.clone(),
+            Some(BackupTarget::Off) => None,
+            Some(BackupTarget::Url(url)) => Some(url.clone()),
+            None => current.as_ref().map(|it| it.url.clone()),
         };
-        let began = current.filter(|it| it.url == url).map_or(version, |it| it.began);
-        let retention_s = self.retention_s.or(current.map(|it| it.retention_s));
-        let retention_s = retention_s.unwrap_or(BackupSettings::DEFAULT_RETENTION.as_secs());
-        let log_retention_s = self.log_retention_s.or(current.map(|it| it.log_retention_s));
-        let log_retention_s = log_retention_s
-            .unwrap_or(BackupSettings::DEFAULT_LOG_RETENTION.as_secs())
-            .min(retention_s);
+        let Some(url) = url else {
+            let can_be_stored = settings.cluster_version >= ProtocolVersion(3);
+            settings.idle_retentions_s = Some((retention_s, log_retention_s))
+                .filter(|&it| can_be_stored && it != DEFAULT_RETENTIONS_S);
+            return;
+        };
+        let began = current.as_ref().filter(|it| it.url == url).map_or(version, |it| it.began);
         let round = current.map_or(0, |it| it.round);
-        Some(BackupSettings { url, began, retention_s, log_retention_s, round })
+        settings.backup = Some(BackupSettings { url, began, retention_s, log_retention_s, round });
+    }
+
+    /// Whether `map` has all that the controller was told.
+    pub(crate) fn is_in(&self, map: &ClusterMap) -> bool {
+        let mut settings = map.settings.clone();
+        self.apply(&mut settings, map.version());
+        settings == map.settings
     }
 }
 

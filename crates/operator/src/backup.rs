@@ -176,7 +176,7 @@ fn examine(
     let earliest =
         earliest_us.map(|it| if points.is_empty() { it } else { *from_us }).map(format_time);
 
-    let mut lines = vec![format!("Cluster {cluster}")];
+    let mut lines = vec![format!("Cluster {cluster}"), format!("  Store     {}", source.url)];
     lines.extend(describe_moments(&plan).map(|moments| format!("  Latest    {moments}")));
     lines.extend(earliest.iter().map(|time| format!("  Earliest  {time}, with --until")));
     let labels = ["Points"].into_iter().chain(std::iter::repeat(""));

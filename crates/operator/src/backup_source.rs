@@ -16,7 +16,7 @@ const DOUBT_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// An open store, which may hold the backups of several clusters.
 pub struct BackupSource {
-    url: StoreUrl,
+    pub url: StoreUrl,
     pub store: BackupStore,
 }
 

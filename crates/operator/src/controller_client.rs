@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, anyhow, bail, ensure};
 use auth::{self, BoxedStream, Credentials};
 use controller::{AdminReply, AdminRequest};
 use runtime::frames::FramedStream;
@@ -20,7 +20,16 @@ const ADMIN_REPLY_TIMEOUT: Duration = Duration::from_secs(20);
 pub struct ControllerClient {
     controllers: Vec<String>,
     credentials: Credentials,
+    named_node: Option<NamedNode>,
     conn: Option<AdminConn>,
+}
+
+/// The node by which the operator has named the cluster. An address that it gives for a controller may lead to
+/// another cluster from this machine, as through a tunnel, so only the cluster's id counts.
+#[derive(Clone)]
+struct NamedNode {
+    address: String,
+    cluster: String,
 }
 
 struct AdminConn {
@@ -44,17 +53,20 @@ impl TargetArgs {
             })?,
             None => self.controller.clone(),
         };
-        let mut client = ControllerClient::new(controllers, credentials);
-        if let Some(at) = self.at.as_deref().filter(|_| !self.controller.is_empty()) {
-            client.check_has_node(at).await?;
-        }
-        Ok(client)
+        // A node that does not answer proves nothing, and must not stop a command in a disaster.
+        let named_node = match self.node() {
+            Some(at) => node_client::cluster(at, &credentials)
+                .await
+                .map(|cluster| NamedNode { address: at.to_owned(), cluster }),
+            None => None,
+        };
+        Ok(ControllerClient { named_node, ..ControllerClient::new(controllers, credentials) })
     }
 }
 
 impl ControllerClient {
     pub fn new(controllers: Vec<String>, credentials: Credentials) -> Self {
-        Self { controllers, credentials, conn: None }
+        Self { controllers, credentials, named_node: None, conn: None }
     }
 
     pub fn credentials(&self) -> &Credentials {
@@ -77,27 +89,6 @@ impl ControllerClient {
         let (conn, status) = self.connect_to_best().await?;
         self.conn = Some(conn);
         Ok(status)
-    }
-
-    /// Fails if the node at `at` proves to be of another cluster. A node or a controller that does not answer proves
-    /// nothing, and must not stop a command in a disaster.
-    async fn check_has_node(&mut self, at: &str) -> anyhow::Result<()> {
-        let Ok(controllers) = node_client::controllers(at, &self.credentials).await else {
-            return Ok(());
-        };
-        if controllers.iter().any(|it| self.controllers.contains(it)) {
-            return Ok(());
-        }
-        let mut of_node = Self::new(controllers, self.credentials.clone());
-        let (named, other) = tokio::join!(self.status(), of_node.status());
-        let cluster_of = |status: anyhow::Result<ClusterStatus>| status.ok()?.cluster;
-        match cluster_of(named).zip(cluster_of(other)) {
-            Some((named, other)) if named != other => bail!(
-                "nothing was changed, because --controller names cluster {named}, and the node at \
-                 {at} is of cluster {other}: give only one of --at and --controller"
-            ),
-            _ => Ok(()),
-        }
     }
 
     /// Those of `addresses` at which a node answers that shows no sign of having joined, in order.
@@ -151,21 +142,37 @@ impl ControllerClient {
     /// Sends a request to every controller that answers, and ignores the replies.
     pub async fn tell_all(&self, request: AdminRequest) {
         let calls = self.controllers.iter().cloned().map(|address| {
-            let (credentials, request) = (self.credentials.clone(), request.clone());
-            timeout(STATUS_TIMEOUT, async move {
-                let frames = auth::connect(&address, &credentials).await?;
-                AdminConn { address, frames }.request(&request).await
-            })
+            let (connecting, request) = (self.connect(address), request.clone());
+            timeout(STATUS_TIMEOUT, async move { connecting.await?.0.request(&request).await })
         });
         JoinSet::from_iter(calls).join_all().await;
     }
 
+    /// Connects to one controller, unless it is of another cluster than the named node.
+    fn connect(
+        &self,
+        address: String,
+    ) -> impl Future<Output = anyhow::Result<(AdminConn, ClusterStatus)>> + use<> {
+        let (credentials, named_node) = (self.credentials.clone(), self.named_node.clone());
+        async move {
+            let (conn, status) = AdminConn::connect(address, credentials).await?;
+            if let (Some(node), Some(cluster)) = (&named_node, &status.cluster) {
+                ensure!(
+                    node.cluster == *cluster,
+                    "from here, {} is a controller of cluster {cluster}, and the node at {} is of cluster {}: \
+                     give only one of --at and --controller, with an address of the cluster that you mean",
+                    conn.address,
+                    node.address,
+                    node.cluster
+                );
+            }
+            Ok((conn, status))
+        }
+    }
+
     /// Connects to every controller at once, so that a frozen one costs no time.
     async fn connect_to_best(&self) -> anyhow::Result<(AdminConn, ClusterStatus)> {
-        let calls = self
-            .controllers
-            .iter()
-            .map(|it| AdminConn::connect(it.clone(), self.credentials.clone()));
+        let calls = self.controllers.iter().map(|it| self.connect(it.clone()));
         let mut calls: JoinSet<_> = calls.collect();
         let (mut doubtful, mut failures) = (Vec::new(), Vec::new());
         while let Some(call) = calls.join_next().await {

@@ -38,6 +38,13 @@ pub async fn run(args: FlushArgs) -> anyhow::Result<ExitCode> {
     if args.cancel {
         return cancel(&mut client, &status).await;
     }
+    let lagging = status.backup.as_ref().filter(|it| it.is_in_trouble() || it.uncopied_lanes > 0);
+    if let Some(backup) = lagging {
+        print_line(format!(
+            "The backup is {}. After a flush, no restore can bring back the writes that it lacks.",
+            backup.describe_lag()
+        ));
+    }
     if !args.yes {
         client.request(AdminRequest::CheckRestore(RestoreScope::Everything)).await?;
         bail!(
@@ -56,9 +63,9 @@ pub async fn run(args: FlushArgs) -> anyhow::Result<ExitCode> {
         let url = backup::finish_round(&mut client, args.wait).await.context(
             "the keys are deleted, but a restore could bring them back until `stripewell backup` succeeds",
         )?;
-        print_line(format!(
-            "The backup in {url} has the flush. `stripewell restore --until` can undo it."
-        ));
+        let undoing =
+            if lagging.is_none() { " `stripewell restore --until` can undo it." } else { "" };
+        print_line(format!("The backup in {url} has the flush.{undoing}"));
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -221,6 +221,7 @@ impl ClusterSettings {
             scrub_round: self.scrub_round,
             unverified_stripes: BTreeSet::new(),
             rebuilds_lost_racks: false,
+            idle_retentions_s: None,
             reshape: None,
             cluster_version: CONVERTED.newest,
             compression: self.compression,

@@ -47,6 +47,14 @@ const SUBCOMMANDS: &[CommandSpec] = &[
     )
     .with_difference(OWN_COMMAND_NOTE),
     node(
+        "stripewell|cluster",
+        2,
+        &[NoAuth],
+        cluster_id,
+        "Returns the cluster's id, even before `AUTH`.",
+    )
+    .with_difference(OWN_COMMAND_NOTE),
+    node(
         "stripewell|status",
         2,
         &[],
@@ -77,6 +85,12 @@ const SUBCOMMANDS: &[CommandSpec] = &[
 
 fn controllers(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
     context.reply.bulks(context.host.controllers());
+    Ok(())
+}
+
+fn cluster_id(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
+    let id = context.host.map().ok_or(NOT_FORMED)?.cluster;
+    context.reply.bulk(id.to_string());
     Ok(())
 }
 

@@ -11,7 +11,7 @@ fn locked() -> TestClients {
 #[test]
 fn without_the_password_only_no_auth_commands_run() {
     let names = TestClients::new().ask("command list").replace(['[', ']'], "");
-    let open = ["auth", "hello", "quit", "reset", "stripewell|controllers"];
+    let open = ["auth", "hello", "quit", "reset", "stripewell|cluster", "stripewell|controllers"];
     for name in names.split(' ').filter(|name| !open.contains(name)) {
         let with = |words| locked().ask(&(name.replace('|', " ") + &" 1".repeat(words)));
         let replies: Vec<_> = (0..5).map(with).collect();

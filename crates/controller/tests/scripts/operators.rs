@@ -17,12 +17,17 @@ fn each_setting_of_the_backup_changes_if_it_is_given_and_stays_if_it_is_not() {
         ((None, None, Some(90_000)), ("a", 600_000, 90_000)),
         ((url("a"), None, None), ("a", 600_000, 90_000)),
         ((url("b"), None, None), ("b", 600_000, 90_000)),
+        ((None, None, Some(700_000)), ("b", 700_000, 700_000)),
+        ((Some(BackupTarget::Off), None, None), ("", 0, 0)),
+        ((url("b"), None, None), ("b", 700_000, 700_000)),
+        ((None, Some(500), None), ("b", 500, 500)),
     ] {
         cluster.backup_config = Some(BackupConfig { target, retention_s, log_retention_s });
         cluster.restart_controllers();
         cluster.run(ms(3000));
-        let stored = cluster.map().settings.backup.clone().unwrap();
-        assert_eq!((&*stored.url, stored.retention_s, stored.log_retention_s), expected);
+        let stored = cluster.map().settings.backup.clone();
+        let stored = stored.as_ref().map(|it| (&*it.url, it.retention_s, it.log_retention_s));
+        assert_eq!(stored.unwrap_or_default(), expected);
     }
 }
 

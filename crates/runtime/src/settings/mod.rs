@@ -18,8 +18,30 @@ use clap::{Arg, ArgAction, ArgMatches, Command, Parser, value_parser};
 /// These commands take flags alone, so that a stray variable cannot alter a measurement.
 const FLAGS_ONLY_COMMANDS: [&str; 1] = ["bench"];
 /// These settings are flags alone too: a confirmation or an output format should not be inherited.
-const FLAGS_ONLY_SETTINGS: [&str; 7] =
-    ["unverified-keys", "yes", "json", "replace", "lost", "skip-damaged", "cancel"];
+const FLAGS_ONLY_SETTINGS: &[&str] = &[
+    "cancel",
+    "cluster-is-gone",
+    "count-on-compression",
+    "delete-readable-keys",
+    "drop-field-expiries",
+    "finish",
+    "json",
+    "list",
+    "lose-unsent-writes",
+    "lost",
+    "overwrite-source",
+    "replace",
+    "replace-copy",
+    "resend",
+    "silent-nodes-are-stopped",
+    "skip-damaged",
+    "skip-trial",
+    "skip-unsupported",
+    "trust-dates",
+    "unverified-keys",
+    "without",
+    "yes",
+];
 /// What the name of every environment variable starts with.
 pub const ENV_PREFIX: &str = "STRIPEWELL_";
 
@@ -62,14 +84,43 @@ fn gather<Cli: Parser>(mut words: Vec<OsString>) -> anyhow::Result<(Command, Vec
             command = command.mut_subcommand(name, |it| it.mut_arg(id, |arg| arg.env(None)));
         }
         if let Ok(Some(path)) = given.try_get_one::<PathBuf>("config") {
-            let unset = file::read(path, &command, name)?.into_iter().filter(|setting| {
-                !is_given(given, setting.id.as_str()) && outranked != Some(setting.id.as_str())
-            });
-            // The file's settings go straight after the command's name, ahead of any `--` or inner command.
-            words.splice(2..2, unset.flat_map(|setting| setting.words));
+            let inner = given.subcommand();
+            let program = with_inner_settings(&command, name, inner.map(|it| it.0));
+            let is_overridden = |id: &str| {
+                let mut matches = inner.map(|it| it.1).into_iter().chain([given]);
+                matches.any(|it| it.ids().any(|known| known == id) && is_given(it, id))
+                    || outranked == Some(id)
+                    || has_secret_in_environment(id)
+            };
+            let unset = file::read(path, &program, name)?
+                .into_iter()
+                .filter(|it| !is_overridden(it.id.as_str()));
+            // The file's settings go ahead of any `--`, but behind an inner command, since some may be its own.
+            let place = if inner.is_some() { words.len() } else { 2 };
+            words.splice(place..place, unset.flat_map(|setting| setting.words));
         }
     }
     Ok((command, words))
+}
+
+/// The `program`, in which the command called `name` also has the settings of its `inner` command.
+fn with_inner_settings(program: &Command, name: &str, inner: Option<&str>) -> Command {
+    program.clone().mut_subcommand(name, |command| {
+        let inner = inner.and_then(|inner| command.find_subcommand(inner));
+        let settings = Vec::from_iter(inner.into_iter().flat_map(Command::get_arguments).cloned());
+        command.args(settings)
+    })
+}
+
+/// Whether `id` is the setting of a file, such as `--password-file`, whose secret is in a variable of its own.
+fn has_secret_in_environment(id: &str) -> bool {
+    let secret =
+        id.strip_suffix("_file").filter(|it| it.ends_with("password") || it.ends_with("secret"));
+    secret.and_then(|name| std::env::var_os(variable_of(name))).is_some_and(|it| !it.is_empty())
+}
+
+fn variable_of(name: &str) -> String {
+    format!("{ENV_PREFIX}{}", name.to_uppercase().replace('-', "_"))
 }
 
 /// `at` and `controller` are two ways to name the cluster, and two sources may name two clusters. So they count as one
@@ -116,6 +167,7 @@ fn with_other_sources(command: Command) -> Command {
     // A command that passes the file on to its children declares the flag itself.
     let has_config = command.get_arguments().any(|arg| arg.get_id() == "config");
     let command = command.args((!has_config).then_some(config)).mut_args(with_variable);
+    let command = command.mut_subcommands(|inner| inner.mut_args(with_variable));
     // The settings of `backup` are also those of `backup list`, and may be given after `list`.
     let has_inner_commands = command.has_subcommands();
     command.mut_args(|arg| arg.global(has_inner_commands)).after_help(
@@ -126,7 +178,7 @@ fn with_other_sources(command: Command) -> Command {
 
 fn with_variable(arg: Arg) -> Arg {
     let Some(name) = setting_name(&arg) else { return arg };
-    let variable = format!("{ENV_PREFIX}{}", name.to_uppercase().replace('-', "_"));
+    let variable = variable_of(name);
     let arg = arg.env(variable).hide_env(true);
     if is_switch(&arg) { arg.value_parser(BoolishValueParser::new()) } else { arg }
 }

@@ -1,6 +1,8 @@
 //! An operator's command acts on the cluster that it names, and what it says of its work is true.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpListener;
 
 use anyhow::{Result, ensure};
 use testkit::program::{CapturedRun, expect_failure, wait_to_print};
@@ -56,6 +58,55 @@ fn a_flush_reaches_only_the_cluster_that_its_strongest_setting_names() {
         let both = format!("flush --yes {at_trial} --controller {}", controller_of(live));
         expect_failure(stripewell(&both), "give only one of --at and --controller")?;
         live_keys.check()
+    });
+}
+
+/// The node stands for one behind a tunnel, whose own controller has the same address on its machine.
+#[test]
+fn a_flush_does_not_follow_a_node_s_address_to_the_controller_of_another_cluster() {
+    with_cluster(small_plan(), |live, live_keys| {
+        let (far_node, controller) = (TcpListener::bind("127.0.0.1:0")?, controller_of(live));
+        let flush = stripewell(&format!("flush --yes --at {}", far_node.local_addr()?));
+        std::thread::spawn(move || {
+            far_node.incoming().take(2).try_for_each(|stream| {
+                let (mut stream, mut request) = (stream?, [0; 100]);
+                let length = stream.read(&mut request)?;
+                let reply = if request[..length].ends_with(b"CLUSTER\r\n") {
+                    "00000000000000aa"
+                } else {
+                    &controller
+                };
+                stream.write_all(format!("+{reply}\r\n").as_bytes())
+            })
+        });
+        expect_failure(flush, "is of cluster 00000000000000aa")?;
+        live_keys.check()
+    });
+}
+
+#[test]
+fn a_flush_is_not_called_undoable_if_the_backup_was_behind() {
+    let (dir, url) = backup_dir();
+    with_cluster(plan(3, (2, 1), &["--backup", &url]), |cluster, _| {
+        cluster.run(&["backup"])?;
+        let away = dir.path().join("away");
+        fs::rename(&url, &away)?;
+        await_status(cluster, "the store to fail", |it| {
+            it.backup.as_ref().is_some_and(|it| it.error.is_some())
+        })?;
+        expect_failure(cluster.operator().command(&["flush"]), "no restore can")?;
+        let mut flush = CapturedRun::start(cluster.operator().command(&[
+            "flush",
+            "--yes",
+            "--stall-timeout",
+            "120",
+        ]))?;
+        flush.wait_for("Deleted every key")?;
+        fs::rename(&away, &url)?;
+        let printed = flush.wait_for("has the flush")?;
+        ensure!(flush.finish()?.success());
+        ensure!(printed.contains("no restore can") && !printed.contains("can undo"), printed);
+        Ok(())
     });
 }
 
@@ -164,4 +215,43 @@ fn the_lanes_of_a_node_that_runs_again_out_of_the_controllers_reach_are_not_give
             keys.check()
         },
     );
+}
+
+#[test]
+fn verify_reads_the_backup_that_the_environment_or_the_file_names() {
+    let ((_dir, url), (other_dir, other_url)) = (backup_dir(), backup_dir());
+    with_cluster(plan(3, (2, 1), &["--backup", &url]), |cluster, _| {
+        cluster.run(&["backup"])?;
+        ensure!(cluster.run(&["backup", "verify"])?.contains(&url));
+        let file = other_dir.path().join("settings.toml");
+        fs::write(&file, format!("from = '{other_url}'"))?;
+        for (variable, value) in
+            [("STRIPEWELL_FROM", other_url.as_ref()), ("STRIPEWELL_CONFIG", file.as_os_str())]
+        {
+            let mut verify = cluster.operator().command(&["backup", "verify"]);
+            verify.env(variable, value);
+            expect_failure(verify, &other_url)?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_password_in_the_environment_overrides_a_password_file_in_the_settings() -> Result<()> {
+    let (dir, port) = (tempfile::tempdir()?, ReservedPort::reserve()?);
+    let (file, missing) = (dir.path().join("settings.toml"), dir.path().join("missing"));
+    fs::write(&file, format!("password-file = '{}'", missing.display()))?;
+    let status = || stripewell(&format!("status --controller {port} --config {}", file.display()));
+    expect_failure(status(), "--password-file")?;
+    let mut overridden = status();
+    overridden.env("STRIPEWELL_PASSWORD", "the password of the environment");
+    expect_failure(overridden, "no controller answers").map(drop)
+}
+
+#[test]
+fn a_log_retention_beyond_the_retention_beside_it_is_refused() -> Result<()> {
+    let (port, dir) = (ReservedPort::reserve()?, tempfile::tempdir()?);
+    let flags = "--backup-retention 1h --backup-log-retention 2h";
+    let words = format!("controller --listen {port} --dir {} {flags}", dir.path().display());
+    expect_failure(stripewell(&words), "cannot be longer than").map(drop)
 }
