@@ -102,31 +102,51 @@ impl AuthArgs {
 
     /// Reads and checks the credentials.
     pub fn load(&self) -> anyhow::Result<Credentials> {
-        let secrets =
-            read_secrets(self.caller.secret_file.as_deref(), "--secret-file", SECRET_VAR)?;
-        let passwords =
-            read_secrets(self.caller.password_file.as_deref(), "--password-file", PASSWORD_VAR)?;
-        for secret in &secrets {
-            ensure!(
-                secret.len() >= MIN_SECRET_BYTES,
-                "the cluster secret needs at least {MIN_SECRET_BYTES} characters: \
-                 make one with `openssl rand -hex 32`"
-            );
-            ensure!(
-                !passwords.contains(secret),
-                "the client password is also the cluster secret, so any client could join as a \
-                 node: change one of them"
-            );
-        }
-        let identity = self.caller.tls_cert.as_deref().zip(self.caller.tls_key.as_deref());
-        let load_tls = |ca| TlsConfig::load(ca, identity, self.tls_client_ca.as_deref());
-        Ok(Credentials {
-            secrets: secrets.iter().map(|secret| ClusterSecret::new(secret.as_bytes())).collect(),
-            passwords,
-            acl_text: self.acl_file.as_deref().map(read_users).transpose()?,
-            tls: self.caller.tls_ca.as_deref().map(load_tls).transpose()?,
+        let mut credentials = Credentials {
+            secrets: Vec::new(),
+            passwords: Vec::new(),
+            acl_text: None,
+            tls: None,
             insecure: self.insecure,
-        })
+        };
+        CredentialPart::ALL
+            .into_iter()
+            .try_for_each(|part| self.load_part(part, &mut credentials))?;
+        credentials.check_apart().map(|()| credentials)
+    }
+
+    /// Reads and checks one part of the `credentials` anew.
+    pub(crate) fn load_part(
+        &self,
+        part: CredentialPart,
+        credentials: &mut Credentials,
+    ) -> anyhow::Result<()> {
+        match part {
+            CredentialPart::Secrets => {
+                let secrets =
+                    read_secrets(self.caller.secret_file.as_deref(), "--secret-file", SECRET_VAR)?;
+                ensure!(
+                    secrets.iter().all(|secret| secret.len() >= MIN_SECRET_BYTES),
+                    "the cluster secret needs at least {MIN_SECRET_BYTES} characters: \
+                     make one with `openssl rand -hex 32`"
+                );
+                credentials.secrets =
+                    secrets.iter().map(|secret| ClusterSecret::new(secret.as_bytes())).collect();
+            }
+            CredentialPart::Passwords => {
+                let file = self.caller.password_file.as_deref();
+                credentials.passwords = read_secrets(file, "--password-file", PASSWORD_VAR)?;
+            }
+            CredentialPart::Users => {
+                credentials.acl_text = self.acl_file.as_deref().map(read_users).transpose()?
+            }
+            CredentialPart::Tls => {
+                let identity = self.caller.tls_cert.as_deref().zip(self.caller.tls_key.as_deref());
+                let load_tls = |ca| TlsConfig::load(ca, identity, self.tls_client_ca.as_deref());
+                credentials.tls = self.caller.tls_ca.as_deref().map(load_tls).transpose()?;
+            }
+        }
+        Ok(())
     }
 
     /// The flags that give another process the same files.
@@ -144,7 +164,31 @@ impl AuthArgs {
     }
 }
 
+/// The credentials that come from one file, or from the files of TLS.
+#[derive(Clone, Copy)]
+pub(crate) enum CredentialPart {
+    Secrets,
+    Passwords,
+    Users,
+    Tls,
+}
+
+impl CredentialPart {
+    pub(crate) const ALL: [Self; 4] = [Self::Secrets, Self::Passwords, Self::Users, Self::Tls];
+}
+
 impl Credentials {
+    /// Fails if a password is a secret too.
+    pub(crate) fn check_apart(&self) -> anyhow::Result<()> {
+        let mut ids = self.passwords.iter().map(|it| ClusterSecret::new(it.as_bytes()).id);
+        ensure!(
+            !ids.any(|id| self.secrets.iter().any(|secret| secret.id == id)),
+            "the client password is also the cluster secret, so any client could join as a \
+             node: change one of them"
+        );
+        Ok(())
+    }
+
     /// What this process gives to `AUTH` when it is a client, if anything.
     pub fn password(&self) -> Option<&str> {
         self.passwords.first().map(String::as_str)

@@ -145,7 +145,7 @@ impl RestoreJob {
 
 /// How far a [`RestoreJob`] has got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
+#[serde(remote = "Self", rename_all = "lowercase")]
 pub enum RestorePhase {
     /// The owners report whether their closed lanes have keys, and change nothing.
     Checking,
@@ -163,6 +163,8 @@ pub enum RestorePhase {
     /// A lane could not be built, or a node would lack the room, so every lane was opened again unchanged.
     Impossible,
 }
+
+wire::added_unit_variants!(RestorePhase, 3, Self::Trying | Self::Impossible);
 
 impl RestorePhase {
     /// The first cluster version that has [`Self::Trying`].
@@ -316,5 +318,6 @@ pub enum LaneRestoreState {
     /// not half written, or in a flush, is empty.
     Loaded,
     /// A trial has built the lane, and found it to be this long.
+    #[serde(with = "wire::AddedVariant::<3>")]
     Built(u32),
 }

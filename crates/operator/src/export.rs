@@ -79,8 +79,7 @@ fn export(source: &BackupSource, args: &ExportArgs) -> anyhow::Result<()> {
         describe_moments(&plan).filter(|_| plan.errors.is_empty()).with_context(|| {
             format!("some slots cannot be exported:{}", describe_errors(&plan.errors))
         })?;
-    let path_of =
-        |slots: SlotSpan| args.to.join(format!("slots-{:05}-{:05}.rdb", slots.first, slots.last));
+    let path_of = |slots: SlotSpan| args.to.join(crate::rdb_paths::export_name(slots));
     let spans = divide_slots(args.files);
     fs::create_dir_all(&args.to).with_context(|| format!("cannot create {}", args.to.display()))?;
     for path in spans.iter().copied().map(path_of) {

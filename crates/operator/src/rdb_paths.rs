@@ -1,10 +1,12 @@
 //! Which RDB files `stripewell restore --from` means. An input of which they are only a part is refused.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
+use backup::SlotSpan;
 use backup_store::StoreUrl;
 
 const COMPRESSED_ENDINGS: [&str; 6] =
@@ -35,11 +37,55 @@ pub fn find(url: &StoreUrl) -> anyhow::Result<Vec<PathBuf>> {
                     file.display()
                 );
             }
-            entries.into_iter().filter(|path| is_rdb(path)).collect()
+            let (files, others): (Vec<_>, Vec<_>) =
+                entries.into_iter().partition(|path| is_rdb(path));
+            if !files.is_empty() {
+                check_has_no_other_keys(&others)?;
+                check_export_is_whole(&files)?;
+            }
+            files
         }
     };
     paths.iter().try_for_each(|path| check_has_no_later_writes(path))?;
     Ok(paths)
+}
+
+/// Redis itself would load an append-only file, and pass over the RDB file beside it, which is usually older.
+fn check_has_no_other_keys(others: &[PathBuf]) -> anyhow::Result<()> {
+    // A folder such as `lost+found` may be closed to this user.
+    let within = others.iter().filter(|it| it.is_dir()).flat_map(|it| list(it).unwrap_or_default());
+    let mut all = others.iter().cloned().chain(within);
+    if let Some(other) = all.find(|it| has_ending(it, ".aof") || has_ending(it, ".rdb")) {
+        bail!(
+            "{} would be left out, though it may have other or later keys. Name one file, or a directory \
+             with only the RDB files that you mean. `redis-cli --rdb` saves a server's latest keys",
+            other.display()
+        );
+    }
+    Ok(())
+}
+
+/// The name of an export's file.
+pub fn export_name(slots: SlotSpan) -> String {
+    format!("slots-{:05}-{:05}.rdb", slots.first, slots.last)
+}
+
+/// The files of one export have every slot between them.
+fn check_export_is_whole(files: &[PathBuf]) -> anyhow::Result<()> {
+    let slots_of = |path: &PathBuf| {
+        let name = path.file_name()?.to_str()?;
+        let (first, last) = name.strip_prefix("slots-")?.strip_suffix(".rdb")?.split_once('-')?;
+        Some(SlotSpan { first: first.parse().ok()?, last: last.parse().ok()? })
+            .filter(|&it| export_name(it) == name)
+    };
+    let covered =
+        BTreeSet::from_iter(files.iter().filter_map(slots_of).flat_map(|it| it.indexes()));
+    match SlotSpan::ALL.indexes().find(|slot| !covered.is_empty() && !covered.contains(slot)) {
+        Some(slot) => bail!(
+            "the export lacks the file that begins at slot {slot}. Add it, or rename the others to restore only their keys"
+        ),
+        None => Ok(()),
+    }
 }
 
 /// An append-only file of Redis 7 is a directory: a base file, which is an RDB file, and the writes since then.
@@ -83,6 +129,7 @@ mod tests {
     /// How many files are found at `name`, in a directory that has `files` with these contents.
     fn find_among(files: &[(&str, &str)], name: &str) -> Result<usize, String> {
         let folder = tempfile::tempdir().unwrap();
+        fs::create_dir(folder.path().join("inner")).unwrap();
         files.iter().for_each(|(name, text)| fs::write(folder.path().join(name), text).unwrap());
         let found = find(&StoreUrl::Directory(folder.path().join(name)));
         found.map(|paths| paths.len()).map_err(|error| error.to_string())
@@ -96,6 +143,22 @@ mod tests {
             assert_eq!(find_among(&with_log(""), name), Ok(1));
             assert!(find_among(&with_log("*1"), name).unwrap_err().contains("later writes"));
         }
+    }
+
+    #[test]
+    fn a_directory_with_keys_in_other_files_is_refused_unless_one_file_is_named() {
+        for other in ["appendonly.aof", "inner/appendonly.aof.1.incr.aof", "inner/dump.rdb"] {
+            let files = [("dump.rdb", ""), (other, "*1")];
+            assert!(find_among(&files, "").unwrap_err().contains(other));
+            assert_eq!(find_among(&files, "dump.rdb"), Ok(1));
+        }
+    }
+
+    #[test]
+    fn an_export_that_lacks_a_file_is_refused() {
+        let files = [("slots-00000-08191.rdb", ""), ("slots-08192-16383.rdb", "")];
+        assert_eq!(find_among(&files, ""), Ok(2));
+        assert!(find_among(&files[..1], "").unwrap_err().contains("begins at slot 8192"));
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! `stripewell scrub`.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::process::ExitCode;
 use std::time::Instant;
@@ -17,6 +18,8 @@ use crate::{TargetArgs, print_line};
 
 /// A round begins again if a node was away in it.
 const MAX_ROUNDS: u32 = 3;
+/// How old a controller's last report of a living node usually is, at most.
+const REPORT_AGE_S: u64 = 2;
 
 #[derive(clap::Args)]
 pub struct ScrubArgs {
@@ -55,10 +58,11 @@ pub async fn run(args: ScrubArgs) -> anyhow::Result<ExitCode> {
     let mut client = args.target.controller_client().await?;
     let before = client.status().await?;
     can_finish(&before)?;
+    let mut tally = DamageTally::new(&before);
     let mut rounds = 1;
     let after = loop {
         let map = read_map(&mut client).await?;
-        let after = run_round(&mut client, args.wait).await?;
+        let after = run_round(&mut client, args.wait, &mut tally).await?;
         if !has_returned_pages(&map, &*read_map(&mut client).await?) {
             break after;
         }
@@ -69,19 +73,25 @@ pub async fn run(args: ScrubArgs) -> anyhow::Result<ExitCode> {
         );
         rounds += 1;
     };
-    let findings = ScrubFindings::between(&before, &after, start);
+    let findings = ScrubFindings::new(tally, &after, start);
     print_line(if args.json { serde_json::to_string(&findings)? } else { findings.to_string() });
     Ok(if findings.undecodable_lanes.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 /// Has every node check the lanes that it holds now, and returns the status that shows the end of that.
-async fn run_round(client: &mut ControllerClient, wait: WaitArgs) -> anyhow::Result<ClusterStatus> {
+async fn run_round(
+    client: &mut ControllerClient,
+    wait: WaitArgs,
+    tally: &mut DamageTally,
+) -> anyhow::Result<ClusterStatus> {
     let round = match client.request(AdminRequest::Scrub).await? {
         AdminReply::Scrubbing { round } => round,
         other => return Err(unexpected(&other)),
     };
-    let measure_progress =
-        |status: &ClusterStatus| can_finish(status).map(|()| progress(status, round));
+    let measure_progress = |status: &ClusterStatus| {
+        tally.note_all(status);
+        can_finish(status).map(|()| progress(status, round))
+    };
     let title_and_units = ("Scrubbing", "{binary_bytes}/{binary_total_bytes}");
     let after = progress::wait(client, wait, title_and_units, measure_progress).await;
     after.context("the scrub did not finish")
@@ -120,23 +130,15 @@ fn progress(status: &ClusterStatus, round: u64) -> WorkProgress {
 }
 
 impl ScrubFindings {
-    fn between(before: &ClusterStatus, after: &ClusterStatus, start: Instant) -> Self {
-        let (mut found, mut earlier, mut nodes) =
-            (DamageCounts::default(), DamageCounts::default(), Vec::new());
-        for node in &after.nodes {
-            let was = before.nodes.iter().find(|was| was.id == node.id);
-            let was = DamageCounts::of(was.and_then(|was| was.stats.as_ref()));
-            let new = DamageCounts::of(node.stats.as_ref()).merge(was, u64::saturating_sub);
-            found = found.merge(new, u64::saturating_add);
-            earlier = earlier.merge(was, u64::saturating_add);
-            nodes.extend(new.is_any().then(|| node.address.clone()));
-        }
+    fn new(mut tally: DamageTally, after: &ClusterStatus, start: Instant) -> Self {
+        tally.note_all(after);
+        let DamageTally { found, earlier, nodes, .. } = tally;
         Self {
             stripes: after.stripes.iter().filter(|stripe| stripe.is_in_use()).count(),
             seconds: start.elapsed().as_secs_f64(),
             found,
             earlier,
-            nodes,
+            nodes: nodes.into_iter().collect(),
             undecodable_lanes: after
                 .scrub
                 .undecodable_lanes
@@ -147,12 +149,45 @@ impl ScrubFindings {
     }
 }
 
+/// Adds up what the nodes' counters gain from each status to the next, since a restart resets them.
+#[derive(Default)]
+struct DamageTally {
+    /// The last uptime and counts of the node at each address.
+    seen: BTreeMap<String, (u64, DamageCounts)>,
+    found: DamageCounts,
+    earlier: DamageCounts,
+    nodes: BTreeSet<String>,
+}
+
+impl DamageTally {
+    fn new(before: &ClusterStatus) -> Self {
+        let mut first = Self::default();
+        first.note_all(before);
+        Self { seen: first.seen, earlier: first.found, ..Self::default() }
+    }
+
+    fn note_all(&mut self, status: &ClusterStatus) {
+        for node in status.nodes.iter().filter(|node| node.living) {
+            node.stats.iter().for_each(|stats| self.note(&node.address, stats));
+        }
+    }
+
+    fn note(&mut self, address: &str, stats: &NodeStats) {
+        let counts = DamageCounts::of(stats);
+        let last = self.seen.insert(address.to_owned(), (stats.uptime_s, counts));
+        // Another controller may show a report that is a little older.
+        let of_same_process =
+            last.filter(|&(uptime_s, _)| stats.uptime_s + REPORT_AGE_S >= uptime_s);
+        let gained = counts.merge(of_same_process.unwrap_or_default().1, u64::saturating_sub);
+        self.found = self.found.merge(gained, u64::saturating_add);
+        self.nodes.extend(gained.is_any().then(|| address.to_owned()));
+    }
+}
+
 impl DamageCounts {
-    fn of(stats: Option<&NodeStats>) -> Self {
-        stats.map_or_else(Self::default, |it| Self {
-            damaged_data_pages: it.damaged_data_pages,
-            damaged_parity_pages: it.damaged_parity_pages,
-        })
+    fn of(stats: &NodeStats) -> Self {
+        let &NodeStats { damaged_data_pages, damaged_parity_pages, .. } = stats;
+        Self { damaged_data_pages, damaged_parity_pages }
     }
 
     fn merge(self, other: Self, by: fn(u64, u64) -> u64) -> Self {
@@ -195,5 +230,20 @@ impl fmt::Display for ScrubFindings {
             write!(out, "\nBefore this scrub, the running nodes had found {}.", self.earlier)?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn damage_stays_counted_when_its_node_restarts() {
+        let mut tally = DamageTally::default();
+        for (uptime_s, damaged_data_pages) in [(50, 0), (51, 2), (52, 2), (0, 1), (1, 1)] {
+            tally.note("a:1", &NodeStats { uptime_s, damaged_data_pages, ..NodeStats::default() });
+        }
+        assert_eq!(tally.found.damaged_data_pages, 3);
+        assert_eq!(Vec::from_iter(tally.nodes), ["a:1"]);
     }
 }

@@ -54,10 +54,13 @@ impl<const SINCE: u16> AddedVariant<SINCE> {
     /// The text of serde's error in an earlier version.
     pub const TOO_NEW: &str = "a variant of a later version";
 
+    /// Fails in an earlier version.
+    pub fn check() -> Result<(), &'static str> {
+        if VERSION.get() < SINCE { Err(Self::TOO_NEW) } else { Ok(()) }
+    }
+
     pub fn serialize<T: Serialize, S: Serializer>(value: &T, out: S) -> Result<S::Ok, S::Error> {
-        if VERSION.get() < SINCE {
-            return Err(ser::Error::custom(Self::TOO_NEW));
-        }
+        Self::check().map_err(ser::Error::custom)?;
         value.serialize(out)
     }
 
@@ -66,9 +69,34 @@ impl<const SINCE: u16> AddedVariant<SINCE> {
         T: Deserialize<'de>,
         D: Deserializer<'de>,
     {
-        if VERSION.get() < SINCE {
-            return Err(de::Error::custom(Self::TOO_NEW));
-        }
+        Self::check().map_err(de::Error::custom)?;
         T::deserialize(input)
     }
+}
+
+/// Marks the variants of an enum that wrap no value, and exist from some version on:
+/// `added_unit_variants!(Phase, 3, Self::New | Self::Newer)`. Unlike an [`AddedVariant`], each stays a plain name in
+/// JSON. The enum derives its codecs with `#[serde(remote = "Self")]`.
+#[macro_export]
+macro_rules! added_unit_variants {
+    ($name:ty, $since:literal, $added:pat) => {
+        impl serde::Serialize for $name {
+            fn serialize<S: serde::Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+                if matches!(self, $added) {
+                    $crate::AddedVariant::<$since>::check().map_err(serde::ser::Error::custom)?;
+                }
+                Self::serialize(self, out)
+            }
+        }
+
+        impl<'de> serde::Deserialize<'de> for $name {
+            fn deserialize<D: serde::Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+                let value = Self::deserialize(input)?;
+                if matches!(value, $added) {
+                    $crate::AddedVariant::<$since>::check().map_err(serde::de::Error::custom)?;
+                }
+                Ok(value)
+            }
+        }
+    };
 }

@@ -176,6 +176,7 @@ impl LossList {
 
 /// Which lanes a restore fills, besides those that an unfinished one has left closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub enum RestoreScope {
     /// All, unless one turns out to have a key.
     EverythingIfEmpty,
@@ -191,6 +192,8 @@ pub enum RestoreScope {
     /// All, whatever they hold, once a trial has shown that all can be loaded and will fit.
     EverythingAfterTrial,
 }
+
+wire::added_unit_variants!(RestoreScope, 3, Self::EverythingAfterTrial);
 
 /// What came of an [`AdminRequest`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -94,13 +94,14 @@ fn a_flush_is_not_called_undoable_if_the_backup_was_behind() {
         await_status(cluster, "the store to fail", |it| {
             it.backup.as_ref().is_some_and(|it| it.error.is_some())
         })?;
-        expect_failure(cluster.operator().command(&["flush"]), "no restore can")?;
-        let mut flush = CapturedRun::start(cluster.operator().command(&[
-            "flush",
-            "--yes",
-            "--stall-timeout",
-            "120",
-        ]))?;
+        expect_failure(
+            stripewell(&format!("flush --at {}", cluster.address(0))),
+            "no restore can",
+        )?;
+        let mut flush = CapturedRun::start(stripewell(&format!(
+            "flush --yes --stall-timeout 120 --at {}",
+            cluster.address(0)
+        )))?;
         flush.wait_for("Deleted every key")?;
         fs::rename(&away, &url)?;
         let printed = flush.wait_for("has the flush")?;
@@ -228,7 +229,7 @@ fn verify_reads_the_backup_that_the_environment_or_the_file_names() {
         for (variable, value) in
             [("STRIPEWELL_FROM", other_url.as_ref()), ("STRIPEWELL_CONFIG", file.as_os_str())]
         {
-            let mut verify = cluster.operator().command(&["backup", "verify"]);
+            let mut verify = stripewell(&format!("backup verify --at {}", cluster.address(0)));
             verify.env(variable, value);
             expect_failure(verify, &other_url)?;
         }

@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -49,11 +50,11 @@ pub(super) struct EtcdAccess {
 
 impl EtcdArgs {
     /// Reads the credentials now, and again whenever their files change.
-    pub(super) fn load_and_watch(&self) -> anyhow::Result<auth::Reloaded<EtcdAccess>> {
+    pub(super) fn load_and_watch(&self) -> anyhow::Result<auth::Reloaded<Arc<EtcdAccess>>> {
         let files = [&self.etcd_ca, &self.etcd_cert, &self.etcd_key, &self.etcd_password_file];
         let args = self.clone();
         auth::load_and_watch(files.into_iter().flatten().cloned().collect(), move || {
-            Ok(EtcdAccess { endpoints: args.endpoints()?, login: args.login()? })
+            Ok(Arc::new(EtcdAccess { endpoints: args.endpoints()?, login: args.login()? }))
         })
     }
 

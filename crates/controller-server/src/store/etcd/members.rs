@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use auth::Reloaded;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -31,21 +32,29 @@ struct EtcdMember {
     url: String,
     /// The member's position among the endpoints of `access`.
     index: usize,
-    access: Reloaded<EtcdAccess>,
-    link: Mutex<Option<EtcdSession>>,
-    /// Held while connecting.
-    dialling: Arc<tokio::sync::Mutex<()>>,
+    access: Reloaded<Arc<EtcdAccess>>,
+    /// The credentials with which some member last answered a request. Only etcd can tell whether new ones are good.
+    proven: watch::Sender<Arc<EtcdAccess>>,
+    link: Mutex<Option<Link>>,
+    /// Held while connecting. It has the credentials that were tried last.
+    dialling: Arc<tokio::sync::Mutex<Arc<EtcdAccess>>>,
 }
 
+/// A session, and the credentials that it was opened with.
+type Link = (EtcdSession, Arc<EtcdAccess>);
+
 impl EtcdClient {
-    pub fn new(access: Reloaded<EtcdAccess>) -> Self {
+    pub fn new(access: Reloaded<Arc<EtcdAccess>>) -> Self {
         let urls = Vec::from_iter(access.borrow().endpoints.iter().map(|(url, _)| url.clone()));
+        let first = access.borrow().clone();
+        let proven = watch::Sender::new(first.clone());
         let member = |(index, url)| EtcdMember {
             url,
             index,
             access: access.clone(),
             link: Mutex::default(),
-            dialling: Arc::default(),
+            proven: proven.clone(),
+            dialling: Arc::new(first.clone().into()),
         };
         let members = urls.into_iter().enumerate().map(member).map(Arc::new).collect();
         Self { members, preferred: 0 }
@@ -89,7 +98,7 @@ impl EtcdClient {
 }
 
 impl EtcdMember {
-    fn link(&self) -> MutexGuard<'_, Option<EtcdSession>> {
+    fn link(&self) -> MutexGuard<'_, Option<Link>> {
         self.link.lock().expect("nothing panics under this lock")
     }
 
@@ -99,8 +108,11 @@ impl EtcdMember {
         request: impl FnOnce(EtcdSession) -> F,
     ) -> anyhow::Result<T> {
         let attempt = async {
-            let outcome = request(self.connection().await?).await;
-            if outcome.is_err() {
+            let (session, access) = self.connection().await?;
+            let outcome = request(session).await;
+            if outcome.is_ok() {
+                self.proven.send_replace(access);
+            } else {
                 // The login may have lapsed, or etcd been set back without it.
                 *self.link() = None;
             }
@@ -112,23 +124,23 @@ impl EtcdMember {
     }
 
     /// Connecting is a task of its own, which goes on when the request that began it is dropped.
-    async fn connection(self: &Arc<Self>) -> anyhow::Result<EtcdSession> {
-        let dialling = self.dialling.clone().lock_owned().await;
-        if let Some(session) = self.link().clone() {
-            return Ok(session);
+    async fn connection(self: &Arc<Self>) -> anyhow::Result<Link> {
+        let mut dialling = self.dialling.clone().lock_owned().await;
+        if let Some(link) = self.link().clone() {
+            return Ok(link);
         }
         // A session that works is kept through a change of the credentials, since etcd may not know the new ones yet.
-        let (endpoint, login) = {
-            let access = self.access.borrow();
-            (access.endpoints[self.index].1.clone(), access.login.clone())
-        };
+        // After each failure, the newest and the proven credentials take turns.
+        let newest = self.access.borrow().clone();
+        *dialling =
+            if Arc::ptr_eq(&dialling, &newest) { self.proven.borrow().clone() } else { newest };
         let member = self.clone();
         let dial = tokio::spawn(async move {
-            let _dialling = dialling;
-            let open = EtcdSession::open(&endpoint, login);
-            let session = timeout(CONNECT_TIMEOUT, open).await??;
-            *member.link() = Some(session.clone());
-            Ok(session)
+            let open =
+                EtcdSession::open(&dialling.endpoints[member.index].1, dialling.login.clone());
+            let link = (timeout(CONNECT_TIMEOUT, open).await??, dialling.clone());
+            *member.link() = Some(link.clone());
+            Ok(link)
         });
         dial.await?
     }

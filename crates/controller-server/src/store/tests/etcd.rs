@@ -136,6 +136,12 @@ async fn an_etcd_behind_tls_and_a_password_opens_only_to_the_keys() {
     let tls = format!("--etcd {url} --etcd-cert {cert} --etcd-key {key} --etcd-ca");
     read(&mut open_with(&format!("{tls} {cert}"))).await;
     let control = ["--endpoints", &url, "--cacert", &cert, "--cert", &cert, "--key", &key];
+    let control = control.map(str::to_owned);
+    let etcdctl = |request: &str| {
+        let output =
+            Command::new("etcdctl").args(&control).args(request.split(' ')).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    };
     for request in [
         "user add root:root",
         "user grant-role root root",
@@ -145,9 +151,7 @@ async fn an_etcd_behind_tls_and_a_password_opens_only_to_the_keys() {
         "user grant-role stripewell stripewell",
         "auth enable",
     ] {
-        let output =
-            Command::new("etcdctl").args(control).args(request.split(' ')).output().unwrap();
-        assert!(output.status.success(), "{output:?}");
+        etcdctl(request);
     }
 
     let login =
@@ -179,6 +183,17 @@ async fn an_etcd_behind_tls_and_a_password_opens_only_to_the_keys() {
     }
     for store in &mut stores {
         read(store).await;
+    }
+
+    // It goes back to the password that has worked if the file gets a wrong one, and its session then fails.
+    fs::write(path("wrong"), "barley").unwrap();
+    let start = std::time::Instant::now();
+    // Nothing shows when the file has been reloaded, which takes about a second.
+    while start.elapsed().as_secs() < 4 {
+        etcdctl("user revoke-role stripewell stripewell --user root:root");
+        assert!(stores[0].read().await.is_err());
+        etcdctl("user grant-role stripewell stripewell --user root:root");
+        read(&mut stores[0]).await;
     }
 }
 
