@@ -18,7 +18,7 @@ None of these is built yet:
 |Claim the room in steps before the first write.|The owner releases an unused claim at its next tick, so the stripe protocol needs a claim that is held.|
 |Have the command measure the backup first.|It must read everything, and the capacity depends on the placement.|
 
-The second is the right one. `known_bug_a_backup_that_does_not_fit_costs_the_keys_that_it_began_to_replace` shows the bug.
+The second seemed the right one. [A fourth](1180-a-restore-is-tried-before-it-replaces-any-key.md) has since fixed the bug.
 
 ## A ready server beside m later deaths
 

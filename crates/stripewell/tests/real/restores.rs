@@ -137,15 +137,16 @@ fn a_restore_that_is_run_again_never_moves_on_past_the_mistake() {
         ask::<()>(&mut client, "key", cmd("SET").arg("key").arg("wrong"))?;
         cluster.run(&["backup"])?;
 
-        // Without its part one lane is held up, and the command leaves the job unfinished.
+        // With its part cut short one lane is held up, and the command leaves the job unfinished.
         let is_first_part = |path: &PathBuf| path.to_string_lossy().contains("/pages/00000-");
         let part = files_in(Path::new(&url)).into_iter().find(is_first_part).context("no part")?;
         let hidden = dir.path().join("part");
         fs::rename(&part, &hidden)?;
+        fs::write(&part, "")?;
         expect_refusal(
             &cluster,
             &["restore", "--replace", "--skip-trial", "--until", &until],
-            "is missing",
+            "is truncated",
         )?;
         let again = ["restore", "--replace", "--until", "0s ago"];
         expect_refusal(&cluster, &again, "an earlier moment is unfinished")?;
@@ -161,24 +162,25 @@ fn a_restore_that_is_run_again_never_moves_on_past_the_mistake() {
     scene().unwrap();
 }
 
-/// Does `work` while the objects are hidden whose paths have this `pattern`.
-fn while_hidden<T>(url: &str, pattern: &str, work: impl FnOnce() -> Result<T>) -> Result<T> {
+/// Does `work` while the objects are empty whose paths have this `pattern`. No listing shows that.
+fn while_truncated<T>(url: &str, pattern: &str, work: impl FnOnce() -> Result<T>) -> Result<T> {
     let mut parts = files_in(Path::new(url));
     parts.retain(|path| path.to_string_lossy().contains(pattern));
     parts.retain(|path| !path.to_string_lossy().contains('#'));
     parts.iter().try_for_each(|it| fs::rename(it, it.with_extension("hidden")))?;
+    parts.iter().try_for_each(|it| fs::write(it, ""))?;
     let outcome = work()?;
     parts.iter().try_for_each(|it| fs::rename(it.with_extension("hidden"), it))?;
     Ok(outcome)
 }
 
-/// Runs a restore whose command fails, since the first lane's pages are hidden meanwhile, and waits
+/// Runs a restore whose command fails, since the first lane's pages are truncated meanwhile, and waits
 /// until the nodes have finished it by themselves. Returns what the command has printed.
 fn interrupt(cluster: &TestCluster, url: &str, words: &[&str]) -> Result<String> {
     let skip_trial = words.contains(&"--replace").then_some("--skip-trial");
     let words = &[words, skip_trial.as_slice()].concat();
     let printed =
-        while_hidden(url, "/pages/00000-", || expect_refusal(cluster, words, "is missing"))?;
+        while_truncated(url, "/pages/00000-", || expect_refusal(cluster, words, "is truncated"))?;
     await_status(cluster, "the restore to finish", |status| {
         status.restore.as_ref().is_some_and(|job| job.closed_slots.is_empty())
     })?;
@@ -279,11 +281,11 @@ fn a_restore_that_is_run_again_with_the_moment_that_it_announced_is_not_repeated
 fn a_restore_of_lost_slots_overwrites_none_that_a_cancelled_one_has_left_closed() -> Result<()> {
     let (_dir, url) = backup_dir();
     let (mut cluster, until) = spoilt_cluster(&url)?;
-    let lost = while_hidden(&url, "/pages/", || {
+    let lost = while_truncated(&url, "/pages/", || {
         expect_refusal(
             &cluster,
             &["restore", "--until", &until, "--replace", "--skip-trial"],
-            "is missing",
+            "is truncated",
         )?;
         let lost = lose_first_lane(&mut cluster)?;
         expect_refusal(&cluster, &["restore", "--cancel", "--stall-timeout", "1"], "no progress")?;
@@ -299,15 +301,15 @@ fn a_restore_of_lost_slots_overwrites_none_that_a_cancelled_one_has_left_closed(
 fn a_restore_of_every_slot_does_not_go_on_with_one_that_is_partly_cancelled() -> Result<()> {
     let (_dir, url) = backup_dir();
     let (mut cluster, until) = spoilt_cluster(&url)?;
-    let lost = while_hidden(&url, "/pages/", || {
+    let lost = while_truncated(&url, "/pages/", || {
         expect_refusal(
             &cluster,
             &["restore", "--until", &until, "--replace", "--skip-trial"],
-            "is missing",
+            "is truncated",
         )?;
         let lost = lose_first_lane(&mut cluster)?;
         expect_refusal(&cluster, &["restore", "--cancel", "--stall-timeout", "1"], "no progress")?;
-        expect_refusal(&cluster, &["restore", "--lost", "--until", &until], "is missing")?;
+        expect_refusal(&cluster, &["restore", "--lost", "--until", &until], "is truncated")?;
         expect_refusal(&cluster, &["restore", "--until", &until], "cancelled in some slots")?;
         Ok(lost)
     })?;
@@ -660,8 +662,8 @@ fn a_cancelled_restore_of_lost_slots_names_them_as_empty() -> Result<()> {
     let (_dir, url) = backup_dir();
     let (mut cluster, _) = spoilt_cluster(&url)?;
     let lost = lose_first_lane(&mut cluster)?;
-    let printed = while_hidden(&url, "/pages/", || {
-        expect_refusal(&cluster, &["restore", "--lost"], "is missing")?;
+    let printed = while_truncated(&url, "/pages/", || {
+        expect_refusal(&cluster, &["restore", "--lost"], "is truncated")?;
         cluster.run(&["restore", "--cancel"])
     })?;
     let slots = status::format::slots(&lost, usize::MAX);
@@ -674,11 +676,11 @@ fn a_cancelled_restore_of_lost_slots_names_them_as_empty() -> Result<()> {
 fn a_cancelled_restore_names_the_slots_that_it_had_replaced() -> Result<()> {
     let (_dir, url) = backup_dir();
     let (cluster, until) = spoilt_cluster(&url)?;
-    let printed = while_hidden(&url, "/pages/00000-", || {
+    let printed = while_truncated(&url, "/pages/00000-", || {
         expect_refusal(
             &cluster,
             &["restore", "--until", &until, "--replace", "--skip-trial"],
-            "is missing",
+            "is truncated",
         )?;
         cluster.run(&["restore", "--cancel"])
     })?;

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use redis::cmd;
 use testkit::ClusterPlan;
 
-use super::{expect_all, set_all, spoilt_cluster, while_hidden};
+use super::{expect_all, set_all, spoilt_cluster, while_truncated};
 use crate::backup_load::{ask, client_of};
 use crate::backups::{backup_dir, expect_refusal, plan, start};
 use crate::fixture::{await_status, noise};
@@ -35,12 +35,12 @@ fn a_backup_that_does_not_fit_replaces_no_key() -> Result<()> {
 }
 
 #[test]
-fn a_backup_that_lacks_one_object_replaces_no_key() -> Result<()> {
+fn a_backup_with_one_damaged_object_replaces_no_key() -> Result<()> {
     let (_dir, url) = backup_dir();
     let (cluster, until) = spoilt_cluster(&url)?;
     let undo = ["restore", "--until", &until, "--replace"];
     let printed =
-        while_hidden(&url, "/pages/00000-", || expect_refusal(&cluster, &undo, "is missing"))?;
+        while_truncated(&url, "/pages/00000-", || expect_refusal(&cluster, &undo, "is truncated"))?;
     ensure!(printed.contains("nothing was changed"), printed);
     expect_all(&cluster, |_| Some("mistake"))?;
     cluster.run(&undo)?;
@@ -55,7 +55,7 @@ fn status_tells_of_a_restore_that_was_refused_after_its_command_had_ended() -> R
         status.warnings.iter().any(|it| it.contains("A restore was refused"))
     };
     let undo = ["restore", "--until", &until, "--replace", "--stall-timeout", "0"];
-    while_hidden(&url, "/pages/00000-", || {
+    while_truncated(&url, "/pages/00000-", || {
         // On a busy machine, the command may see the end of the trial at its first look.
         testkit::wait_for("an interruption", testkit::TEST_TIMEOUT, || {
             expect_refusal(&cluster, &undo, "remains in effect")
