@@ -494,6 +494,7 @@ What was decided.
 - [1150 A long string switched a user's rights off](1150-a-long-string-switched-a-users-rights-off.md). A request that had saved its progress ran its scripts with every right, so now only the request's own first check is skipped, and no progress outlives its request.
 - [1166 Controllers never reloaded their credentials for etcd](1166-controllers-never-reloaded-their-credentials-for-etcd.md). The files of the `--etcd-` flags are now watched by the same code as all other credentials.
 - [1171 A reload took up a certificate that everyone refuses](1171-a-reload-took-up-a-certificate-that-everyone-refuses.md). A process now keeps its certificate if the new one fails the check that its peers will make.
+- [1187 One bad file of credentials spoilt the others](1187-one-bad-file-of-credentials-spoilt-the-others.md). Two fixes of reloading had made a bad certificate replace a good one for etcd, and a refused certificate freeze the users.
 - [1254 No rewrite of a configuration with secrets](1254-no-rewrite-of-a-configuration-with-secrets.md). `cut-over` put the source's password into a file that everybody could read, so it now refuses such a rewrite unless the operator allows it.
 - [1311 A connection kept its former user's rights](1311-a-connection-kept-its-former-users-rights.md). A new login is carried to the subscriber's link, and breaks the watch.
 - [1322 A gateway opened a user with no password to the network](1322-a-gateway-opened-a-user-with-no-password-to-the-network.md). An exposed gateway asks a node whether each login's user takes any password.
@@ -562,6 +563,12 @@ What was decided.
 - [1165 An append-only directory was loaded in part](1165-an-append-only-directory-was-loaded-in-part.md). `restore --from` now refuses an input of which the RDB files that it would read are only a part.
 - [1167 One unanswered read made a whole backup look incomplete](1167-one-unanswered-read-made-a-whole-backup-look-incomplete.md). The beacon in a bucket now counts as standing still only by probes that were answered.
 - [1172 A cancelled restore did not name the slots that it had replaced](1172-a-cancelled-restore-did-not-name-the-slots-that-it-had-replaced.md). `restore --cancel` now names the slots that had been restored already.
+- [1180 A restore is tried before it replaces any key](1180-a-restore-is-tried-before-it-replaces-any-key.md). `restore --replace` gave up keys before it knew that the backup was sound and would fit, so the nodes now build every lane once before they overwrite any.
+- [1182 Verify called lanes sound that it never read](1182-verify-called-lanes-sound-that-it-never-read.md). `backup verify` took any checkpoint that had vanished for pruned, and counted it as sound and empty.
+- [1183 Skipping damage still emptied sound slots](1183-skipping-damage-still-emptied-sound-slots.md). With `--skip-damaged`, a page object that one node could not see counted as damage.
+- [1184 A given log retention was cut in silence](1184-a-given-log-retention-was-cut-in-silence.md). `--backup-log-retention` was capped by a stored retention, and `--backup off` forgot both, so history was deleted early.
+- [1186 A flush promised an undo that the backup could not give](1186-a-flush-promised-an-undo-that-the-backup-could-not-give.md). `flush` said that `restore --until` could undo it, though the backup's store had been down while the keys were written.
+- [1188 Two more inputs were restored in part](1188-two-more-inputs-were-restored-in-part.md). `restore --from` loaded a stale `dump.rdb` beside an append-only directory, and an export that lacked a file, and exited with 0.
 - [1202 Sets that were saved out of order](1202-sets-that-were-saved-out-of-order.md). A collection that release 0.2.0 saved with members twice is found by an audit, refused by name, reported by `backup verify`, and repaired by a restore.
 - [1219 A repair keeps what clients read](1219-a-repair-keeps-what-clients-read.md). Of a member's two entries in a damaged collection, a restore keeps the one that a search finds.
 - [1250 No server of a source is believed alone](1250-no-server-of-a-source-is-believed-alone.md). Both switches ran against a master that Sentinel had replaced, so they now ask every server that the map remembers, and refuse unless all agree.
@@ -650,6 +657,9 @@ What was decided.
 - [1170 A server's defaults overrode its nodes' settings](1170-a-servers-defaults-overrode-its-nodes-settings.md). `stripewell server` now reads what its nodes have been given, and passes them a default only where they have nothing.
 - [1175 accept-loss gave up the lanes of a node that was running](1175-accept-loss-gave-up-the-lanes-of-a-node-that-was-running.md). `accept-loss` and `restore --lost` now call each node that the operator says has stopped, and refuse if a new process answers there.
 - [1176 Three suspected losses that are still there](1176-three-suspected-losses-that-are-still-there.md). A tester showed three losses that the journal had suspected: one is an open bug, and no check can prevent the other two.
+- [1181 A node's address for its controller led to another cluster](1181-a-nodes-address-for-its-controller-led-to-another-cluster.md). `flush --at NODE` through a tunnel flushed the cluster on the operator's own machine, because both had a controller at `127.0.0.1:6999`.
+- [1185 Confirmations were inherited and variables were ignored](1185-confirmations-were-inherited-and-variables-were-ignored.md). Three rules of the reference on the sources of settings did not hold.
+- [1189 A scrub forgot the damage of a node that restarted](1189-a-scrub-forgot-the-damage-of-a-node-that-restarted.md). `scrub` said that every page was sound after it had repaired one, if that node restarted before the end.
 
 ## Testing and measuring
 
@@ -701,6 +711,7 @@ What was decided.
 - [1121 Seeds of the last sweeps](1121-seeds-of-the-last-sweeps.md). The seeds that failed in the last sweeps were faults of the product, and most were in reshapes, whose seeds had been swept least.
 - [1173 The page's test failed on the browser's own complaints](1173-the-pages-test-failed-on-the-browsers-own-complaints.md). The test of the controller's page now ignores console lines whose source is a page of the browser itself.
 - [1178 Five places where the documents disagreed](1178-five-places-where-the-documents-disagreed.md). Five contradictions between the guides were mistakes of wording, and two of the corrections narrow a sentence of the promises.
+- [1179 A property test that failed once in a few hundred runs](1179-a-property-test-that-failed-once-in-a-few-hundred-runs.md). The check of arbitrary input demanded one reply for `EXEC`, though Redis and Stripewell both send more if the transaction subscribes to several channels.
 - [1270 Faults at every step of a switch](1270-faults-at-every-step-of-a-switch.md). Seeded tests strike a real source at each request of both switches, and a model of its servers checks who is taken for the master.
 - [1370 A test of quick failover passed by chance](1370-a-test-of-quick-failover-passed-by-chance.md). `a_host_of_data_nodes_is_missed_by_their_parities` now has clients keep the leases renewed before the stop, and tries eight moments in place of one.
 - [1410 Two seeds that nobody had read](1410-two-seeds-that-nobody-had-read.md). One failing seed was a pipeline that lost its deadline, and the other is a controller that cannot tell a partition from deaths. *Open.*
