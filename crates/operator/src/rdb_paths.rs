@@ -54,7 +54,8 @@ pub fn find(url: &StoreUrl) -> anyhow::Result<Vec<PathBuf>> {
 fn check_has_no_other_keys(others: &[PathBuf]) -> anyhow::Result<()> {
     // A folder such as `lost+found` may be closed to this user.
     let within = others.iter().filter(|it| it.is_dir()).flat_map(|it| list(it).unwrap_or_default());
-    let mut all = others.iter().cloned().chain(within);
+    // The log beside a base file has a check of its own.
+    let mut all = others.iter().filter(|it| !has_ending(it, ".incr.aof")).cloned().chain(within);
     if let Some(other) = all.find(|it| has_ending(it, ".aof") || has_ending(it, ".rdb")) {
         bail!(
             "{} would be left out, though it may have other or later keys. Name one file, or a directory \
