@@ -89,7 +89,9 @@ async fn poll(caller: &mut Caller, args: RequestArgs<'_>) -> Bytes {
                 ..Part::new(Some(slot_of(key)), request, false)
             };
             let reply = caller.call(pop, Via::Shared).await;
-            if frames::parse(&reply) != RespReply::Null {
+            // To the node each poll is a new request, but the client has been waiting since the first.
+            let is_put_off = (interval > FIRST_POLL_INTERVAL) && reply.starts_with(b"-OVERLOADED");
+            if frames::parse(&reply) != RespReply::Null && !is_put_off {
                 return reply;
             }
             caller.account.set(Holding::Replies, 0);

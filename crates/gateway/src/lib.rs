@@ -30,6 +30,7 @@ mod resends;
 mod retries;
 mod scripts;
 mod session;
+mod shared_question;
 mod split;
 mod stray_messages;
 mod subscriber;

@@ -9,13 +9,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use cluster::HashSlot;
 use rustc_hash::FxHashMap;
-use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Gateway;
 use crate::frames;
 use crate::link::{Identity, Link, LinkFailure, LinkPlan, LinkUse, Replies};
 use crate::process::{Pauses, Stop};
+use crate::shared_question::SharedQuestion;
 use crate::watch_reports::LeftWatches;
 
 pub const NO_NODE: &str = "CLUSTERDOWN the gateway cannot reach the cluster; nothing was changed";
@@ -24,6 +24,7 @@ pub const NO_NODE: &str = "CLUSTERDOWN the gateway cannot reach the cluster; not
 /// other clients' requests take another link.
 const HELD_LINK_TIME: Duration = Duration::from_millis(10);
 const MAX_LINKS_PER_NODE: usize = 32;
+const SPARE_REVIEW_INTERVAL: Duration = Duration::from_secs(10);
 /// A node that is silent for this long may have been replaced, so the map is read again.
 const SUSPICIOUS_SILENCE: Duration = Duration::from_millis(100);
 /// A node that has given its slots away answers what it was sent well within this.
@@ -52,8 +53,9 @@ pub struct Nodes {
     masters: RefCell<Vec<Address>>,
     /// Rises whenever a slot is seen to have another owner.
     moves: Cell<u64>,
-    /// When the last reading of the map began. It is locked during one.
-    refreshed_at: Mutex<Option<Instant>>,
+    /// When the last reading of the map began that has ended.
+    refreshed_at: Cell<Option<Instant>>,
+    reading: SharedQuestion,
     pools: RefCell<HashMap<Identity, Rc<LinkPool>>>,
     /// When a node last refused a link that had no password.
     needed_password_at: Cell<Option<Instant>>,
@@ -68,18 +70,24 @@ pub struct LinkPool {
     spares: RefCell<FxHashMap<Address, Vec<Rc<Link>>>>,
     /// Whether the identity's user takes any password, as of the last check that could tell.
     is_open_user: Cell<Option<bool>>,
-    /// When a node last accepted the identity on a new link. It is locked while one is asked.
-    checked_at: Mutex<Option<Instant>>,
+    /// When the identity was last tried on a new link, and with what outcome.
+    last_check: RefCell<Option<(Instant, Result<(), LinkFailure>)>>,
+    check: SharedQuestion,
 }
 
 impl LinkPool {
+    /// The outcome for a client that began to log in at `since`, if the last check will do for it.
+    fn login_outcome(&self, since: Instant) -> Option<Result<(), LinkFailure>> {
+        let (at, outcome) = self.last_check.borrow().clone()?;
+        let lifetime = if outcome.is_ok() { LOGIN_LIFETIME } else { Duration::ZERO };
+        (since < at + lifetime).then_some(outcome)
+    }
+
     /// Takes back what [`Nodes::unshared_link`] has given, once all its requests have been answered.
     pub fn keep_spare(&self, address: &Address, link: Rc<Link>) {
-        let mut spares = self.spares.borrow_mut();
-        let links = spares.entry(address.clone()).or_default();
-        links.push(link);
-        links.retain(|link| link.is_usable());
-        links.truncate(MAX_LINKS_PER_NODE);
+        if link.is_usable() {
+            self.spares.borrow_mut().entry(address.clone()).or_default().push(link);
+        }
     }
 }
 
@@ -93,7 +101,8 @@ impl Nodes {
             owners: RefCell::new(vec![None; HashSlot::COUNT.into()]),
             masters: RefCell::default(),
             moves: Cell::default(),
-            refreshed_at: Mutex::default(),
+            refreshed_at: Cell::default(),
+            reading: SharedQuestion::default(),
             pools: RefCell::default(),
             needed_password_at: Cell::default(),
             turn: Cell::new(runtime::process::seed() as u32 as usize),
@@ -136,20 +145,29 @@ impl Nodes {
     /// The links of `identity`, once a node has accepted it. Otherwise, the error for the client.
     pub async fn log_in(self: &Rc<Self>, identity: Identity) -> Result<Rc<LinkPool>, LinkFailure> {
         let pool = self.pool_of(identity);
-        let mut checked_at = pool.checked_at.lock().await;
-        if checked_at.is_none_or(|at| at.elapsed() > LOGIN_LIFETIME) {
-            // An open link stays logged in whatever becomes of its password, so this takes a new one.
-            let open = |address: &Address| self.open_link(address, &pool, LinkUse::Own);
-            let reply = self.ask_any(&["STRIPEWELL", "GATEWAY", "NOPASS"], open).await?;
-            let answer = frames::parse(&reply).as_integer().map(|it| it == 1);
-            pool.is_open_user.update(|known| answer.or(known));
-            *checked_at = Some(Instant::now());
+        let since = Instant::now();
+        loop {
+            if let Some(outcome) = pool.login_outcome(since) {
+                break outcome?;
+            }
+            if let Some(_asking) = pool.check.ask_or_wait().await {
+                let outcome = self.check_login(&pool).await;
+                pool.last_check.replace(Some((Instant::now(), outcome)));
+            }
         }
-        drop(checked_at);
         if self.masters.borrow().is_empty() {
             self.refresh(&pool).await;
         }
         Ok(pool)
+    }
+
+    /// An open link stays logged in whatever becomes of its password, so this takes a new one.
+    async fn check_login(self: &Rc<Self>, pool: &Rc<LinkPool>) -> Result<(), LinkFailure> {
+        let open = |address: &Address| self.open_link(address, pool, LinkUse::Own);
+        let reply = self.ask_any(&["STRIPEWELL", "GATEWAY", "NOPASS"], open).await?;
+        let answer = frames::parse(&reply).as_integer().map(|it| it == 1);
+        pool.is_open_user.update(|known| answer.or(known));
+        Ok(())
     }
 
     /// Whether the user of a pool takes any password. A node of 0.2.0 does not say, and so is tried with a random one.
@@ -183,11 +201,7 @@ impl Nodes {
     fn pool_of(&self, identity: Identity) -> Rc<LinkPool> {
         let mut pools = self.pools.borrow_mut();
         if !pools.contains_key(&identity) {
-            let is_recent = |pool: &LinkPool| {
-                pool.checked_at
-                    .try_lock()
-                    .is_ok_and(|at| at.is_some_and(|at| at.elapsed() < LOGIN_LIFETIME))
-            };
+            let is_recent = |pool: &LinkPool| pool.login_outcome(Instant::now()).is_some();
             pools.retain(|_, pool| Rc::strong_count(pool) > 1 || is_recent(pool));
         }
         let pool = pools.entry(identity).or_insert_with_key(|identity| {
@@ -196,7 +210,8 @@ impl Nodes {
                 links: RefCell::default(),
                 spares: RefCell::default(),
                 is_open_user: Cell::default(),
-                checked_at: Mutex::default(),
+                last_check: RefCell::default(),
+                check: SharedQuestion::default(),
             })
         });
         pool.clone()
@@ -234,6 +249,20 @@ impl Nodes {
             .and_then(Vec::pop)
             .filter(|link| link.is_usable());
         spare.unwrap_or_else(|| self.open_link(address, pool, LinkUse::Own))
+    }
+
+    /// Closes the links that a crowd has left behind. It never returns. If that were done at once, the crowd's next
+    /// requests would wait for new connections, in a queue that their node cannot see.
+    pub async fn close_idle_spares(&self) {
+        loop {
+            tokio::time::sleep(SPARE_REVIEW_INTERVAL).await;
+            for pool in self.pools.borrow().values() {
+                pool.spares
+                    .borrow_mut()
+                    .values_mut()
+                    .for_each(|links| links.truncate(MAX_LINKS_PER_NODE));
+            }
+        }
     }
 
     /// A request may rightly take any time. So the link gives up on a silent node only once the cluster has.
@@ -276,8 +305,9 @@ impl Nodes {
 
     /// Reads the map, unless that is being done, or has been within `interval`.
     pub fn refresh_in_background(self: &Rc<Self>, pool: &Rc<LinkPool>, interval: Duration) {
-        let is_due = |at: &Option<Instant>| at.is_none_or(|at| at.elapsed() >= interval);
-        if self.refreshed_at.try_lock().is_ok_and(|at| is_due(&at)) {
+        if !self.reading.is_open()
+            && self.refreshed_at.get().is_none_or(|at| at.elapsed() >= interval)
+        {
             let (nodes, pool, asked_at) = (self.clone(), pool.clone(), Instant::now());
             tokio::task::spawn_local(async move { nodes.refresh_since(&pool, asked_at).await });
         }
@@ -289,21 +319,29 @@ impl Nodes {
     }
 
     async fn refresh_since(self: &Rc<Self>, pool: &Rc<LinkPool>, asked_at: Instant) {
-        let mut refreshed_at = self.refreshed_at.lock().await;
-        if *refreshed_at >= Some(asked_at) {
-            return;
+        while self.refreshed_at.get() < Some(asked_at) {
+            if let Some(_asking) = self.reading.ask_or_wait().await {
+                self.read_map(pool).await;
+            }
         }
-        if let Some(earliest) =
-            refreshed_at.map(|at| at + REFRESH_INTERVAL).filter(|at| *at > Instant::now())
+    }
+
+    async fn read_map(self: &Rc<Self>, pool: &Rc<LinkPool>) {
+        if let Some(earliest) = self
+            .refreshed_at
+            .get()
+            .map(|at| at + REFRESH_INTERVAL)
+            .filter(|at| *at > Instant::now())
         {
             sleep_until(earliest).await;
         }
-        *refreshed_at = Some(Instant::now());
+        let began = Instant::now();
         let reply = self
             .ask_any(&["CLUSTER", "SLOTS"], |address| {
                 self.shared_link(address, pool, Instant::now())
             })
             .await;
+        self.refreshed_at.set(Some(began));
         let Some(owners) = reply.ok().and_then(|reply| parse_owners(&reply)) else { return };
         let mut runs = owners.clone();
         runs.dedup();

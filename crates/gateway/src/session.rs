@@ -109,9 +109,12 @@ impl Session {
         if self.io.transfer(Reading::ForRequest).await.is_err() {
             return false;
         }
+        // If no password is needed, the first request may be as long as any. An error is met again by that request.
+        let without_password = self.commands.connection.log_in_anonymously();
+        if beside_transfers(&mut self.io, Reading::Ahead, without_password).await.is_err() {
+            return false;
+        }
         let log_in = async {
-            // If no password is needed, the first request may be as long as any. An error is met again by that request.
-            _ = self.commands.connection.log_in_anonymously().await;
             while self.commands.connection.caller.is_none() && !self.is_closing {
                 self.step().await?;
             }

@@ -48,6 +48,8 @@ pub fn run(gateway: Arc<Gateway>, mut arrivals: mpsc::Receiver<TcpStream>) -> an
         let (nodes, mut sessions) = (Rc::new(Nodes::new(gateway)), JoinSet::new());
         let pauses = nodes.pauses.clone();
         tokio::task::spawn_local(async move { pauses.watch().await });
+        let own_nodes = nodes.clone();
+        tokio::task::spawn_local(async move { own_nodes.close_idle_spares().await });
         // Dropping one of these ends its client, unless that has logged in.
         let mut pending = VecDeque::<oneshot::Sender<()>>::new();
         while let Some(socket) = arrivals.recv().await {

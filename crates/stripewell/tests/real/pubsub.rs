@@ -164,7 +164,11 @@ fn each_master_announces_its_own_keys_until_the_cluster_is_told_to_share_them() 
     cluster.run(&["set", "key-events", "cluster"])?;
     // The settings reach a node that no client has configured, as they reach the heirs of a dead one.
     let newcomer = cluster.add_node(&[])?;
-    lose(&mut cluster, 1)?;
+    lose(&mut cluster, *keys.keys().last().expect("two nodes have keys"))?;
+    // The events of that owner's last writes could have been lost.
+    let former = listeners.remove(0);
+    assert_eq!(testkit::raw_client::read_until_closed(former.stream)?, b"");
+    listeners.insert(0, subscribed(&cluster, 0, EXPIRED)?);
     let mut listener = subscribed(&cluster, newcomer, EXPIRED)?;
     for key in keys.values() {
         at_owner(&cluster, &["SET", key, "1", "PX", "20"])?;

@@ -11,7 +11,7 @@ user watcher on >secret ~low:* &* +@pubsub
 user local on nopass ~* +@all
 ";
 
-fn cluster_with_users() -> Result<(TestCluster, tempfile::NamedTempFile)> {
+pub fn cluster_with_users() -> Result<(TestCluster, tempfile::NamedTempFile)> {
     start_with_users(small_plan())
 }
 
