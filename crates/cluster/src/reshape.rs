@@ -41,6 +41,10 @@ pub struct ReshapeJob {
     pub setbacks: u32,
     /// Whether one of those was cancelled because a target had no room.
     pub lacks_room: bool,
+    /// Whether targets may grow beyond their nodes' limits on writes. They may not if the change adds parity and
+    /// turns nothing back, since it would then leave the nodes beyond those limits.
+    #[serde(with = "wire::AddedField::<3>")]
+    pub passes_limits: bool,
 }
 
 /// Names a batch, and is never used for another.
@@ -158,6 +162,15 @@ impl ClusterMap {
     pub fn serving_owner(&self, lane: LaneId) -> Option<Holder> {
         let stripe = self.stripes.get(usize::from(lane.stripe.0))?;
         self.holder(lane).filter(|_| stripe.has_slots() && lane.place < stripe.code.k)
+    }
+
+    /// The targets whose lanes count against no limit on writes, but only against their nodes' room.
+    pub fn unlimited_targets(&self) -> impl Iterator<Item = StripeId> {
+        let is_allowed = self.settings.reshape.is_some_and(|job| job.passes_limits);
+        let stripes = self.stripes_with_ids().take_while(move |_| is_allowed);
+        stripes
+            .filter(|(_, stripe)| matches!(stripe.stage, StripeStage::Target { .. }))
+            .map(|(id, _)| id)
     }
 
     /// Cancels these `batches` in this `version`: their sources serve on, and their targets end.

@@ -181,7 +181,7 @@ impl NodeLimits {
         };
         let own_size = u64::from(NodeSizes::of(map).size(&me.profile));
         // Slots seldom divide evenly: in a large cluster a few lanes have two where the others have one.
-        let weights = map.stripe_weights();
+        let mut weights = map.stripe_weights();
         let stripes = PodStripes::of(map, me.pod, &weights);
         let code = stripes.mean_code();
         let hosts = PodHosts::of(map, me.pod, code);
@@ -213,9 +213,11 @@ impl NodeLimits {
         let own_part = sharing_size.map_or(1.0, |size| own_size as f64 / size);
         let even_bytes = even_bytes.min((place_size * bytes_per_size * own_part).ceil() as u64);
 
+        let most_slots =
+            held_lanes(map, node, &weights).iter().map(|lane| lane.weight).max().unwrap_or(1);
+        map.unlimited_targets().for_each(|stripe| weights[usize::from(stripe.0)] = 0);
         let lanes = held_lanes(map, node, &weights);
-        let held = || lanes.iter().map(|lane| lane.weight);
-        let (held_slots, most_slots) = (held().sum::<u64>().max(1), held().max().unwrap_or(1));
+        let held_slots = lanes.iter().map(|lane| lane.weight).sum::<u64>().max(1);
         let mut total_bytes = (slot_bytes * held_slots).clamp(even_bytes, lane_bytes);
         let inherited_slots = reserve.inherited_slots(map, node, &weights, SPARE_HOSTS);
         if inherited_slots > 0.0 {
@@ -242,6 +244,21 @@ impl NodeLimits {
 pub fn growth_limits(map: &ClusterMap, node: NodeId) -> GrowthLimits {
     let limits = NodeLimits::real(map.members[&node].profile.memory_bytes);
     limits.growth(map, node, &mut RackReserve::default())
+}
+
+/// What each slot can take if all take the same, unless no node's memory has a bound.
+pub fn room_of_each_slot(map: &ClusterMap) -> Option<u64> {
+    let weights = map.stripe_weights();
+    let bounded = map.members.iter().filter(|(_, member)| member.profile.memory_bytes.is_some());
+    let rooms = bounded.flat_map(|(&node, _)| {
+        let (limits, lanes) = (growth_limits(map, node), held_lanes(map, node, &weights));
+        let parities = lanes.iter().filter(|lane| lane.is_parity);
+        [
+            limits.total_bytes.checked_div(lanes.iter().map(|lane| lane.weight).sum()),
+            limits.parity_bytes.checked_div(parities.map(|lane| lane.weight).sum()),
+        ]
+    });
+    rooms.flatten().min()
 }
 
 /// A lane that takes up a node's memory.

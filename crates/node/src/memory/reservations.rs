@@ -1,7 +1,7 @@
 //! The memory that lanes have set aside to grow into. A write runs only in room that its lane and
 //! every follower have reserved, so no follower has to refuse a delta.
 
-use cluster::{ClusterMap, LaneId, LaneSet, RestoreRoom};
+use cluster::{ClusterMap, LaneId, LaneSet, RestoreRoom, StripeId};
 
 use crate::memory::limits::GrowthLimits;
 
@@ -13,6 +13,8 @@ pub struct MemoryReservations {
     limits: GrowthLimits,
     /// The lanes that are being restored, with their parities, and the limits for those.
     restoring: (LaneSet, GrowthLimits),
+    /// See [`ClusterMap::unlimited_targets`]. They are in order.
+    unlimited: Vec<StripeId>,
     /// An upper bound on what all lanes have reserved. It is made exact at each tick and each map.
     total_bytes: u64,
     /// The first parity place of each stripe.
@@ -34,6 +36,7 @@ impl MemoryReservations {
         Self {
             limits: GrowthLimits::UNBOUNDED,
             restoring: (LaneSet::default(), GrowthLimits::UNBOUNDED),
+            unlimited: Vec::new(),
             total_bytes: 0,
             first_parities: Vec::new(),
             parity_bytes: 0,
@@ -48,9 +51,14 @@ impl MemoryReservations {
         self.limits = limits;
     }
 
-    /// Learns which lanes are parities. Call [`Self::recount`] afterwards.
+    /// Learns which lanes are parities, and which have no limits. Call [`Self::recount`] afterwards.
     pub fn find_parities(&mut self, map: &ClusterMap) {
         self.first_parities = map.stripes.iter().map(|stripe| stripe.code.k).collect();
+        self.unlimited = map.unlimited_targets().collect();
+    }
+
+    fn is_unlimited(&self, lane: LaneId) -> bool {
+        self.unlimited.binary_search(&lane.stripe).is_ok()
     }
 
     fn is_parity(&self, lane: LaneId) -> bool {
@@ -124,6 +132,12 @@ impl MemoryReservations {
     /// Raises the reservation of a lane from `held` bytes towards `wanted`, as far as
     /// the limits allow. Returns the new reservation.
     pub fn reserve(&mut self, lane: LaneId, held: u32, wanted: u32) -> u32 {
+        if self.is_unlimited(lane) {
+            let wanted = self.limits.lane_bytes.min(wanted.into()).saturating_sub(held.into());
+            let granted = self.room_bytes.saturating_sub(self.total_bytes).min(wanted);
+            self.add(lane, granted);
+            return held + granted as u32;
+        }
         let limits = if self.restoring.0.contains(lane) { self.restoring.1 } else { self.limits };
         let wanted = limits.lane_bytes.min(wanted.into()).saturating_sub(held.into());
         let limit_bytes = limits.total_bytes.min(self.file_limit_bytes);
@@ -163,7 +177,10 @@ impl MemoryReservations {
     }
 
     fn add(&mut self, lane: LaneId, bytes: u64) {
-        if self.is_parity(lane) {
+        // Either the target or its sources will soon be freed.
+        if self.is_unlimited(lane) {
+            self.transient_bytes += bytes;
+        } else if self.is_parity(lane) {
             self.parity_bytes += bytes;
         }
         self.total_bytes += bytes;

@@ -13,6 +13,7 @@ mod failover;
 mod fixture;
 mod flood;
 mod formation;
+mod full_reshapes;
 mod gateway;
 mod grafana;
 mod handshakes;

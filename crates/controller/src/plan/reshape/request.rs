@@ -38,7 +38,8 @@ pub(crate) fn begin_reshape(
     if map.code == code && map.settings.reshape.is_some_and(|job| job.stripes == stripes) {
         return Ok(());
     }
-    check_room(code, map, input)?;
+    let growth = added_parity(code, map);
+    growth.map_or(Ok(()), |growth| check_room(code, growth, input))?;
     let batches = batches_of(map).into_keys();
     cancel(builder, batches);
     builder.map.code = code;
@@ -48,6 +49,7 @@ pub(crate) fn begin_reshape(
         batches: 0,
         setbacks: 0,
         lacks_room: false,
+        passes_limits: growth.is_none(),
     });
     Ok(())
 }
@@ -68,19 +70,23 @@ fn check_code(code: ErasureCode, nodes: &BTreeMap<NodeId, NodeProfile>) -> Resul
     })
 }
 
-/// A code with more parity would otherwise go on until the cluster was full, and then leave it so. A change
-/// that is under way may always be turned back, since it may be what has filled the cluster.
-fn check_room(code: ErasureCode, map: &ClusterMap, input: &PlanInput) -> Result<(), String> {
+/// The factor by which the lanes would grow at `code`, if they would. A change that is under way may always be
+/// turned back, since it may be what has filled the cluster.
+fn added_parity(code: ErasureCode, map: &ClusterMap) -> Option<f64> {
     let coded_size = |code: ErasureCode| code.width() as f64 / f64::from(code.k);
     let ranges = map.slots.iter().map(|it| (it.count() as f64, map.stripe(it.lane.stripe).code));
     let present_size: f64 = ranges.map(|(slots, code)| slots * coded_size(code)).sum();
-    let growth = coded_size(code) * f64::from(HashSlot::COUNT) / present_size;
+    let turns_back = map.slots.iter().any(|it| map.stripe(it.lane.stripe).code == code);
+    Some(coded_size(code) * f64::from(HashSlot::COUNT) / present_size)
+        .filter(|&growth| (growth > 1.0) && !turns_back)
+}
 
+/// A code with more parity would otherwise go on until the cluster was full, and then leave it so.
+fn check_room(code: ErasureCode, growth: f64, input: &PlanInput) -> Result<(), String> {
     let stats = input.reports.values().filter_map(|report| report.stats);
     let fill_percent = stats.filter_map(|it| it.memory.fill_percent).max().unwrap_or(0);
     let future_percent = (f64::from(fill_percent) * growth).round();
-    let turns_back = map.slots.iter().any(|it| map.stripe(it.lane.stripe).code == code);
-    if (future_percent > 100.0) && !turns_back {
+    if future_percent > 100.0 {
         return Err(format!(
             "at {code} the fullest node would be about {future_percent}% full: add nodes or delete keys first"
         ));
