@@ -246,6 +246,7 @@ What was decided.
 - [1083 The lanes of vacant roles lie in runs](1083-vacant-roles-in-runs.md). Servers of four nodes now keep to four ranges a master through growth, drains and replacements, but a cluster that formed with no groups does not. *Open.*
 - [1084 Planning only what has changed](1084-planning-only-what-has-changed.md). The controller's longest turn is three to six times shorter from 240 nodes on, but still grows with the cluster. *Open.*
 - [1120 A forgotten change is taken from a voter](1120-a-forgotten-change-is-taken-from-a-voter.md). A controller with no quorum stores the change that led to its recorded version, if any voter still has it, which leaves the known issue only to a controller with no such record. *Open.*
+- [1190 A wider code filled a cluster in racks and could not be turned back](1190-a-wider-code-filled-a-cluster-in-racks-and-could-not-be-turned-back.md). With few racks, `set code` to a wider code stalled at 60% with the cluster full, and so did the way back.
 - [1400 Votes outrank the count of nodes](1400-votes-outrank-the-count-of-nodes.md). A controller that hears most votes replaces silent nodes, however few of the nodes it hears.
 - [1401 Unequal hosts limit the whole pod](1401-unequal-hosts-limit-the-whole-pod.md). Every node limits its writes to what its pod's survivors could hold, and whole lanes move out of the way of lost ones.
 - [1402 Limits on memory follow the stripes' own codes](1402-limits-follow-the-stripes-codes.md). A request for another code no longer changes what a node lets its lanes take.
