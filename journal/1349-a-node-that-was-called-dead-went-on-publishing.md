@@ -18,7 +18,7 @@ A message that was dropped for a full feed was also answered before any witness 
 
 **Fix.** A node refuses messages and subscriptions while it hears no controller and misses most of the peers that it has links to. A node's death and its removal each count as its end, and only its removal spares its messages their witnesses.
 
-To require a controller would stop all messages whenever the controllers are down.
+The refusal alone was not enough: an idle node finds its links broken only by the message that it has just taken. So its witnesses do not count either. To require a controller would stop all messages whenever the controllers are down.
 
 **Test.** `a_few_nodes_that_are_cut_off_together_answer_no_publisher`.
 

@@ -357,6 +357,7 @@ What was decided.
 - [1330 A queue of events closed every client](1330-a-queue-of-events-closed-every-client.md). A client is closed only for bytes that its close would free.
 - [1347 A crowd queued on a gateway's shared links](1347-a-crowd-queued-on-a-gateways-shared-links.md). Costly requests get a tenth of a shared link's time, and the rest take links of their own.
 - [1406 A starved crowd is an overload](1406-a-starved-crowd-is-an-overload.md). A node is also overloaded once sixteen connections have had no request run for 1.5 s.
+- [1501 A waiting worker was refused in an overload](1501-a-waiting-worker-was-refused-in-an-overload.md). After its first round, a gateway takes `OVERLOADED` for an empty poll.
 
 ## Commands and clients
 
@@ -482,6 +483,7 @@ What was decided.
 - [1367 Keepalives outlast an outage](1367-keepalives-outlast-an-outage.md). A client is dropped only after an hour out of reach, since one that only listens would never notice.
 - [1368 A last receipt at a reset](1368-a-last-receipt-at-a-reset.md). When a connection is reset, the node asks the kernel once more whether the reply to its last `EXEC` had arrived.
 - [1369 A refusal holds for the later pieces](1369-a-refusal-holds-for-the-later-pieces.md). Once a request of redis-py has got `TRYAGAIN`, the rest of its pipeline gets the same for that slot, so that the library's repeats keep their order. *Open.*
+- [1500 Logins took turns at a busy gateway](1500-logins-took-turns-at-a-busy-gateway.md). All clients that wait for a login or for the map are now woken together, and share the outcome.
 
 ## Credentials and hostile input
 

@@ -11,6 +11,8 @@ pub struct Peers<'a> {
     pub local: NodeId,
     pub map: &'a ClusterMap,
     pub now: MonoTime,
+    /// See [`Transport::is_isolated`].
+    pub is_isolated: bool,
     pub transport: &'a mut Transport,
     pub lanes: &'a mut LaneTable,
 }

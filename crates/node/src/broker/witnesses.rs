@@ -61,11 +61,13 @@ impl Witnesses {
         self.told.get_mut(&node).and_then(|open| open.take_if(|it| *it == question)).is_some()
     }
 
-    /// Whether enough witnesses that have not ended know of the backlog.
+    /// Whether enough witnesses that have not ended know of the backlog. Those of an isolated node may be isolated too.
     pub fn know(&self, peers: &Peers<'_>) -> bool {
         let knowing =
             self.told.iter().filter(|&(&node, open)| open.is_none() && !peers.has_ended(node));
-        hosts_with_own(knowing.map(|(&node, _)| node), peers).len() > self.needed_hosts.max(1)
+        !peers.is_isolated
+            && hosts_with_own(knowing.map(|(&node, _)| node), peers).len()
+                > self.needed_hosts.max(1)
     }
 
     /// The backlog for `to` has been delivered, or that node has gone.

@@ -242,6 +242,10 @@ fn a_few_nodes_that_are_cut_off_together_answer_no_publisher() {
     assert_eq!(publisher.ask(&mut world, &["PUBLISH", &channel, "first"]), ":0\r\n");
     world.reject(&spares, &[&CONTROLLERS[..], &world.nodes_except(&spares)].concat(), 60_000);
     world.wait_until(|it| it.map().members.len() == 5);
-    let reply = publisher.ask_briefly(&mut world, &["PUBLISH", &channel, "second"], millis(3500));
-    assert!(reply.starts_with("-CLUSTERDOWN"), "{reply}");
+    // An idle node finds out that it is cut off only by the first of these.
+    for code in ["-UNCERTAIN", "-CLUSTERDOWN"] {
+        let reply =
+            publisher.ask_briefly(&mut world, &["PUBLISH", &channel, "later"], millis(3500));
+        assert!(reply.starts_with(code), "{reply}");
+    }
 }
