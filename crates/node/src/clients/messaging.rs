@@ -291,7 +291,7 @@ impl Node {
             local: self.id,
             map: self.membership.map()?,
             now: self.now.instant,
-            is_isolated: self.transport.is_isolated(&self.controllers),
+            is_isolated: self.transport.is_isolated(self.controllers.heard_count()),
             transport: &mut self.transport,
             lanes: &mut self.lanes,
         };
