@@ -58,14 +58,15 @@ fn a_subscriber_that_a_former_home_could_not_be_told_of_is_closed_when_that_is_b
     let (channel, former, spare) = (world.key_at(0), world.holder(0), world.spares()[2]);
     let publisher = DirectClient::connect_to(&mut world, former);
     assert_eq!(publisher.ask(&mut world, &["PUBLISH", &channel, "census"]), ":0\r\n");
-    // The home loses its lane, but still reaches enough holders to take messages.
-    let unreached = [&CONTROLLERS[..], &world.holders([3, 4]), &world.spares()].concat();
+    // The home loses its lane, but still reaches enough nodes to take messages.
+    let unreached = [&CONTROLLERS[..], &world.holders([3, 4]), &[spare]].concat();
     world.cut(&[former], &unreached, 4000);
     world.wait(100);
     let subscriber = DirectClient::connect_to(&mut world, spare);
     let reply = subscriber.ask_briefly(&mut world, &["SUBSCRIBE", &channel], millis(2000));
     assert!(reply.contains("subscribe"), "{reply}");
     let reply = publisher.ask_briefly(&mut world, &["PUBLISH", &channel, "late"], millis(1700));
+    assert_ne!(world.holder(0), former);
     assert_eq!(reply, ":0\r\n");
     world.wait(5000);
     assert_has_message_or_is_closed(subscriber, &mut world, "late");
