@@ -16,10 +16,10 @@ The same mistake, that a dead node has ended, was in three more places:
 
 A message that was dropped for a full feed was also answered before any witness knew.
 
-**Fix.** A node refuses messages and subscriptions while it hears no controller and misses most of the peers that it has links to. A node's death and its removal each count as its end, and only its removal spares its messages their witnesses.
+**Fix.** A node refuses messages and subscriptions while it hears no controller and misses most of the peers that it has links to. A node's death and its removal each count as its end, and only its removal spares its messages their witnesses. No subscription waits for a dead home, so a member that comes back from the dead closes all subscribers.
 
 The refusal alone was not enough: an idle node finds its links broken only by the message that it has just taken. So its witnesses do not count either. To require a controller would stop all messages whenever the controllers are down.
 
-**Test.** `a_few_nodes_that_are_cut_off_together_answer_no_publisher`.
+**Test.** `a_few_nodes_that_are_cut_off_together_answer_no_publisher` and `subscribers_are_closed_if_a_member_that_was_called_dead_comes_back`.
 
 **Cost.** With no controller, a node that has lost most of its peers answers `PUBLISH` with `CLUSTERDOWN`. After a crash, the first messages for the dead node's channels wait for witnesses.

@@ -19,6 +19,7 @@ use probes::{RarePath, Rule, follows_rule, reach};
 use rustc_hash::FxHashMap;
 
 use super::peers::Peers;
+use super::strangers::Broadcasts;
 use super::timers::{DELIVERY_TIMEOUT, SAVE_TIMEOUT, TICKET_TIMEOUT};
 use crate::ConnId;
 use crate::lanes::{GateState, ReplyGate};
@@ -126,6 +127,7 @@ pub enum Step {
 
 #[derive(Default)]
 pub struct Batches {
+    pub broadcasts: Broadcasts,
     batches: FxHashMap<BatchId, Batch>,
     latest_id: u64,
     /// The last batch of each sequence, while that is unsent.

@@ -34,22 +34,24 @@ impl EndedHosts {
         // A member that is called dead may only be cut off. So it counts once more when it leaves the map.
         let dropped = self.members.extract_if(.., |&node, _| peers.state_of(node).is_none());
         let mut ended = Vec::from_iter(dropped.map(|(_, (host, _))| host));
+        // Nobody has waited for a member while it was called dead, though it may have served as a home.
+        let mut has_revival = false;
         for (&node, member) in peers.map.members.iter().filter(|(node, _)| **node != peers.local) {
             let (host, state) = self
                 .members
                 .entry(node)
                 .or_insert_with(|| (member.profile.host.clone(), member.state));
-            if std::mem::replace(state, member.state) != MemberState::Dead
-                && member.state == MemberState::Dead
-            {
-                ended.push(host.clone());
+            match (std::mem::replace(state, member.state), member.state) {
+                (MemberState::Dead, now) => has_revival |= now == MemberState::Up,
+                (_, MemberState::Dead) => ended.push(host.clone()),
+                _ => {}
             }
         }
-        if ended.is_empty() {
+        if ended.is_empty() && !has_revival {
             return false;
         }
         self.hosts.extend(ended);
-        let has_gap = self.hosts.len() > witnesses;
+        let has_gap = has_revival || self.hosts.len() > witnesses;
         // Later subscribers are owed no earlier message.
         if has_gap || !has_subscribers {
             self.hosts.clear();

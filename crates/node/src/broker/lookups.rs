@@ -146,7 +146,7 @@ impl Question {
             .map(|it| it.node)
             .filter(|_| peers.map.stripe(lane.stripe).born <= self.asked_in)
         else {
-            return Some(peers.others());
+            return Some(self.give_up(batches, peers));
         };
         if home == peers.local {
             self.sent_to = None;
@@ -160,7 +160,7 @@ impl Question {
             if let Subject::Listed(_) = self.subject {
                 doubts.add(home, conn, peers);
             }
-            return Some(peers.others());
+            return Some(self.give_up(batches, peers));
         }
         // Questions would pile up in the link to a home that is away.
         if self.sent_to != Some(home) && peers.is_reachable(home) {
@@ -172,6 +172,15 @@ impl Question {
                 .send(home, PubSubMessage::Lookup { question: number, lane, epoch, kind, channel });
         }
         None
+    }
+
+    /// The answer in place of a home's.
+    fn give_up(&self, batches: &mut Batches, peers: &Peers<'_>) -> Vec<NodeId> {
+        if let Subject::Route(..) = self.subject {
+            batches.broadcasts.begin(peers)
+        } else {
+            Vec::new()
+        }
     }
 
     fn close(&self, nodes: Vec<NodeId>, batches: &mut Batches) {

@@ -388,6 +388,7 @@ impl Broker {
         self.interests.handle_map(peers);
         self.lookups.handle_map(peers);
         self.former_owners.handle_map(peers);
+        self.batches.broadcasts.handle_map(peers);
         self.has_gap |= self.ended_hosts.handle_map(subscriptions.subscribers().len() > 0, peers);
         self.review(subscriptions, peers);
     }
@@ -474,7 +475,7 @@ impl Broker {
                 |lane| peers.map.serving_owner(lane).is_none_or(|it| it.node != peers.local);
             if message.is_key_event() && lane.is_some_and(has_left) {
                 // While the lane's new owner was being asked, its own events would overtake this one.
-                messages[index].1 = peers.others();
+                batches.routes_of(id).1[index].1 = batches.broadcasts.begin(peers);
             } else if let Some(lane) = lane {
                 let asker = &mut Asker { batches, directory, peers };
                 lookups.ask(id, Subject::Route(lane, index), asker);

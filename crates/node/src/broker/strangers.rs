@@ -10,6 +10,7 @@ use cluster::{MemberState, MonoTime, NodeId};
 
 use super::interests::Interests;
 use super::peers::Peers;
+use crate::transport::PubSubMessage;
 
 #[derive(Default)]
 pub struct Strangers {
@@ -27,5 +28,30 @@ impl Strangers {
             self.silent.extend(silent.filter(|&node| interests.callers().all(|it| it != node)));
         }
         self.silent.extract_if(.., |node| !is_silent(node)).count() > 0
+    }
+}
+
+/// The other side of the same (journal/1502). A message that goes to every member leaves out those that have joined in
+/// a version which this node has yet to get. So they are told of a gap when they appear.
+#[derive(Default)]
+pub struct Broadcasts {
+    /// When the latest was sent, and the members that need not be told.
+    latest: Option<(MonoTime, Vec<NodeId>)>,
+}
+
+impl Broadcasts {
+    /// The recipients of a message whose subscribers are unknown.
+    pub fn begin(&mut self, peers: &Peers<'_>) -> Vec<NodeId> {
+        self.latest.insert((peers.now, peers.others())).1.clone()
+    }
+
+    pub fn handle_map(&mut self, peers: &mut Peers<'_>) {
+        // A node whose map is behind for longer than this is called silent, and is then a stranger.
+        self.latest.take_if(|(at, _)| peers.now - *at > MAX_REPLACEMENT_TIMEOUT);
+        let Some((_, known)) = &mut self.latest else { return };
+        let former = std::mem::replace(known, peers.others());
+        for &node in known.iter().filter(|node| former.binary_search(node).is_err()) {
+            peers.send(node, PubSubMessage::Gap);
+        }
     }
 }

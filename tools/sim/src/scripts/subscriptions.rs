@@ -250,3 +250,42 @@ fn a_few_nodes_that_are_cut_off_together_answer_no_publisher() {
         assert!(reply.starts_with(code), "{reply}");
     }
 }
+
+#[test]
+fn a_newcomer_s_subscriber_is_closed_if_a_message_to_all_members_has_left_it_out() {
+    let mut world = quiet_cluster();
+    let (channel, home, spares) = (world.key_at(0), world.holder(0), world.spares());
+    let publisher = DirectClient::connect_to(&mut world, spares[0]);
+    world.cut(&spares[..1], &[home], 2000);
+    assert_eq!(publisher.ask_briefly(&mut world, &["PUBLISH", &channel, "news"], millis(1100)), "");
+    // The publisher's node gives the home up just before it hears of the join.
+    world.inject(Fault::Stall(
+        [&CONTROLLERS[..], &world.nodes_except(&spares[..1])].concat(),
+        vec![spares[0]],
+        millis(300),
+    ));
+    world.restart_all(&spares[1..2]);
+    world.wait(10);
+    let subscriber = DirectClient::connect_to(&mut world, spares[1]);
+    let reply = subscriber.ask_briefly(&mut world, &["SUBSCRIBE", &channel], millis(250));
+    assert!(reply.contains("subscribe"), "{reply}");
+    world.wait(3000);
+    assert_eq!(publisher.take_replies(&mut world), ":0\r\n");
+    assert_has_message_or_is_closed(subscriber, &mut world, "news");
+}
+
+#[test]
+fn subscribers_are_closed_if_a_member_that_was_called_dead_comes_back() {
+    let mut world = quiet_cluster();
+    let (channel, spares) = (world.key_at(0), world.spares());
+    world.reject(
+        &spares[..1],
+        &[&CONTROLLERS[..], &world.nodes_except(&spares[..1])].concat(),
+        1500,
+    );
+    world.wait(500);
+    let subscriber = DirectClient::connect_to(&mut world, spares[1]);
+    assert!(subscriber.ask(&mut world, &["SUBSCRIBE", &channel]).contains("subscribe"));
+    world.wait(4000);
+    assert_eq!(subscriber.take_replies_if_open(&mut world), None);
+}
