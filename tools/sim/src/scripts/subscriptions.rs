@@ -256,7 +256,9 @@ fn a_newcomer_s_subscriber_is_closed_if_a_message_to_all_members_has_left_it_out
     let mut world = quiet_cluster();
     let (channel, home, spares) = (world.key_at(0), world.holder(0), world.spares());
     let publisher = DirectClient::connect_to(&mut world, spares[0]);
-    world.cut(&spares[..1], &[home], 2000);
+    // The controllers do not hear of the cut in time to call anybody silent.
+    world.cut(&CONTROLLERS, &world.nodes_except(&[]), 1090);
+    world.cut(&spares[..1], &[home], 1300);
     assert_eq!(publisher.ask_briefly(&mut world, &["PUBLISH", &channel, "news"], millis(1100)), "");
     // The publisher's node gives the home up just before it hears of the join.
     world.inject(Fault::Stall(
