@@ -638,6 +638,7 @@ func (r *run) beyond() {
 		r.begin(harmless, words[0])()
 		r.rec.tested("P21")
 		out, ok := "", false
+		r.operate(20*time.Second, "accept-loss") // This only lists the loss.
 		if r.rec.Episode == "loss-pause" {
 			// The command may refuse, but must give up no more than was named.
 			sleeper := oneOf(r.rng, survivors...)

@@ -116,6 +116,7 @@ func (r *run) restoreAgain() {
 		r.destroySome(hosts, 0)
 		each(r.deadHosts(), r.revive)
 		sleep(5)
+		r.operate(20*time.Second, "accept-loss") // This only lists the loss.
 		r.operate(time.Minute, append([]string{"accept-loss", "--yes"}, operatorsWord...)...)
 		r.settle(false)
 	case 2:

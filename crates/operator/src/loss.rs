@@ -1,7 +1,6 @@
 //! `stripewell accept-loss`, and the list of a loss, which `restore --lost` shares.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::io::ErrorKind;
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -16,7 +15,7 @@ use tokio::task::JoinSet;
 use crate::controller_client::{ControllerClient, unexpected};
 use crate::{TargetArgs, print_line};
 
-/// A port that has not refused a connection in this time may be a paused machine's.
+/// A machine that has not accepted a connection in this time is off, or cut off.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -55,7 +54,8 @@ fn unverified_keys_parser() -> impl TypedValueParser<Value = UnverifiedKeys> {
 /// A loss, as a controller has listed it.
 pub struct Loss {
     list: LossList,
-    shown: Option<LossList>,
+    /// The last list that the controller knows to have been shown, which is empty if there was none.
+    shown: LossList,
     closed_nodes: Vec<NodeId>,
     restore_obstacle: Option<String>,
 }
@@ -109,7 +109,8 @@ impl Loss {
     pub async fn fetch(client: &mut ControllerClient) -> anyhow::Result<Self> {
         match client.request(AdminRequest::ListLoss).await? {
             AdminReply::LossListed { list, shown, closed_nodes, restore_obstacle } => {
-                Ok(Self { list, shown: shown.map(|it| *it), closed_nodes, restore_obstacle })
+                let shown = *shown.unwrap_or_default();
+                Ok(Self { list, shown, closed_nodes, restore_obstacle })
             }
             other => Err(unexpected(&other)),
         }
@@ -211,25 +212,45 @@ impl Loss {
         check_are_stopped(&list, client, status).await?;
         let is_silent = |node: &NodeStatus| !node.living && node.state != MemberState::Dead;
         let are_all_silent = status.nodes.iter().filter(|node| node.lanes() > 0).all(is_silent);
-        if args.silent_nodes_are_stopped && self.lacks_only_a_list(&list, are_all_silent).await {
-            self.show(client, status).await;
-            bail!(
-                "nothing was changed, because those nodes had not been listed. If each has stopped, run this again"
-            );
+        if args.list.is_some() || !self.lacks_a_listing(args) {
+            return Ok(list);
         }
-        Ok(list)
+        let paused = self.unlisted_nodes_that_seem_paused().await;
+        ensure!(
+            are_all_silent || paused.is_empty(),
+            "nothing was changed, because nothing shows that these nodes have stopped: {}. Bring them back. Only if \
+             you know that they have stopped, list the loss again, with a bare `stripewell accept-loss` or with \
+             `stripewell restore --lost --dry-run`",
+            paused.join(", ")
+        );
+        let flags = self.show(client, status).await;
+        bail!(
+            "nothing was changed, because this loss had not been listed. If you agree to it, run this again with {flags}"
+        )
     }
 
-    /// Whether `agreed` leaves out silent nodes, and nothing suggests that any of them is only paused.
-    async fn lacks_only_a_list(&self, agreed: &LossList, are_all_silent: bool) -> bool {
-        let mut unlisted = self.list.silent_nodes.clone();
-        unlisted.retain(|it| !agreed.silent_nodes.contains(it));
-        if unlisted.is_empty() {
-            return false;
-        }
+    /// Whether no list has been shown, or the operator vouches for silent nodes that were not on it.
+    fn lacks_a_listing(&self, args: &ConsentArgs) -> bool {
+        self.shown == LossList::default()
+            || (args.silent_nodes_are_stopped && self.unlisted_nodes().next().is_some())
+    }
+
+    fn unlisted_nodes(&self) -> impl Iterator<Item = &(NodeId, String)> {
+        self.list.silent_nodes.iter().filter(|it| !self.shown.silent_nodes.contains(it))
+    }
+
+    /// The addresses of the silent nodes that no list has named, and whose systems accept a connection.
+    async fn unlisted_nodes_that_seem_paused(&self) -> Vec<String> {
         // A successor may be what answers at a closed node's address.
-        unlisted.retain(|(node, _)| !self.closed_nodes.contains(node));
-        are_all_silent || nodes_whose_port_is(PortState::Open, unlisted).await.is_empty()
+        let suspects = self.unlisted_nodes().filter(|(node, _)| !self.closed_nodes.contains(node));
+        let dial = |address: String| async move {
+            let dialled = tokio::time::timeout(DIAL_TIMEOUT, TcpStream::connect(&address)).await;
+            matches!(dialled, Ok(Ok(_))).then_some(address)
+        };
+        let dials: JoinSet<_> = suspects.map(|(_, address)| dial(address.clone())).collect();
+        let mut open = Vec::from_iter(dials.join_all().await.into_iter().flatten());
+        open.sort();
+        open
     }
 
     /// The most that the operator lets a controller give up.
@@ -249,14 +270,7 @@ impl Loss {
         let mut list = self.list.clone();
         list.silent_nodes.retain(|_| args.silent_nodes_are_stopped);
         if args.list.is_none() {
-            let mut closed_nodes = self.closed_nodes.clone();
-            if self.shown.is_none() {
-                // If every member is gone, none is left to try the others' ports for the controller.
-                let untried = list.silent_nodes.iter().filter(|it| !closed_nodes.contains(&it.0));
-                let untried = untried.cloned().collect();
-                closed_nodes.extend(nodes_whose_port_is(PortState::Closed, untried).await);
-            }
-            list = list.by_default(self.shown.as_ref(), &closed_nodes);
+            list = list.within(&self.shown);
         }
         print_partly_rebuilt(&list.slots, status);
         if !args.delete_readable_keys && !list.readable_slots.is_empty() {
@@ -306,29 +320,6 @@ async fn check_are_stopped(
     Ok(())
 }
 
-/// What came of dialling a node.
-#[derive(Clone, Copy, PartialEq)]
-enum PortState {
-    /// The system accepted the connection, which it also does for a paused process.
-    Open,
-    Closed,
-    /// The machine may be off, or cut off.
-    Unreachable,
-}
-
-async fn nodes_whose_port_is(wanted: PortState, nodes: Vec<(NodeId, String)>) -> Vec<NodeId> {
-    let dial = |(node, address): (NodeId, String)| async move {
-        let state = match tokio::time::timeout(DIAL_TIMEOUT, TcpStream::connect(address)).await {
-            Ok(Ok(_)) => PortState::Open,
-            Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused => PortState::Closed,
-            _ => PortState::Unreachable,
-        };
-        (state == wanted).then_some(node)
-    };
-    let dials: JoinSet<_> = nodes.into_iter().map(dial).collect();
-    dials.join_all().await.into_iter().flatten().collect()
-}
-
 /// An heir still serves the pages that it had rebuilt or written when its stripe halted.
 fn print_partly_rebuilt(slots: &[SlotRange], status: &ClusterStatus) {
     let has_living_owner = |range: &&SlotRange| {
@@ -372,7 +363,12 @@ mod tests {
     }
 
     fn loss(list: LossList, shown: Option<LossList>) -> Loss {
-        Loss { list, shown, closed_nodes: Vec::new(), restore_obstacle: None }
+        Loss {
+            list,
+            shown: shown.unwrap_or_default(),
+            closed_nodes: Vec::new(),
+            restore_obstacle: None,
+        }
     }
 
     #[tokio::test]
@@ -390,24 +386,19 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn with_no_list_the_operators_word_covers_only_nodes_whose_ports_are_closed() {
-        let paused = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let ended = tokio::net::TcpSocket::new_v4().unwrap();
-        ended.bind("127.0.0.1:0".parse().unwrap()).unwrap();
-        let mut list = list(3);
-        list.silent_nodes[1].1 = ended.local_addr().unwrap().to_string();
-        list.silent_nodes[2].1 = paused.local_addr().unwrap().to_string();
-        let loss = Loss { closed_nodes: vec![NodeId(0)], ..loss(list.clone(), None) };
+    async fn with_no_list_a_command_agrees_to_nothing() {
+        let loss = Loss { closed_nodes: vec![NodeId(0)], ..loss(list(3), None) };
         let agreed = loss.agree(&args(None), &ClusterStatus::default()).await.unwrap();
-        assert_eq!(agreed.silent_nodes, list.silent_nodes[..2]);
+        assert_eq!(agreed, LossList::default());
+        assert!(loss.lacks_a_listing(&ConsentArgs::default()));
     }
 
     /// No connection is made to the nodes of [`list`], as to machines that have lost power.
     #[tokio::test]
     async fn nodes_that_have_lost_power_are_shown_for_a_second_run_but_not_beside_a_paused_one() {
-        let status = ClusterStatus::default();
         let is_shown = async |loss: Loss| {
-            loss.lacks_only_a_list(&loss.agree(&args(None), &status).await.unwrap(), false).await
+            loss.lacks_a_listing(&args(None))
+                && loss.unlisted_nodes_that_seem_paused().await.is_empty()
         };
         assert!(is_shown(loss(list(3), None)).await);
         assert!(is_shown(loss(list(3), Some(list(2)))).await);

@@ -158,13 +158,8 @@ pub enum UnverifiedKeys {
 }
 
 impl LossList {
-    /// What a command that names no list agrees to: what is also on the list that was `shown`. If none was,
-    /// the operator's word covers only the `closed_nodes`.
-    pub fn by_default(mut self, shown: Option<&Self>, closed_nodes: &[NodeId]) -> Self {
-        let Some(other) = shown else {
-            self.silent_nodes.retain(|(node, _)| closed_nodes.contains(node));
-            return self;
-        };
+    /// What a command that names no list agrees to: the part of this list that is also on the `other`.
+    pub fn within(mut self, other: &Self) -> Self {
         self.version = self.version.min(other.version);
         self.slots.retain(|it| other.slots.contains(it));
         self.readable_slots.retain(|it| other.readable_slots.contains(it));
@@ -218,7 +213,7 @@ pub enum AdminReply {
     LossListed {
         /// What would be given up now.
         list: LossList,
-        /// The last list that an operator was shown of this loss.
+        /// The last list that an operator was shown of this loss. It is empty if this controller knows of none.
         shown: Option<Box<LossList>>,
         /// The silent nodes whose ports have been found closed, or taken by another node.
         closed_nodes: Vec<NodeId>,

@@ -442,9 +442,7 @@ fn a_request_whose_swap_has_landed_unconfirmed_gets_the_reply_of_that_swap() {
 /// The most that a command which names no list may agree to.
 pub fn default_consent(cluster: &mut TestCluster) -> LossList {
     match cluster.admin_request(AdminRequest::ListLoss) {
-        AdminReply::LossListed { list, shown, closed_nodes, .. } => {
-            list.by_default(shown.as_deref(), &closed_nodes)
-        }
+        AdminReply::LossListed { list, shown, .. } => list.within(&shown.unwrap()),
         other => panic!("{other:?}"),
     }
 }
@@ -532,7 +530,7 @@ fn a_paused_node_that_a_new_controller_has_never_heard_is_not_given_up_unlisted(
     cluster.restart_controllers();
     cluster.run(ms(5000));
     let list = default_consent(&mut cluster);
-    assert_refused(&mut cluster, &list, "nothing shows that these nodes have stopped: n3:7000");
+    assert_refused(&mut cluster, &list, "n3:7000. If they are only paused");
 }
 
 /// Three machines are frozen or cut off, and three others are given their names and addresses.

@@ -34,8 +34,7 @@ fn first_stripes_holders_first(cluster: &TestCluster) -> Vec<usize> {
 }
 
 #[test]
-#[should_panic(expected = "more than was listed")]
-fn known_bug_a_controller_that_a_listing_did_not_reach_agrees_to_a_longer_list() {
+fn a_controller_that_a_listing_did_not_reach_agrees_to_no_longer_list() {
     let mut cluster = TestCluster::of(12);
     let victims = first_stripes_holders_first(&cluster);
     cluster.set(victims[..3].iter().copied(), Killed);

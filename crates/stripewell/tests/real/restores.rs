@@ -268,6 +268,25 @@ fn a_restore_that_is_run_again_with_the_moment_that_it_announced_is_not_repeated
     Ok(())
 }
 
+/// Takes the runbook's first step, with no lanes given up.
+fn list_loss(cluster: &TestCluster) -> Result<()> {
+    expect_refusal(cluster, &["accept-loss"], "would give up").map(drop)
+}
+
+#[test]
+fn a_loss_that_nobody_has_listed_is_only_listed_by_the_first_command() -> Result<()> {
+    for command in [["accept-loss", "--yes"], ["restore", "--lost"]] {
+        let (_dir, url) = backup_dir();
+        let (mut cluster, _) = spoilt_cluster(&url)?;
+        lose_first_lane(&mut cluster)?;
+        expect_refusal(&cluster, &command, "had not been listed")?;
+        cluster.check_health("unavailable")?;
+        cluster.run(&command)?;
+        cluster.wait_until("protected")?;
+    }
+    Ok(())
+}
+
 /// The lanes that survive in a halted stripe cannot be opened, so the cancelled job still has them.
 #[test]
 fn a_restore_of_lost_slots_overwrites_none_that_a_cancelled_one_has_left_closed() -> Result<()> {
@@ -279,6 +298,7 @@ fn a_restore_of_lost_slots_overwrites_none_that_a_cancelled_one_has_left_closed(
         expect_refusal(&cluster, &["restore", "--cancel", "--stall-timeout", "1"], "no progress")?;
         Ok(lost)
     })?;
+    list_loss(&cluster)?;
     cluster.run(&["restore", "--lost", "--until", &until])?;
     let is_lost = |slot| lost.iter().any(|it| (it.first.0..=it.last.0).contains(&slot));
     expect_all(&cluster, |slot| Some(if is_lost(slot) { "good" } else { "mistake" }))
@@ -293,6 +313,7 @@ fn a_restore_of_every_slot_does_not_go_on_with_one_that_is_partly_cancelled() ->
         expect_refusal(&cluster, &["restore", "--until", &until, "--replace"], "is missing")?;
         let lost = lose_first_lane(&mut cluster)?;
         expect_refusal(&cluster, &["restore", "--cancel", "--stall-timeout", "1"], "no progress")?;
+        list_loss(&cluster)?;
         expect_refusal(&cluster, &["restore", "--lost", "--until", &until], "is missing")?;
         expect_refusal(&cluster, &["restore", "--until", &until], "cancelled in some slots")?;
         Ok(lost)
@@ -307,6 +328,7 @@ fn a_finished_restore_of_lost_slots_does_not_stand_for_one_of_all() -> Result<()
     let (_dir, url) = backup_dir();
     let (mut cluster, until) = spoilt_cluster(&url)?;
     lose_first_lane(&mut cluster)?;
+    list_loss(&cluster)?;
     interrupt(&cluster, &url, &["restore", "--until", &until, "--lost"])?;
     cluster.run(&["restore", "--until", &until, "--replace"])?;
     expect_all(&cluster, |_| Some("good"))
@@ -338,6 +360,7 @@ fn a_restore_that_finished_long_ago_does_not_hold_up_that_of_a_new_loss() -> Res
     set_all(&cluster, "newer")?;
     cluster.run(&["backup"])?;
     lose_first_lane(&mut cluster)?;
+    list_loss(&cluster)?;
     cluster.run(&["restore", "--lost"])?;
     expect_all(&cluster, |_| Some("newer"))
 }
@@ -403,6 +426,7 @@ fn lost_lanes_are_restored_and_so_is_a_whole_cluster_against_its_old_map() {
             );
             expect_refusal(&cluster, &["restore", "--replace"], "--lost")?;
 
+            list_loss(&cluster)?;
             cluster.run(&["restore", "--lost"])?;
             cluster.wait_until("protected")?;
             oracle.churn()?;
@@ -643,6 +667,7 @@ fn a_cancelled_restore_of_lost_slots_names_them_as_empty() -> Result<()> {
     let (mut cluster, _) = spoilt_cluster(&url)?;
     let lost = lose_first_lane(&mut cluster)?;
     let printed = while_hidden(&url, "/pages/", || {
+        list_loss(&cluster)?;
         expect_refusal(&cluster, &["restore", "--lost"], "is missing")?;
         cluster.run(&["restore", "--cancel"])
     })?;

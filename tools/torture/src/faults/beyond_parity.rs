@@ -31,6 +31,8 @@ impl FaultInjector<'_> {
         self.heal()?;
         self.let_run(200..500);
         let lost = self.await_refusals(&victims, &theirs, &moves)?;
+        // This only lists the loss, and exits with an error to say so.
+        self.cluster.run(&["accept-loss"]).ok();
         self.load.record().excuse_loss(&lost, || {
             self.cluster.run(&["accept-loss", "--yes"])?;
             self.load.cold_data().fill(&lost).context("stall")
