@@ -1,7 +1,7 @@
 //! What the controllers have told a restarted node of the latest version that each has ever had (`journal/931`).
 //!
 //! The loss of the node's state directory may have been accepted while it was away. No voter took part in that
-//! version, so if the store has been set back, only a controller's record shows that there was one. Controllers do
+//! version, so if the store has been set back, only a controller's or a host's record shows that there was one. Controllers do
 //! not know each other, so the node passes the latest record on to whichever asks for its vote.
 
 use std::collections::BTreeMap;
@@ -18,10 +18,17 @@ const REPORT_TIMEOUT: Duration = Duration::from_millis(500);
 pub struct VersionReports {
     /// A report outlasts its connection, but not the next one: an operator may have removed the record.
     by_controller: BTreeMap<usize, Option<(ClusterId, MapVersion)>>,
+    /// What earlier nodes have recorded on this host, for when no controller has a record.
+    of_host: Vec<(ClusterId, MapVersion)>,
     first_asked_at: Option<MonoTime>,
 }
 
 impl VersionReports {
+    /// Takes the versions in which nodes of this host took the place of lost voters (`journal/1453`).
+    pub fn set_host_records(&mut self, records: Vec<(ClusterId, MapVersion)>) {
+        self.of_host = records;
+    }
+
     /// Takes the report of the `controller` with this number among the node's.
     pub fn record(&mut self, controller: usize, latest: Option<(ClusterId, MapVersion)>) {
         self.by_controller.insert(controller, latest);
@@ -38,7 +45,7 @@ impl VersionReports {
         &self,
         (cluster, base): (ClusterId, MapVersion),
     ) -> Option<(ClusterId, MapVersion)> {
-        let reports = self.by_controller.values().flatten().copied();
+        let reports = self.by_controller.values().flatten().chain(&self.of_host).copied();
         reports.filter(|it| it.0 == cluster && it.1 > base).max_by_key(|it| it.1)
     }
 }

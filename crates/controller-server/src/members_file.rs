@@ -10,7 +10,6 @@
 //! one to a line. If members have state directories, the k is followed by `state-dirs`. Release 0.1.0 wrote the
 //! same without the format and the version.
 
-use std::env;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::net::SocketAddr;
@@ -21,6 +20,7 @@ use anyhow::{Context, ensure};
 use cluster::{ClusterId, MapVersion};
 use controller::{Controller, FormerMembers, MembersRecord};
 use runtime::local_nodes::loopback_address;
+use runtime::user_state;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tracing::{info, warn};
@@ -66,7 +66,7 @@ impl MembersFile {
     /// next one from forming. And a controller that cannot keep it must still repair, so a failure is only logged.
     pub fn open_unnamed(address: SocketAddr) -> Option<Self> {
         let open = || {
-            let path = user_state_dir()?.join(format!("controller-{address}.members"));
+            let path = user_state::make_dir()?.join(format!("controller-{address}.members"));
             let loaded = load(&path);
             if let Err(error) = &loaded {
                 ensure!(!error.is::<UnknownFormat>(), "cannot use {}: {error}", path.display());
@@ -97,15 +97,6 @@ impl MembersFile {
             self.wanted.send_replace(Some(FormerMembers { version, ..FormerMembers::of(map) }));
         }
     }
-}
-
-/// Makes this program's folder in the user's state folder, as the XDG Base Directory Specification places that.
-fn user_state_dir() -> anyhow::Result<PathBuf> {
-    let named = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
-    let usual = || Some(env::home_dir()?.join(".local/state"));
-    let dir = named.or_else(usual).context("this user has no home folder")?.join("stripewell");
-    fs::create_dir_all(&dir).with_context(|| format!("cannot make {}", dir.display()))?;
-    Ok(dir)
 }
 
 fn version_in(loaded: &anyhow::Result<Option<FormerMembers>>) -> Option<(ClusterId, MapVersion)> {

@@ -79,7 +79,7 @@ impl Controller {
     /// Why no change may be proposed, if a majority has promised a ballot and knows of no successor, though there
     /// has been one. Had a majority chosen that successor, some promise would have named it.
     pub(crate) fn describe_lost_version(&self) -> Option<String> {
-        let RecordedVersion { version, .. } = self.recorded_version?;
+        let RecordedVersion { cluster, version } = self.recorded_version?;
         let is_unknown_to_voters =
             self.turnout == Turnout::Majority && self.proposer.ballot().is_some();
         is_unknown_to_voters.then(|| {
@@ -87,7 +87,8 @@ impl Controller {
                 "the map has had version {version}, which neither the store nor the nodes that are heard \
                  know of, so their keys may be out of date. Start the nodes that ran last. Only to go back \
                  to the older keys, stop the controllers and remove each one's {MEMBERS_FILE}, or with --etcd is \
-                 in ~/.local/state/stripewell"
+                 in ~/.local/state/stripewell. Also stop the nodes, and remove any file {cluster}.loss from \
+                 that folder on their hosts"
             )
         })
     }

@@ -10,6 +10,24 @@ use crate::transport::PeerMessage;
 use crate::{ConnId, Node};
 
 impl Node {
+    /// Gives the node what earlier ones have [recorded](Self::take_host_record) on its host.
+    pub fn with_host_records(mut self, records: Vec<(ClusterId, MapVersion)>) -> Self {
+        self.membership.version_reports.set_host_records(records);
+        self
+    }
+
+    /// A version to record on this host, outside the state directory. The node has joined in it, in the place of
+    /// voters whose directories may yet come back.
+    #[inline]
+    pub fn take_host_record(&mut self) -> Option<(ClusterId, MapVersion)> {
+        if !self.membership.owes_host_record {
+            return None;
+        }
+        let record = self.membership.map().map(|map| (map.cluster, map.version()))?;
+        self.membership.owes_host_record = false;
+        Some(record)
+    }
+
     /// Handles a controller's proposal to `voter`, which is this node or a peer.
     pub(crate) fn handle_proposal(&mut self, conn: ConnId, voter: NodeId, proposal: Proposal) {
         if voter != self.id {
@@ -63,6 +81,9 @@ impl Node {
     pub(crate) fn vote(&mut self, proposal: Proposal) -> Option<VoteAnswer> {
         self.take_up_later_saved_map(proposal.base);
         let answer = self.membership.answer(proposal)?;
+        let profile = &self.settings.profile;
+        self.membership.owes_host_record |=
+            profile.keeps_lanes && profile.vote_id == self.id.0 && self.membership.map().is_none();
         if follows_rule(Rule::SaveVote) {
             self.save_vote();
         }

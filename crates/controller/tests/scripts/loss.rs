@@ -106,10 +106,10 @@ fn three_paused_nodes_halt_their_stripes_and_bring_everything_back() {
     assert_eq!(cluster.halted_at(5), before.stripes.len());
     assert_eq!(cluster.map(), before, "half of the voters have changed the map");
     let is_away = |range: &&SlotRange| before.owner(range.lane).node.0 < 3;
-    assert_eq!(
-        cluster.status().lost_slots,
-        before.slots.iter().filter(is_away).copied().collect::<Vec<_>>()
-    );
+    // The three could as well be cut off, and serving.
+    let status = cluster.status();
+    assert_eq!(status.doubtful_slots, Vec::from_iter(before.slots.iter().filter(is_away).copied()));
+    assert_eq!((status.health, status.lost_slots), (status::Health::Unavailable, Vec::new()));
 
     cluster.set(0..3, Running);
     cluster.settle();
@@ -411,7 +411,7 @@ fn the_list_that_was_shown_is_remembered_until_the_loss_is_over() {
     cluster.admin_request(AdminRequest::Scrub);
     assert_eq!(shown(&mut cluster), Some(list));
     cluster.accept_loss();
-    assert_eq!(shown(&mut cluster), None);
+    assert_eq!(shown(&mut cluster), Some(LossList::default()));
 }
 
 /// The store may yet take a swap that it has failed to answer, so a second plan cannot refuse.

@@ -54,3 +54,13 @@ fn the_living_zones_take_a_lost_zones_lanes_if_asked_and_give_them_back() {
         assert_spread(&cluster.map(), 2);
     }
 }
+
+#[test]
+fn a_zone_with_one_host_left_counts_for_one_lane_of_each_stripe() {
+    let mut cluster = in_three_zones(15, true);
+    cluster.is_relabelled = true;
+    cluster.set((3..15).step_by(3), Killed);
+    cluster.run(ms(20_000));
+    assert!(takes_all_writes(&cluster.map()));
+    assert_spread(&cluster.map(), 3);
+}

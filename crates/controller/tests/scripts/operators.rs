@@ -98,6 +98,22 @@ fn lost_lanes_are_not_given_up_for_a_restore_until_there_are_hosts_to_write_them
     assert!(matches!(cluster.admin_request(restore), AdminReply::LossAccepted(_)));
 }
 
+/// The first death finds no spare host, and the stripes are halted by the time that one joins.
+#[test]
+fn lost_lanes_that_had_stand_ins_are_restored_on_the_hosts_that_have_joined_since() {
+    let mut cluster = TestCluster::of(6);
+    cluster.hold_rebuilds(true);
+    for victims in [0..1, 1..3] {
+        cluster.set(victims, Killed);
+        cluster.run(ms(5000));
+    }
+    (0..3).for_each(|node| _ = cluster.restart(node));
+    cluster.run(ms(5000));
+    assert_eq!(restore_obstacle(&mut cluster), None);
+    let [_, restore] = requests(&cluster.list_loss());
+    assert!(matches!(cluster.admin_request(restore), AdminReply::LossAccepted(_)));
+}
+
 #[test]
 fn a_finished_flush_whose_command_has_gone_holds_no_reshape_up() {
     let mut cluster = TestCluster::of(8);

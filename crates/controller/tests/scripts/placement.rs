@@ -153,3 +153,19 @@ fn formation_waits_for_a_layout_that_can_protect() {
     cluster.settle();
     assert_even(&cluster.map());
 }
+
+/// One plan makes the stopping node an heir, as the only one of its pod, and then hands its places over.
+#[test]
+fn a_node_may_die_while_the_only_spare_host_of_its_pod_is_stopping() {
+    let config = BootstrapConfig { pod_hosts: 7, ..bootstrap_config(FOUR_TWO, 14) };
+    let mut cluster = TestCluster::new(config);
+    (0..14).for_each(|node| cluster.start(profile(node, 1, None)));
+    cluster.settle();
+    let holders = Vec::from_iter(cluster.map().stripes[0].nodes().map(|it| it.0 as usize));
+    let (stopping, dying) = (holders[0], holders[1]);
+    cluster.nodes[stopping].stop_stage = Some(StopStage::Quiet);
+    cluster.until("the handover", |it| it.lanes(stopping) == 0);
+    cluster.set([dying], ProcessState::Killed);
+    cluster.until("the failover", |it| it.lanes(dying) == 0);
+    assert_eq!(cluster.lanes(stopping), 0);
+}

@@ -284,5 +284,22 @@ fn a_controller_on_etcd_remembers_an_accepted_loss_with_no_flag() -> Result<()> 
 
     cluster.kill(CONTROLLER);
     cluster.restart(ABSENTEE)?;
-    await_status(&cluster, "the other controller to turn them down", is_suspended).map(drop)
+    await_status(&cluster, "the other controller to turn them down", is_suspended)?;
+
+    // With no controller's record, the nodes' hosts still have theirs. Without those, the cluster goes back.
+    let restart_without = |cluster: &mut TestCluster, extensions: &[&str]| {
+        cluster.kill_at_once(&[&lost[..], &[CONTROLLER, ABSENTEE]].concat());
+        for entry in fs::read_dir(cluster.dir().join("stripewell"))? {
+            let path = entry?.path();
+            if extensions.iter().any(|it| path.extension() == Some(it.as_ref())) {
+                fs::remove_file(path)?;
+            }
+        }
+        start(cluster)
+    };
+    restart_without(&mut cluster, &["members"])?;
+    await_status(&cluster, "the hosts' records to turn them down", is_suspended)?;
+    restart_without(&mut cluster, &["members", "loss"])?;
+    let have_joined = |it: &status::ClusterStatus| it.nodes.iter().any(|node| node.living);
+    await_status(&cluster, "the old directories to join", have_joined).map(drop)
 }

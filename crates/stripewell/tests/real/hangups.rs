@@ -288,6 +288,29 @@ fn a_write_that_arrives_behind_lost_replies_undoes_nothing() -> Result<()> {
     Ok(())
 }
 
+/// TCP doubles its wait after each lost copy of a reply. Left alone, it sends one after 13 s and the next after 26 s.
+#[test]
+fn a_blocked_client_gets_its_element_soon_after_a_long_outage() -> Result<()> {
+    if !std::fs::exists("/proc/sys/net/ipv4/tcp_rto_max_ms")? {
+        eprintln!("skipped: a kernel before Linux 6.15 cannot bound the wait between resends");
+        return Ok(());
+    }
+    let cluster = TestCluster::start(small_plan())?;
+    let mut producer = RawClient::connect(cluster.address(0))?;
+    let key = producer.own_key()?;
+    let mut worker = used_connection(&cluster)?;
+    worker.write_all(format!("BLPOP {key} 0\r\n").as_bytes())?;
+    lose_replies(&worker)?;
+    producer.call(&["RPUSH", &key, "job"])?;
+    sleep(Duration::from_secs(15));
+    SockRef::from(&worker).detach_filter()?;
+    worker.set_read_timeout(Some(Duration::from_secs(6)))?;
+    let mut reply = [0; 256];
+    let length = std::io::Read::read(&mut worker, &mut reply)?;
+    assert!(reply[..length].ends_with(b"job\r\n"), "{}", reply[..length].escape_ascii());
+    Ok(())
+}
+
 fn await_only_client(client: &mut RawClient<TcpStream>) -> Result<()> {
     wait_for("the node to close the others", TEST_TIMEOUT, || {
         ensure!(client.call(&["INFO", "clients"])?.contains("connected_clients:1\r"));

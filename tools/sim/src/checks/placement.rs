@@ -1,16 +1,26 @@
 //! The placement rules that every version of the map must obey, whatever has failed.
 
-use cluster::{ClusterMap, NodeProfile, Stripe};
+use std::collections::BTreeSet;
+
+use cluster::{ClusterMap, MemberState, NodeProfile, Stripe};
 
 use super::Violation;
 
 /// Checks that the loss of a host would cost a stripe one lane at most, and that of a rack m.
-/// Stand-ins are the exception, which is why they take no writes. So are racks that the operator lets be crowded.
-pub fn check_spread(map: &ClusterMap) -> Result<(), Violation> {
+/// Stand-ins are the exception, which is why they take no writes. So are racks that the operator lets be crowded, but
+/// such a rack may gain a lane only while too few racks are up. It keeps those that it had in the version `before`.
+pub fn check_spread(before: Option<&ClusterMap>, map: &ClusterMap) -> Result<(), Violation> {
+    let up = map.members.values().filter(|member| member.state == MemberState::Up);
+    let racks_up = BTreeSet::from_iter(up.map(|member| &member.profile.rack)).len();
     for (id, stripe) in map.stripes_with_ids() {
         let homes = proper_homes(stripe, map);
-        let may_crowd = map.settings.rebuilds_lost_racks;
+        let lacks_racks = racks_up * usize::from(stripe.code.m) < stripe.code.width();
+        let former_homes = before
+            .and_then(|before| Some(proper_homes(before.stripes.get(usize::from(id.0))?, before)))
+            .unwrap_or_default();
         for home in &homes {
+            let has_gained = count_in_rack(home, &homes) > count_in_rack(home, &former_homes);
+            let may_crowd = map.settings.rebuilds_lost_racks && (lacks_racks || !has_gained);
             let on_host = homes.iter().filter(|other| other.host == home.host).count();
             if on_host > 1 || (is_in_crowded_rack(home, &homes, stripe) && !may_crowd) {
                 return Err(Violation::BadPlacement(id, home.host.clone()));
@@ -32,6 +42,9 @@ fn proper_homes<'a>(stripe: &Stripe, map: &'a ClusterMap) -> Vec<&'a NodeProfile
 }
 
 fn is_in_crowded_rack(home: &NodeProfile, homes: &[&NodeProfile], stripe: &Stripe) -> bool {
-    let in_rack = homes.iter().filter(|it| it.rack.is_some() && it.rack == home.rack);
-    in_rack.count() > usize::from(stripe.code.m)
+    count_in_rack(home, homes) > usize::from(stripe.code.m)
+}
+
+fn count_in_rack(home: &NodeProfile, homes: &[&NodeProfile]) -> usize {
+    homes.iter().filter(|it| it.rack.is_some() && it.rack == home.rack).count()
 }

@@ -201,8 +201,8 @@ impl World {
     }
 
     /// Whether a claim only repeats a halt that the controller would have written into the store's map, if it had a
-    /// quorum. Some of the stripe's nodes are cut off from it, and it reaches half of the members whose ports are not
-    /// closed. That cannot be told from deaths (`journal/712`).
+    /// quorum. A running node of the stripe seems to have a closed port, and the controller reaches half of the other
+    /// members. That cannot be told from deaths (`journal/712`). Mere silence is no excuse.
     fn is_unrecorded_halt(&self, claim: &Claim, index: usize) -> bool {
         let &Claim::Refused(lane) = claim else { return false };
         let standstill = self.processes.controllers[&index].standstill.as_ref();
@@ -230,11 +230,11 @@ impl World {
         let reaches_half =
             2 * open.clone().filter(|&node| !is_silent(node)).count() >= open.count();
         let is_suspect = |node| self.suspects.iter().any(|it| ActorId::Node(it.0) == actor(node));
-        let is_cut_off = map
+        let seems_dead = map
             .stripe(lane.stripe)
             .nodes()
-            .any(|it| is_closed(it) || is_silent(it) || is_suspect(it));
-        view.route(lane) == LaneRoute::Lost && is_cut_off && reaches_half
+            .any(|it| (is_closed(it) && self.processes.address_of(it).is_some()) || is_suspect(it));
+        view.route(lane) == LaneRoute::Lost && seems_dead && reaches_half
     }
 
     /// Whether k places of a stripe would be left after the failure of any so many `hosts`.

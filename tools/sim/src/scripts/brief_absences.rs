@@ -175,5 +175,5 @@ fn known_bug_a_zone_whose_lanes_were_rebuilt_does_not_help_when_a_second_is_lost
     world.end_all(&second, MachineState::PoweredOff);
     world.start_all(&first);
     world.wait(10_000);
-    assert!(world.ask_status().lost_slots.is_empty(), "keys are refused");
+    assert!(world.ask_status().slots_at_stake().is_empty(), "keys are refused");
 }

@@ -2,6 +2,7 @@
 
 use cluster::{LaneId, MapVersion, StripeId};
 use controller::AdminRequest;
+use status::{ClusterStatus, Health, NodeStatus};
 
 use super::contested_key::ContestedKey;
 use super::{CONTROLLERS, cluster};
@@ -268,19 +269,17 @@ fn assert_next_controller_heals(mut world: World) {
 }
 
 /// The only version that is left gives a vote to the former holder of a lane that has just been moved.
-fn forget_the_end_of_a_move(is_recorded: bool) -> World {
+fn forget_the_end_of_a_move() -> World {
     let mut world = cluster("3+2", 8, |it| it.controllers = 1);
     let former = world.holder(0);
     let before = world.end_a_move(0);
-    if is_recorded {
-        tell_only_the_controller(&mut world);
-    }
+    tell_only_the_controller(&mut world);
     forget_and_lose_m_more(&mut world, before, &[former]);
     world
 }
 
-/// The status has said `protected`, so m more nodes may fail. But the only version that is left gives a vote to the first
-/// dead node, and the two voters that are left cannot show that its successor has won (`journal/922`).
+/// The only version that is left gives a vote to the first dead node, and the two voters that are left cannot show that
+/// its successor has won (`journal/922`).
 fn forget_the_end_of_a_rebuild(is_by_author: bool) -> World {
     let mut world = cluster("3+2", 8, |it| it.controllers = 1);
     let first = world.holder(0);
@@ -292,15 +291,13 @@ fn forget_the_end_of_a_rebuild(is_by_author: bool) -> World {
     }
     world.wait_until(|it| it.map().stripes[0].layers.is_empty());
     tell_only_the_controller(&mut world);
-    let status = world.processes.controllers[&0].controller.status();
-    assert_eq!(status.health, status::Health::Protected);
     forget_and_lose_m_more(&mut world, before, &[]);
     world
 }
 
 #[test]
 fn m_more_nodes_may_die_after_the_store_forgets_the_end_of_a_move() {
-    assert_next_controller_heals(forget_the_end_of_a_move(true));
+    assert_next_controller_heals(forget_the_end_of_a_move());
 }
 
 #[test]
@@ -313,18 +310,39 @@ fn a_forgotten_change_is_found_though_it_won_in_a_later_ballot() {
     assert_next_controller_heals(forget_the_end_of_a_rebuild(false));
 }
 
-/// The controller dies before the store has answered, so it has no record of the version.
-#[test]
-#[should_panic(expected = "BeyondRepair")]
-fn known_bug_a_store_that_forgets_the_end_of_a_move_leaves_no_quorum_after_m_more_deaths() {
-    assert_next_controller_heals(forget_the_end_of_a_move(false));
+/// At the first moment at which the status `is_done`, the controller dies with its record and its messages in flight.
+/// The store is set back to the version `before`, and m holders die with the `former` ones.
+fn strike_once_done(
+    mut world: World,
+    before: MapVersion,
+    former: &[ActorId],
+    is_done: fn(&ClusterStatus) -> bool,
+) {
+    world.wait_until(|it| is_done(&it.processes.controllers[&0].controller.status()));
+    world.nodes_except(&[]).into_iter().for_each(|it| world.inject(Fault::Reset(it, CONTROLLER)));
+    world.end_all(&[CONTROLLER], MachineState::PoweredOff);
+    world.processes.forget_cluster(&mut world.network);
+    world.inject(Fault::SetStoreBack(Some(before)));
+    world.end_all(former, MachineState::Stopped);
+    world.kill(&[1, 2]);
+    assert_next_controller_heals(world);
 }
 
-/// The controller has lost its record of the version too.
 #[test]
-#[should_panic(expected = "BeyondRepair")]
-fn known_bug_a_store_that_forgets_the_end_of_a_rebuild_leaves_no_quorum_after_m_more_deaths() {
-    let mut world = forget_the_end_of_a_rebuild(true);
-    world.processes.forget_cluster(&mut world.network);
-    assert_next_controller_heals(world);
+fn once_a_node_is_called_drained_m_more_may_die_though_store_and_controller_forget_it() {
+    let mut world = cluster("3+2", 8, |it| it.controllers = 1);
+    let former = world.holder(0);
+    let before = world.end_a_move(0);
+    strike_once_done(world, before, &[former], |it| it.nodes.iter().any(NodeStatus::is_drained));
+}
+
+#[test]
+fn once_a_cluster_is_called_protected_m_more_may_die_though_store_and_controller_forget_it() {
+    let mut world = cluster("3+2", 8, |it| it.controllers = 1);
+    let first = world.holder(0);
+    world.kill(&[0]);
+    world.wait_until(|it| it.holder(0) != first);
+    let before = world.map().version();
+    world.wait_until(|it| it.map().stripes[0].layers.is_empty());
+    strike_once_done(world, before, &[], |it| it.health == Health::Protected || it.slack == 2);
 }

@@ -340,14 +340,15 @@ fn a_key_with_an_unsaved_write_is_read_while_the_map_stands() {
     }
 }
 
-/// The controller cannot tell this from a power cut of the other side (`journal/1410`).
-#[test]
-#[should_panic(expected = "a served key is called refused")]
-fn known_bug_a_controller_that_is_cut_off_calls_served_keys_refused() {
+/// Has the `fault` hide half of the votes from the controller, and returns its status if that is true.
+fn assert_no_served_key_is_called_refused(
+    fault: fn(&mut World, Vec<ActorId>, Vec<ActorId>),
+) -> status::ClusterStatus {
     let mut world = cluster("4+2", 9, |it| it.controllers = 1);
     world.stop_clients().unwrap();
     let near = [world.holders(1..4), world.spares(), vec![ActorId::Controller(0)]].concat();
-    world.cut(&world.nodes_except(&near), &near, 20_000);
+    let far = world.nodes_except(&near);
+    fault(&mut world, far, near);
     world.wait(12_000);
 
     let key = world.key_at(0);
@@ -355,6 +356,25 @@ fn known_bug_a_controller_that_is_cut_off_calls_served_keys_refused() {
     assert!(reply.starts_with(':'), "{reply}");
     let status = world.ask_status();
     println!("{}", status.summary);
-    let is_refused = status.lost_slots.iter().any(|range| range.lane.place == 0);
-    assert!(!is_refused, "a served key is called refused");
+    let mut refused = status.lost_slots.iter().chain(&status.stranded_slots);
+    assert!(refused.all(|range| range.lane.place != 0), "a served key is called refused");
+    status
+}
+
+/// The controller cannot tell this from deaths (`journal/1455`).
+#[test]
+#[should_panic(expected = "a served key is called refused")]
+fn known_bug_a_controller_behind_a_firewall_that_rejects_calls_served_keys_refused() {
+    assert_no_served_key_is_called_refused(|world, far, near| {
+        world.inject(Fault::Reject(far, near, millis(20_000)));
+    });
+}
+
+/// The controller cannot tell this from a power cut of the other side.
+#[test]
+fn a_controller_that_is_cut_off_calls_no_served_key_refused() {
+    let status =
+        assert_no_served_key_is_called_refused(|world, far, near| world.cut(&far, &near, 20_000));
+    assert!(status.doubtful_slots.iter().any(|range| range.lane.place == 0));
+    assert_eq!(status.health, status::Health::Unavailable);
 }

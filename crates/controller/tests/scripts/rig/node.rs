@@ -6,8 +6,8 @@ use std::time::Duration;
 use cluster::timeouts::{ACK_TIMEOUT, HEARTBEAT_INTERVAL, RELAY_PERIOD};
 use cluster::{
     CopyState, Heartbeat, LaneId, LatencyReport, Layer, MapLog, MapUpdate, MapVersion, MonoTime,
-    NodeId, NodeProfile, NodeStats, PeerFailure, Proposal, Standstill, ToNode, VersionReports,
-    Vote, VoteAnswer,
+    NodeId, NodeProfile, NodeStats, PeerFailure, Proposal, Standstill, StopStage, ToNode,
+    VersionReports, Vote, VoteAnswer,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,6 +50,7 @@ pub struct FakeNode {
     pub probed: BTreeSet<NodeId>,
     /// The peers whose reports a controller has asked the node to relay, and until when.
     pub relays_for: BTreeMap<NodeId, MonoTime>,
+    pub stop_stage: Option<StopStage>,
     pub cpu_percent: u8,
     pub client_bytes_per_s: u64,
     pub peer_bytes_per_s: u64,
@@ -87,6 +88,7 @@ impl FakeNode {
             usual_wait: None,
             probed: BTreeSet::new(),
             relays_for: BTreeMap::new(),
+            stop_stage: None,
             cpu_percent: 0,
             client_bytes_per_s: 0,
             peer_bytes_per_s: 0,
@@ -172,7 +174,7 @@ impl FakeNode {
             followed: None,
             lacks_room_to_return: false,
             unwatched_lanes: None,
-            stop_stage: None,
+            stop_stage: self.stop_stage,
             has_open_vote: self.log.map().is_some_and(|map| self.vote.is_open(map)),
             is_in_standstill: self.standstill.as_ref().is_some_and(|it| !it.states.is_empty()),
             sequence: now.0,
