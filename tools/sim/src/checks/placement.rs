@@ -8,13 +8,15 @@ use super::Violation;
 
 /// Checks that the loss of a host would cost a stripe one lane at most, and that of a rack m.
 /// Stand-ins are the exception, which is why they take no writes. So are racks that the operator lets be crowded, but
-/// such a rack may gain a lane only while too few racks are up. It keeps those that it had in the version `before`.
+/// such a rack may gain a lane only while no other way is left. It keeps those that it had in the version `before`.
 pub fn check_spread(before: Option<&ClusterMap>, map: &ClusterMap) -> Result<(), Violation> {
     let up = map.members.values().filter(|member| member.state == MemberState::Up);
-    let racks_up = BTreeSet::from_iter(up.map(|member| &member.profile.rack)).len();
+    let hosts_up = Vec::from_iter(BTreeSet::from_iter(up.map(|it| (&it.profile.rack, &it.profile.host))));
     for (id, stripe) in map.stripes_with_ids() {
         let homes = proper_homes(stripe, map);
-        let lacks_racks = racks_up * usize::from(stripe.code.m) < stripe.code.width();
+        let racks = hosts_up.chunk_by(|one, next| one.0 == next.0);
+        let places: usize = racks.map(|hosts| hosts.len().min(stripe.code.m.into())).sum();
+        let lacks_racks = places < stripe.code.width();
         let former_homes = before
             .and_then(|before| Some(proper_homes(before.stripes.get(usize::from(id.0))?, before)))
             .unwrap_or_default();

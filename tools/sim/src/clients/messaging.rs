@@ -202,6 +202,7 @@ impl MessagingClient {
     fn publish(&mut self, index: usize, words: &[&str], channel: &'static str) {
         let (conn, number) = (&mut self.conns[index], self.messages.len());
         let counter = self.counter;
+        tracing::debug!("publishes message {number} to {channel} at {:?}", conn.node);
         self.messages.push(SentMessage { channel, conn: conn.number, counter, is_answered: false });
         conn.send(&[words, &[channel, &number.to_string()]].concat(), Pending::Publish(number));
     }
@@ -236,9 +237,11 @@ impl MessagingClient {
             }
             match (conn.pending.pop_front().ok_or("a reply to no request")?, reply) {
                 (Pending::Publish(number), RespReply::Integer(_)) => {
+                    tracing::debug!("message {number} is answered");
                     self.messages[number].is_answered = true;
                 }
                 (Pending::Subscribe(topic), RespReply::Push(_)) => {
+                    tracing::debug!("has subscribed to {topic} at {:?}", conn.node);
                     let owed_from = self.messages.len();
                     let subscription = Subscription { owed_from, ..Subscription::default() };
                     conn.subscriptions.entry(topic).or_insert(subscription);
