@@ -58,6 +58,7 @@ impl PathWatch {
     pub fn look(&mut self, look: Look, socket: BorrowedFd<'_>, now: MonoTime) -> Option<MonoTime> {
         if look.is_first {
             _ = start_keepalives(socket);
+            crate::tcp::bound_resend_wait(&socket);
         }
         let info = tcp_info(&socket).ok()?;
         let silence = Duration::from_millis(info.tcpi_last_ack_recv.into());

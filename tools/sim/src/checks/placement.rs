@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cluster::{ClusterMap, MemberState, NodeProfile, Stripe};
+use cluster::{ClusterMap, MemberState, NodeProfile, Stripe, StripeId};
 
 use super::Violation;
 
@@ -11,17 +11,16 @@ use super::Violation;
 /// such a rack may gain a lane only while no other way is left. It keeps those that it had in the version `before`.
 pub fn check_spread(before: Option<&ClusterMap>, map: &ClusterMap) -> Result<(), Violation> {
     let up = map.members.values().filter(|member| member.state == MemberState::Up);
-    let hosts_up = Vec::from_iter(BTreeSet::from_iter(up.map(|it| (&it.profile.rack, &it.profile.host))));
+    let hosts_up =
+        Vec::from_iter(BTreeSet::from_iter(up.map(|it| (&it.profile.rack, &it.profile.host))));
     for (id, stripe) in map.stripes_with_ids() {
         let homes = proper_homes(stripe, map);
         let racks = hosts_up.chunk_by(|one, next| one.0 == next.0);
         let places: usize = racks.map(|hosts| hosts.len().min(stripe.code.m.into())).sum();
         let lacks_racks = places < stripe.code.width();
-        let former_homes = before
-            .and_then(|before| Some(proper_homes(before.stripes.get(usize::from(id.0))?, before)))
-            .unwrap_or_default();
         for home in &homes {
-            let has_gained = count_in_rack(home, &homes) > count_in_rack(home, &former_homes);
+            let has_gained = count_in_rack(home, &homes)
+                > before.map_or(0, |it| places_with_pages(home, id, it));
             let may_crowd = map.settings.rebuilds_lost_racks && (lacks_racks || !has_gained);
             let on_host = homes.iter().filter(|other| other.host == home.host).count();
             if on_host > 1 || (is_in_crowded_rack(home, &homes, stripe) && !may_crowd) {
@@ -36,6 +35,17 @@ pub fn check_spread(before: Option<&ClusterMap>, map: &ClusterMap) -> Result<(),
 pub fn is_crowded(stripe: &Stripe, map: &ClusterMap) -> bool {
     let homes = proper_homes(stripe, map);
     homes.iter().any(|home| is_in_crowded_rack(home, &homes, stripe))
+}
+
+/// How many places of a stripe have pages in the rack of `home`. A holder that comes back adds none.
+fn places_with_pages(home: &NodeProfile, id: StripeId, map: &ClusterMap) -> usize {
+    let Some(stripe) = map.stripes.get(usize::from(id.0)) else { return 0 };
+    let holders = stripe.placed().map(|(place, it)| (place, it.node, it.stand_in));
+    let layers = stripe.layers.iter().map(|it| (it.place, it.node, it.stand_in));
+    let in_rack = holders
+        .chain(layers)
+        .filter(|(_, node, stand_in)| !stand_in && map.members[node].profile.rack == home.rack);
+    BTreeSet::from_iter(in_rack.map(|(place, ..)| place)).len()
 }
 
 fn proper_homes<'a>(stripe: &Stripe, map: &'a ClusterMap) -> Vec<&'a NodeProfile> {

@@ -109,8 +109,11 @@ fn a_floor_is_released_only_once_the_last_key_that_it_hides_is_deleted() {
         it.keys = 1;
     });
     world.stop_clients().unwrap();
+    // A stall of the node has a request rolled back, which shows nothing of the keys.
     let ask = |world: &mut World, request: &str| {
-        DirectClient::connect(world, "s").ask(world, &Vec::from_iter(request.split(' ')))
+        let words = Vec::from_iter(request.split(' '));
+        let mut replies = (0..5).map(|_| DirectClient::connect(world, "s").ask(world, &words));
+        replies.find(|it| !it.contains("ms of CPU time")).expect("every try is rolled back")
     };
     assert_eq!(ask(&mut world, "SET {s}:0 x"), "+OK\r\n");
     let hidden = Vec::from_iter((0..10).map(|it| format!("{{s}}{it}")));
