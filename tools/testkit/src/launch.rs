@@ -12,6 +12,7 @@ impl TestCluster {
             ProcessId::Etcd(index) => etcd::command(index, &self.etcd_members(), self.dir()),
         };
         command.args(&self.supervised(process).flags);
+        command.env("XDG_STATE_HOME", self.dir());
         command
     }
 
@@ -67,7 +68,6 @@ impl TestCluster {
         };
         command.args(&plan.controller_flags);
         command.env("STRIPEWELL_SUSPECTS", self.suspects_path());
-        command.env("XDG_STATE_HOME", self.dir());
         if plan.breakable_links {
             command.env("STRIPEWELL_LOG", crate::moves::LOG_FILTER);
         }

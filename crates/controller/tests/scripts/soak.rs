@@ -99,26 +99,43 @@ proptest! {
         (surplus, m, spare) in (1..4u8, 1..4u8, 0..12usize),
         events in prop::collection::vec((event(), prop_oneof![0..100u64, 0..2000u64, 0..12_000u64]), 1..24),
     ) {
-        let code = ErasureCode { k: m + surplus, m };
-        let nodes = code.width() + spare;
-        let mut rig = TestCluster::new(BootstrapConfig { stripes: Some(24), pod_hosts: 7, ..crate::rig::bootstrap_config(code, nodes) });
-        (0..nodes).for_each(|_| rig.join());
-        rig.add_controller();
-        rig.settle();
-        for (event, pause) in events {
-            apply_event(event, &mut rig);
-            rig.run(ms(pause));
-        }
-
-        for event in [SoakEvent::Heal, SoakEvent::HoldRebuilds(false), SoakEvent::StoreDown(false)] {
-            apply_event(event, &mut rig);
-        }
-        rig.run(ms(12_000));
-        let crashes = rig.nodes.iter().filter(|node| node.state == Killed).count();
-        if rig.status().health == Health::Unavailable {
-            prop_assert!(crashes > 0, "data is lost though no node crashed");
-            rig.accept_loss();
-        }
-        rig.settle();
+        assert_protection_returns(ErasureCode { k: m + surplus, m }, spare, &events);
     }
+}
+
+/// Two of three votes go at once, so nothing can vouch for the third node's keys.
+#[test]
+fn protection_returns_after_most_nodes_are_replaced_at_once() {
+    let events =
+        [(SoakEvent::Pause(21), 0), (SoakEvent::Replace(43), 0), (SoakEvent::Replace(45), 0)];
+    assert_protection_returns(ErasureCode { k: 2, m: 1 }, 0, &events);
+}
+
+/// Each event comes with the milliseconds that pass after it.
+fn assert_protection_returns(code: ErasureCode, spare: usize, events: &[(SoakEvent, u64)]) {
+    let nodes = code.width() + spare;
+    let mut rig = TestCluster::new(BootstrapConfig {
+        stripes: Some(24),
+        pod_hosts: 7,
+        ..crate::rig::bootstrap_config(code, nodes)
+    });
+    (0..nodes).for_each(|_| rig.join());
+    rig.add_controller();
+    rig.settle();
+    for &(event, pause) in events {
+        apply_event(event, &mut rig);
+        rig.run(ms(pause));
+    }
+
+    for event in [SoakEvent::Heal, SoakEvent::HoldRebuilds(false), SoakEvent::StoreDown(false)] {
+        apply_event(event, &mut rig);
+    }
+    rig.run(ms(12_000));
+    let crashes = rig.nodes.iter().filter(|node| node.state == Killed).count();
+    if rig.status().health == Health::Unavailable {
+        assert!(crashes > 0, "data is lost though no node crashed");
+        let list = LossList { unverified_keys: Some(UnverifiedKeys::Keep), ..rig.list_loss() };
+        rig.admin_request(AdminRequest::AcceptLoss(list));
+    }
+    rig.settle();
 }
