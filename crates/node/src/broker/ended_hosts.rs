@@ -1,0 +1,74 @@
+//! Notices that a sender may have ended together with all its [witnesses](super::witnesses) (journal/1341).
+//!
+//! Nobody would then tell this node of its gap. So whenever a member ends, this node puts a barrier to all others. The
+//! answer of a sender follows its messages, and that of a witness follows its word of a gap. Until all have answered,
+//! this node counts the hosts on which members have ended. If those could be a sender's and all of its witnesses', it
+//! assumes a gap.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cluster::{MemberState, NodeId};
+
+use super::peers::Peers;
+use super::questions::Questioner;
+use super::witnesses::needed_hosts;
+
+#[derive(Default)]
+pub struct EndedHosts {
+    /// The host and the state of each other member, in the last map.
+    members: BTreeMap<NodeId, (String, MemberState)>,
+    /// The hosts on which members have ended, since all last answered.
+    hosts: BTreeSet<String>,
+    /// The members that have yet to answer the latest barrier.
+    awaited: BTreeSet<NodeId>,
+    latest_serial: u64,
+    /// The fewest hosts of witnesses that any map has asked of a sender.
+    fewest_witnesses: Option<usize>,
+}
+
+impl EndedHosts {
+    /// Returns whether this node's subscribers may have missed a message that nobody will tell of.
+    pub fn handle_map(&mut self, has_subscribers: bool, peers: &mut Peers<'_>) -> bool {
+        let witnesses = needed_hosts(peers.map).min(self.fewest_witnesses.unwrap_or(usize::MAX));
+        self.fewest_witnesses = Some(witnesses);
+        // A member that is called dead may only be cut off. So it counts once more when it leaves the map.
+        let dropped = self.members.extract_if(.., |&node, _| peers.state_of(node).is_none());
+        let mut ended = Vec::from_iter(dropped.map(|(_, (host, _))| host));
+        for (&node, member) in peers.map.members.iter().filter(|(node, _)| **node != peers.local) {
+            let (host, state) = self
+                .members
+                .entry(node)
+                .or_insert_with(|| (member.profile.host.clone(), member.state));
+            if std::mem::replace(state, member.state) != MemberState::Dead
+                && member.state == MemberState::Dead
+            {
+                ended.push(host.clone());
+            }
+        }
+        if ended.is_empty() {
+            return false;
+        }
+        self.hosts.extend(ended);
+        let has_gap = self.hosts.len() > witnesses;
+        // Later subscribers are owed no earlier message.
+        if has_gap || !has_subscribers {
+            self.hosts.clear();
+            self.awaited.clear();
+            return has_gap;
+        }
+        self.latest_serial += 1;
+        self.awaited =
+            self.members.keys().copied().filter(|&node| !peers.has_ended(node)).collect();
+        for &node in &self.awaited {
+            peers.send_barrier(node, Questioner::EndedHosts.number(self.latest_serial));
+        }
+        false
+    }
+
+    pub fn handle_answer(&mut self, node: NodeId, question: u64) {
+        let is_latest = question == Questioner::EndedHosts.number(self.latest_serial);
+        if is_latest && self.awaited.remove(&node) && self.awaited.is_empty() {
+            self.hosts.clear();
+        }
+    }
+}
