@@ -258,13 +258,13 @@ fn a_newcomer_s_subscriber_is_closed_if_a_message_to_all_members_has_left_it_out
     let publisher = DirectClient::connect_to(&mut world, spares[0]);
     // The controllers do not hear of the cut in time to call anybody silent.
     world.cut(&CONTROLLERS, &world.nodes_except(&[]), 1090);
-    world.cut(&spares[..1], &[home], 1300);
+    world.cut(&spares[..1], &[home], 1550);
     assert_eq!(publisher.ask_briefly(&mut world, &["PUBLISH", &channel, "news"], millis(1100)), "");
     // The publisher's node gives the home up just before it hears of the join.
     world.inject(Fault::Stall(
         [&CONTROLLERS[..], &world.nodes_except(&spares[..1])].concat(),
         vec![spares[0]],
-        millis(300),
+        millis(450),
     ));
     world.restart_all(&spares[1..2]);
     world.wait(10);
