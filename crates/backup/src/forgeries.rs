@@ -221,7 +221,14 @@ fn varied_lane(format: &LaneFormat, superblock: Superblock) -> Vec<u8> {
         let (key, expires_at_ms) = (format!("key {number}"), (number % 5 == 0).then_some(9));
         let (key, value) = (key.as_bytes(), &value);
         builder
-            .add(KeyPiece { key, is_first: true, value, expires_at_ms, dictionary: None })
+            .add(KeyPiece {
+                key,
+                is_first: true,
+                value,
+                expires_at_ms,
+                dictionary: None,
+                is_repaired: false,
+            })
             .unwrap();
     }
     builder.finish().unwrap().0

@@ -149,7 +149,14 @@ fn read_file(
         let mut is_first = true;
         while let Some(value) = &file.next_piece().map_err(invalid)? {
             let (key, expires_at_ms) = (&key.name[..], key.expires_at_ms);
-            visit(KeyPiece { key, is_first, value, expires_at_ms, dictionary: None })?;
+            visit(KeyPiece {
+                key,
+                is_first,
+                value,
+                expires_at_ms,
+                dictionary: None,
+                is_repaired: false,
+            })?;
             is_first = false;
         }
     }

@@ -273,6 +273,9 @@ pub struct RestoreStats {
     pub errors: Vec<String>,
     /// Why some slots have been left empty.
     pub skipped: Vec<String>,
+    /// The first of the keys that were damaged in the backup, and have been repaired.
+    #[serde(default, with = "wire::AddedField::<3>")]
+    pub repaired_keys: Vec<Vec<u8>>,
 }
 
 /// What an owner has found or done in a closed lane. Each is reported only once it is saved.

@@ -37,7 +37,7 @@ impl Keyspace<'_> {
 
     /// The dictionary with which the value of `key` is compressed, if it is.
     pub fn dictionary_of(&mut self, key: &[u8]) -> Result<Option<DictionaryId>, TxnAbort> {
-        let slot = self.find_record(key.into())?.and_then(|record| record.meta.dictionary());
+        let slot = self.find_as_stored(key.into())?.and_then(|record| record.meta.dictionary());
         slot.map(|slot| Ok(DictionaryEntry::read(self.memory, slot)?.id())).transpose()
     }
 

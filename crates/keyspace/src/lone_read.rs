@@ -77,6 +77,9 @@ impl<'k> LoneRead<'k> {
         {
             return None;
         }
+        if (kind != RecordKind::String) && KeyspaceHeader::peek(head)?.is_suspect() {
+            return None;
+        }
         let mut bytes = lane.bytes(record.value().start, meta.value_bytes)?;
         if meta.dictionary().is_some() {
             // A dictionary that is not cached lies beyond the head, so this fails, and a transaction loads it.

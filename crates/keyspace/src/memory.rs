@@ -13,6 +13,8 @@ pub enum TxnAbort {
     WrongSuperblock,
     /// A value or its dictionary is damaged, although its pages pass their checksums.
     DamagedValue,
+    /// A collection that an earlier release made has yet to be checked to its end. Each try gets further.
+    Unchecked,
     /// The work has panicked. Only the memory's owner says this, once it has caught the panic.
     Panicked,
 }

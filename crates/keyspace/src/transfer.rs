@@ -17,6 +17,13 @@ impl Keyspace<'_> {
         let (from, to) = (from.into(), to.into());
         let Some(record) = self.find_record(from)? else { return Ok(false) };
         if record.meta.kind.is_large() {
+            let mut heap = self.open()?.heap;
+            // The new name may be in a bucket that the audit has passed.
+            if heap.header.is_suspect()
+                && !heap.is_known_sound(&heap.large_collection(record)?.anchor)
+            {
+                heap.memory.free_map().verdicts.covers_pass = false;
+            }
             return self.move_record(from, record, to, record.meta).map(|()| true);
         }
         let value = self.value_of(record)?.to_vec();

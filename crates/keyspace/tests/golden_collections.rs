@@ -45,6 +45,7 @@ fn the_same_writes_give_the_golden_bytes() {
     for (key, value) in contents() {
         keys.write_piece(&key, &value, None, &Unmetered).unwrap();
     }
+    memory.set_suspect(true);
     if memory.bytes() != GOLDEN_LANE {
         let path = concat!(env!("CARGO_TARGET_TMPDIR"), "/collections.lane");
         std::fs::write(path, memory.bytes()).unwrap();

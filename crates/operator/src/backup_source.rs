@@ -206,6 +206,14 @@ pub fn describe_errors(errors: &[impl ToString]) -> String {
     }
 }
 
+/// What the operator is told of a key that a restore or an export has repaired.
+pub fn describe_repair(key: &[u8]) -> String {
+    format!(
+        "Repaired \"{}\", which is damaged in the backup. It has each member once now, but some may be wrong or missing.",
+        key.escape_ascii()
+    )
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -16,7 +16,9 @@ use status::format;
 use stripe::Geometry;
 use tempfile::NamedTempFile;
 
-use crate::backup_source::{self, BackupSource, describe_errors, describe_moments};
+use crate::backup_source::{
+    self, BackupSource, describe_errors, describe_moments, describe_repair,
+};
 use crate::{print_line, progress};
 
 #[derive(clap::Args)]
@@ -180,6 +182,9 @@ fn write_file(
         if let Some(key) = current.as_mut().filter(|_| !is_first) {
             key.value.append(value.clone());
             return Ok(());
+        }
+        if piece.is_repaired {
+            bar.suspend(|| print_line(describe_repair(name)));
         }
         let next = WholeKey { name: name.to_vec(), value: value.clone(), expires_at_ms };
         current

@@ -93,6 +93,9 @@ pub struct RestoreStatus {
     pub errors: Vec<String>,
     /// Why some slots have been left empty, as far as the living nodes know.
     pub skipped: Vec<String>,
+    /// The keys that were damaged in the backup and have been repaired, as far as the living nodes report them.
+    #[serde(default, with = "cluster::wire::AddedField::<3>")]
+    pub repaired_keys: Vec<Vec<u8>>,
 }
 
 impl BackupStatus {
@@ -239,6 +242,7 @@ impl RestoreStatus {
             loaded_keys: sum(|it| it.loaded_keys),
             errors: in_order_of_slots(errors.iter().chain(&suspensions)),
             skipped: in_order_of_slots(reports().flat_map(|it| &it.skipped)),
+            repaired_keys: reports().flat_map(|it| it.repaired_keys.clone()).collect(),
         })
     }
 

@@ -97,7 +97,7 @@ impl<'a> LaneBuilder<'a> {
     }
 
     fn write(&mut self, piece: KeyPiece<'_>) -> Result<(), BackupError> {
-        let KeyPiece { key, is_first, value, expires_at_ms, dictionary } = piece;
+        let KeyPiece { key, is_first, value, expires_at_ms, dictionary, .. } = piece;
         let dictionary = dictionary.filter(|_| self.format.codec.is_some());
         self.transact(|keys| {
             // An RDB file may have a key twice. The later one counts, as a string would anyway.

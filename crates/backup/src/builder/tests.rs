@@ -34,6 +34,7 @@ fn import(format: &LaneFormat, keys: &Keys, max_bytes: u32) -> Result<Vec<u8>, B
     let mut builder = LaneBuilder::new(format, superblock(), 0, max_bytes);
     for (key, value) in keys {
         builder.add(KeyPiece {
+            is_repaired: false,
             key,
             is_first: true,
             value,
@@ -168,6 +169,7 @@ fn a_set_that_was_saved_with_repeats_is_reported_and_restored_right() {
     let mut memory = PlainMemory::default();
     memory.resize(lane.len() as u32).unwrap();
     memory.write(0, lane).unwrap();
+    memory.set_suspect(false);
     let mut old_keys =
         keyspace::Keyspace::new(&mut memory, keyspace::Superblock::read(lane).unwrap(), 0);
     let old = old_keys
@@ -178,4 +180,17 @@ fn a_set_that_was_saved_with_repeats_is_reported_and_restored_right() {
         .for_each(|(name, it)| *it = old.get(name).unwrap().map_or(*it, |found| found.score));
     assert!(union.len() >= 5000 && scores(b"{t}damaged") == union);
     assert_eq!(keys.iter().filter(|(key, _)| key.starts_with(b"{t}other")).count(), 100);
+}
+
+#[test]
+fn a_packed_set_with_repeats_is_shown_as_repaired() {
+    let lane = include_bytes!("../../../keyspace/tests/golden/packed-repeats-0.2.0.lane");
+    let mut repaired = Vec::new();
+    let visit = &mut |piece: KeyPiece<'_>| {
+        assert!(!piece.value.has_repeats());
+        repaired.extend(piece.is_repaired.then(|| piece.key.to_vec()));
+        Ok(())
+    };
+    visit_keys(lane, SlotSpan::ALL, visit, || panic!()).unwrap();
+    assert_eq!(repaired, [b"{b}total"]);
 }

@@ -7,26 +7,33 @@ use std::collections::BTreeMap;
 
 use keyspace::{
     AuditState, Keyspace, MaintenanceBacklog, MaintenanceState, PlainMemory, Superblock, TxnAbort,
-    TxnMemory,
+    TxnMemory, ValueKind,
 };
 use stripewell_commands::slot_of;
 
 use crate::fixture::{TestClients, assert_contains};
 
 const LANE: &[u8] = include_bytes!("../../../keyspace/tests/golden/damaged-union-0.2.0.lane");
+/// Here that program has trimmed such a union, `{b}total`, to 300 entries, and has packed them with their repeats.
+const PACKED_LANE: &[u8] =
+    include_bytes!("../../../keyspace/tests/golden/packed-repeats-0.2.0.lane");
 /// Where a superblock has its slots, which are all zero in the lanes of the tests' host.
 const SLOT_BYTES: std::ops::Range<usize> = 12..16;
 const REFUSAL: &str = "ERR the key '{t}damaged' is damaged";
 
 fn clients_with_damage() -> TestClients {
+    clients_with(LANE, b"{t}")
+}
+
+fn clients_with(lane: &[u8], tag: &[u8]) -> TestClients {
     let (mut clients, mut memory) = (TestClients::new(), PlainMemory::default());
-    memory.resize(LANE.len() as u32).unwrap();
-    memory.write(0, LANE).unwrap();
+    memory.resize(lane.len() as u32).unwrap();
+    memory.write(0, lane).unwrap();
     memory.write(SLOT_BYTES.start as u32, &[0; SLOT_BYTES.end - SLOT_BYTES.start]).unwrap();
     memory.commit();
     let map = clients.host.map.as_mut().unwrap();
-    map.seed = Superblock::read(LANE).unwrap().hash_seed();
-    clients.host.lanes.insert(map.lane_of(slot_of(b"{t}")), memory);
+    map.seed = Superblock::read(lane).unwrap().hash_seed();
+    clients.host.lanes.insert(map.lane_of(slot_of(tag)), memory);
     clients
 }
 
@@ -41,7 +48,7 @@ impl TestClients {
         (0..3000).any(|_| {
             let backlog = step(&mut Keyspace::new(memory, superblock, self.host.unix_us / 1000));
             memory.commit();
-            backlog.unwrap() == MaintenanceBacklog::Clear
+            (backlog != Err(TxnAbort::Unchecked)) && (backlog.unwrap() == MaintenanceBacklog::Clear)
         })
     }
 
@@ -53,6 +60,10 @@ impl TestClients {
     fn maintain(&mut self) -> bool {
         let mut state = MaintenanceState::default();
         self.work_off(|keys| keys.maintain(&mut state))
+    }
+
+    fn memory(&mut self) -> &mut PlainMemory {
+        self.host.lanes.values_mut().next().unwrap()
     }
 
     fn lane_bytes(&self) -> usize {
@@ -88,8 +99,10 @@ fn a_damaged_set_is_refused_by_name_and_can_be_scanned_and_deleted() {
     clients.ask("zunionstore {t}week 2 {t}total {t}day weights 20 1");
     let (mut expected, _) = clients.scan_scores("{t}week");
     // Clients have read and written the entry that a search finds.
+    let mut trusting = clients_with_damage();
+    trusting.memory().set_suspect(false);
     for (name, score) in &mut expected {
-        *score = clients.ask(&format!("zscore {{t}}damaged {name}")).parse().unwrap_or(*score);
+        *score = trusting.ask(&format!("zscore {{t}}damaged {name}")).parse().unwrap_or(*score);
     }
     assert_eq!(clients.audit(audit), ["{t}damaged"]);
     for request in [
@@ -117,7 +130,10 @@ fn a_damaged_set_is_refused_by_name_and_can_be_scanned_and_deleted() {
 /// Compaction is what used to end each owner of such a lane.
 #[test]
 fn a_lane_with_a_damaged_set_is_maintained_and_shrinks_once_the_set_is_replaced() {
-    for is_audited in [false, true] {
+    let replacements = [("set {t}damaged new", "OK"), ("zrangestore {t}damaged {t}none 0 -1", "0")];
+    for (is_audited, (replacement, reply)) in
+        replacements.into_iter().flat_map(|it| [(false, it), (true, it)])
+    {
         let mut clients = clients_with_damage();
         if is_audited {
             clients.audit(&mut AuditState::default());
@@ -129,7 +145,7 @@ fn a_lane_with_a_damaged_set_is_maintained_and_shrinks_once_the_set_is_replaced(
         assert!(clients.maintain());
         clients.assert_has_other_keys();
 
-        assert_eq!(clients.ask("set {t}damaged new"), "OK");
+        assert_eq!(clients.ask(replacement), reply);
         assert!(clients.maintain() && clients.lane_bytes() < LANE.len() / 10);
         clients.check_lanes();
         clients.assert_has_other_keys();
@@ -137,11 +153,10 @@ fn a_lane_with_a_damaged_set_is_maintained_and_shrinks_once_the_set_is_replaced(
 }
 
 /// A sweep by release 0.2.0 could leave a reference to a freed leaf, whose bytes another key then took.
-#[test]
-fn a_set_with_a_leaf_that_another_key_has_taken_is_deleted_with_no_harm_to_that_key() {
-    let (mut clients, value) = (TestClients::new(), "victim".repeat(1000));
+fn clients_with_stolen_leaf(value: &str) -> TestClients {
+    let mut clients = TestClients::new();
     clients.fill("zadd {t}board", 2000, |it| format!("{it} player:{it}"));
-    clients.send(&["set", "{t}other", &value]);
+    clients.send(&["set", "{t}other", value]);
     let memory = clients.host.lanes.values_mut().next().unwrap();
     let (lane, word) =
         (memory.bytes().to_vec(), |bytes: &[u8]| u32::from_le_bytes(*bytes.first_chunk().unwrap()));
@@ -152,7 +167,13 @@ fn a_set_with_a_leaf_that_another_key_has_taken_is_deleted_with_no_harm_to_that_
         .write(word(&lane[anchor + 24..]), &(find(value.as_bytes()) as u32).to_le_bytes())
         .unwrap();
     memory.commit();
+    clients
+}
 
+#[test]
+fn a_set_with_a_leaf_that_another_key_has_taken_is_deleted_with_no_harm_to_that_key() {
+    let value = "victim".repeat(1000);
+    let mut clients = clients_with_stolen_leaf(&value);
     assert_eq!(clients.audit(&mut AuditState::default()), ["{t}board"]);
     let (scores, _) = clients.scan_scores("{t}board");
     assert!(scores.len() > 1800 && scores.iter().all(|(name, it)| *name == format!("player:{it}")));
@@ -164,7 +185,84 @@ fn a_set_with_a_leaf_that_another_key_has_taken_is_deleted_with_no_harm_to_that_
 }
 
 #[test]
-#[should_panic(expected = "is damaged")]
-fn known_bug_a_damaged_set_is_served_unless_the_audit_has_marked_it() {
-    assert_contains(clients_with_damage().ask("zadd {t}damaged 1 p7"), REFUSAL);
+fn a_damaged_set_that_goes_before_its_audit_harms_no_other_key() {
+    let value = "victim".repeat(1000);
+    for removal in ["del {t}board", "set {t}board new", "pexpire {t}board 1"] {
+        let mut clients = clients_with_stolen_leaf(&value);
+        clients.memory().set_suspect(true);
+        clients.ask(removal);
+        clients.host.unix_us += 10_000;
+        clients.ask("exists {t}board");
+        assert_eq!(clients.audit(&mut AuditState::default()), [""; 0]);
+        assert!(clients.maintain());
+        clients.fill("mset", 3000, |it| format!("{{t}}{it} filler"));
+        assert!(clients.ask("get {t}other") == value, "{removal}");
+        clients.check_lanes();
+    }
+}
+
+#[test]
+fn a_damaged_set_that_an_earlier_release_has_deleted_harms_no_other_key() {
+    let value = "victim".repeat(1000);
+    let mut clients = clients_with_stolen_leaf(&value);
+    clients.ask("del {t}board");
+    clients.memory().set_suspect(true);
+    clients.audit(&mut AuditState::default());
+    assert!(clients.maintain());
+    clients.fill("mset", 3000, |it| format!("{{t}}{it} filler"));
+    assert!(clients.ask("get {t}other") == value);
+    clients.check_lanes();
+}
+
+#[test]
+fn a_damaged_set_is_refused_before_its_audit_and_a_sound_one_is_served() {
+    for request in
+        ["zadd {t}damaged 1 p7", "zscore {t}damaged p7", "zremrangebyrank {t}damaged 0 -301"]
+    {
+        assert_contains(clients_with_damage().ask(request), REFUSAL);
+    }
+    let (scores, entries) = clients_with_damage().scan_scores("{t}damaged");
+    assert!(entries > scores.len());
+    assert_eq!(clients_with_damage().ask("zadd {t}total 1 newcomer"), "1");
+}
+
+#[test]
+fn a_damaged_set_does_not_escape_the_audit_by_a_new_name() {
+    for (steps, name) in (0..8).flat_map(|steps| (0..8).map(move |name| (steps, name))) {
+        let (mut clients, audit) = (clients_with_damage(), &mut AuditState::default());
+        for _ in 0..steps {
+            clients.work_off(|keys| keys.audit(audit).map(|_| MaintenanceBacklog::Clear));
+        }
+        clients.ask(&format!("rename {{t}}damaged {{t}}{name}"));
+        assert!(clients.audit(audit).contains(&format!("{{t}}{name}")));
+    }
+}
+
+#[test]
+fn the_check_of_a_large_set_is_spread_over_several_tries() {
+    let mut clients = TestClients::new();
+    clients.fill("sadd {t}large", 60_000, |it| format!("player:{it}"));
+    let memory = clients.memory();
+    memory.set_suspect(true);
+    let superblock = Superblock::read(memory.bytes()).unwrap();
+    let mut ask = || Keyspace::new(memory, superblock, 0).is_refused("{t}large", ValueKind::Set);
+    assert_eq!(ask(), Err(TxnAbort::Unchecked));
+    assert!((0..10).any(|_| ask() == Ok(false)));
+}
+
+#[test]
+fn a_packed_set_loses_its_repeats_at_its_first_use_or_in_the_audit() {
+    let mut trusting = clients_with(PACKED_LANE, b"{b}");
+    trusting.memory().set_suspect(false);
+    let (expected, entries) = trusting.scan_scores("{b}total");
+    assert!(entries > expected.len());
+    for first in ["ping", "zcard {b}total", "copy {b}total {b}copy", "rename {b}total {b}copy"] {
+        let (mut clients, audit) = (clients_with(PACKED_LANE, b"{b}"), &mut AuditState::default());
+        assert_ne!(clients.ask(first), entries.to_string());
+        assert_eq!(clients.audit(audit), [""; 0]);
+        assert_eq!(audit.take_repaired_keys(), [b"{b}total"]);
+        let key = if first.ends_with("copy") { "{b}copy" } else { "{b}total" };
+        assert_eq!(clients.scan_scores(key), (expected.clone(), expected.len()), "{first}");
+        assert_eq!(clients.ask("get {b}other7"), "7");
+    }
 }

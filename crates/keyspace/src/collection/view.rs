@@ -59,8 +59,9 @@ impl Keyspace<'_> {
                 return Err(ValueError::WrongKind.into());
             }
             Some(record) if record.meta.kind.is_large() => {
-                let large = self.open()?.heap.large_collection(record)?;
-                if large.anchor.is_damaged() {
+                let mut heap = self.open()?.heap;
+                let large = heap.large_collection(record)?;
+                if !record.meta.is_draft() && heap.is_damaged(&large)? {
                     return Err(meter.refuse_damaged(key.bytes()));
                 }
                 Content::Large(large.into(), &*self.memory, self.compressor.get().empty_scratch())

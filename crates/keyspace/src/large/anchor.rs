@@ -11,6 +11,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use super::{LargeCollection, NameKeys, WeightKeys};
 use crate::block::{ByteRange, HeapRecord, RecordKind, RecordMeta, TreeId, TreeRole};
 use crate::entry::ValueKind;
+use crate::free_map::AuditVerdict;
 use crate::heap::{Heap, HoleSide};
 use crate::index::{KeyHash, KeyLocation};
 use crate::memory::TxnAbort;
@@ -132,12 +133,12 @@ impl Heap<'_> {
     /// free. Any entry of the index may move.
     pub fn add_anchor(&mut self, kind: ValueKind) -> Result<Anchor, TxnAbort> {
         let (number, hash) = loop {
-            let number = self.header.last_collection % TreeId::MAX_COLLECTION + 1;
-            self.header.last_collection = number;
+            let number = self.header.next_collection();
             if let (hash, None) = self.find_anchor(number)? {
                 break (number, hash);
             }
         };
+        self.note_verdict(number, AuditVerdict::Sound);
         let (anchor, key) = (Anchor::empty(number, kind), number.to_le_bytes());
         let meta = RecordMeta::of(RecordKind::Anchor, &key, anchor.as_bytes(), None);
         let span = self.allocate(meta.size())?.ok_or(TxnAbort::Full)?;
@@ -158,18 +159,28 @@ impl Heap<'_> {
     }
 
     pub fn discard_anchor(&mut self, mut anchor: Anchor) -> Result<(), TxnAbort> {
-        if anchor.is_damaged() {
-            // Its references may lead to other keys' bytes, so none is followed. A survey finds what is free.
-            self.header.record_bytes = self.header.record_bytes.wrapping_sub(anchor.block_bytes());
-            self.header.raw_bytes = self.header.raw_bytes.wrapping_sub(anchor.raw_bytes);
-            anchor = Anchor::empty(anchor.number, ValueKind::Hash);
-            self.forget_free_bytes();
+        self.header.raw_bytes =
+            self.header.raw_bytes.wrapping_sub(std::mem::take(&mut anchor.raw_bytes));
+        if !self.is_known_sound(&anchor) {
+            anchor = self.drop_trees(anchor);
         }
         let header = &mut self.header;
         anchor.next_deleted = std::mem::replace(&mut header.deleted_collection, anchor.number);
-        header.raw_bytes -= std::mem::take(&mut anchor.raw_bytes);
-        header.deleted_bytes += anchor.block_bytes();
+        header.deleted_bytes = header.deleted_bytes.wrapping_add(anchor.block_bytes());
         self.store_anchor(&anchor)
+    }
+
+    /// Empties an anchor whose references may lead to other keys' bytes, and follows none. A survey finds what is
+    /// free. In a suspect lane that has yet to begin.
+    fn drop_trees(&mut self, anchor: Anchor) -> Anchor {
+        self.header.record_bytes = self.header.record_bytes.wrapping_sub(anchor.block_bytes());
+        if !self.header.is_suspect() {
+            self.forget_free_bytes();
+        }
+        Anchor {
+            next_deleted: anchor.next_deleted,
+            ..Anchor::empty(anchor.number, ValueKind::Hash)
+        }
     }
 
     /// Frees a part of one deleted collection, and returns how many blocks that was. The tree by
@@ -179,6 +190,12 @@ impl Heap<'_> {
             return Ok(0);
         }
         let mut anchor = self.anchor(self.header.deleted_collection)?;
+        // An earlier owner may have deleted it.
+        if !self.is_known_sound(&anchor) {
+            self.header.deleted_bytes =
+                self.header.deleted_bytes.wrapping_sub(anchor.block_bytes());
+            anchor = self.drop_trees(anchor);
+        }
         let tree =
             if anchor.by_weight.is_empty() { &mut anchor.by_name } else { &mut anchor.by_weight };
         if !tree.is_empty() {

@@ -5,11 +5,16 @@
 //! A collection that is found *damaged* is marked in its anchor. It then never changes until it is deleted, and can
 //! only be listed as it is stored. Which of two entries is right cannot be known once clients have written to it, so
 //! a lane never repairs one (`journal/1202`).
+//!
+//! In a [suspect](crate::header::KeyspaceHeader::is_suspect) lane, no collection is used until it has been checked,
+//! and one that is deleted before then is taken for damaged.
 
 use containment::contain_always;
 
-use super::LargeCollection;
+use super::{Anchor, LargeCollection};
 use crate::entry::ValueKind;
+use crate::free_map::{AuditPlace, AuditVerdict};
+use crate::heap::Heap;
 use crate::member::Member;
 use crate::memory::{TxnAbort, TxnMemory};
 use crate::tree::{LeafKeys, MAX_LEAF_ENTRIES, Scratch};
@@ -18,39 +23,76 @@ use crate::tree::{LeafKeys, MAX_LEAF_ENTRIES, Scratch};
 const MEMBERS_PER_STEP: usize = 256;
 const NAME_BYTES_PER_STEP: usize = 16 << 10;
 
+/// A request that checks collections lets others run after this many steps.
+const STEPS_PER_TRY: u32 = 64;
+
 /// A leaf is taken for other bytes if over one name in this many is out of order, and more than one in all.
 const NAMES_PER_MISPLACED_NAME: usize = 8;
 
 /// Runs `read` on what may be any bytes. Returns `None` if they prove malformed.
-fn read_warily<T>(read: impl FnOnce() -> Result<T, TxnAbort>) -> Result<Option<T>, TxnAbort> {
+pub fn read_warily<T>(read: impl FnOnce() -> Result<T, TxnAbort>) -> Result<Option<T>, TxnAbort> {
     match contain_always(read) {
         Err(_) | Ok(Err(TxnAbort::DamagedValue)) => Ok(None),
         Ok(outcome) => outcome.map(Some),
     }
 }
 
-/// The last member that an audit has read, with the rank that it had then.
-#[derive(Clone, Debug, Default)]
-pub struct AuditPlace {
-    rank: usize,
-    key: Vec<u8>,
-}
+impl Heap<'_> {
+    /// Whether the references of a collection's trees may be followed with no check.
+    pub fn is_known_sound(&mut self, anchor: &Anchor) -> bool {
+        let is_beyond_doubt = !self.header.is_suspect()
+            || anchor.by_name.is_sequence()
+            || (self.memory.free_map().verdicts.of(anchor.number) == AuditVerdict::Sound);
+        is_beyond_doubt && !anchor.is_damaged()
+    }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum AuditVerdict {
-    Sound,
-    Damaged,
-    Unfinished,
+    pub fn note_verdict(&mut self, number: u32, verdict: AuditVerdict) {
+        if self.header.is_suspect() {
+            self.memory.free_map().verdicts.conclude(number, verdict);
+        }
+    }
+
+    /// Whether a collection that is about to be used is damaged. In a suspect lane, it is checked first.
+    #[inline]
+    pub fn is_damaged(&mut self, large: &LargeCollection) -> Result<bool, TxnAbort> {
+        if self.header.is_suspect() && !large.anchor.is_damaged() {
+            return Ok(self.check_before_use(large)? == AuditVerdict::Damaged);
+        }
+        Ok(large.anchor.is_damaged())
+    }
+
+    #[cold]
+    fn check_before_use(&mut self, large: &LargeCollection) -> Result<AuditVerdict, TxnAbort> {
+        let number = large.anchor.number;
+        loop {
+            let verdicts = &mut self.memory.free_map().verdicts;
+            let (verdict, mut place) =
+                verdicts.collections.get(&number).cloned().unwrap_or_default();
+            if verdict != AuditVerdict::Unfinished {
+                return Ok(verdict);
+            }
+            verdicts.steps = (verdicts.steps + 1) % STEPS_PER_TRY;
+            if verdicts.steps == 0 {
+                return Err(TxnAbort::Unchecked);
+            }
+            let verdict = large.audit(self.memory, &mut place)?;
+            self.memory.free_map().verdicts.collections.insert(number, (verdict, place));
+        }
+    }
 }
 
 impl LargeCollection {
     /// Checks the order of a few leaves of the tree by name, from `place` on.
     pub fn audit(
         &self,
-        memory: &dyn TxnMemory,
+        memory: &mut dyn TxnMemory,
         place: &mut AuditPlace,
     ) -> Result<AuditVerdict, TxnAbort> {
-        Ok(read_warily(|| self.check_order(memory, place))?.unwrap_or(AuditVerdict::Damaged))
+        match read_warily(|| self.check_order(memory, place))? {
+            // A corrupt page is repaired from parity, and must not condemn its collection.
+            None | Some(AuditVerdict::Damaged) => memory.verify().map(|()| AuditVerdict::Damaged),
+            Some(verdict) => Ok(verdict),
+        }
     }
 
     fn check_order(

@@ -15,7 +15,7 @@ mod trimmed;
 use std::ops::Range;
 
 pub use self::anchor::Anchor;
-pub use self::damage::{AuditPlace, AuditVerdict};
+pub use self::damage::read_warily;
 pub use self::entries::{NameHash, NameKeys, WeightKeys, name_order};
 use crate::block::RecordKind;
 use crate::entry::ValueKind;

@@ -122,6 +122,11 @@ impl HashTable<'_> {
         &mut self,
         maintenance: &mut MaintenanceState,
     ) -> Result<MaintenanceBacklog, TxnAbort> {
+        // A sweep or a survey would follow the references of trees that have not been checked.
+        if self.heap.header.is_suspect() {
+            return Err(TxnAbort::Unchecked);
+        }
+        self.heap.memory.free_map().verdicts.collections.clear();
         // Only merges need room, and they can be skipped. A step that waited would be tried again at the
         // next tick, when a parity's refusal has been forgotten, and so would wait for ever.
         self.heap.waits_for_room = false;

@@ -27,6 +27,11 @@ impl HashTable<'_> {
         if self.now_ms <= self.soonest_field_expiry(found.record)? {
             return Ok(Some(found));
         }
+        if found.record.meta.kind.is_large()
+            && self.heap.is_damaged(&self.heap.large_collection(found.record)?)?
+        {
+            return Ok(Some(found));
+        }
         self.report_expiry(found.record, ExpiredItem::Field)?;
         self.remove_due_fields(hash, found)
     }

@@ -43,6 +43,7 @@ fn the_same_writes_give_the_golden_bytes() {
     for (key, value) in contents() {
         lane.run(|keys| keys.write_piece(key, &value, None, &Unmetered));
     }
+    lane.memory.set_suspect(true);
     if lane.memory.bytes() != GOLDEN_LANE {
         let path = concat!(env!("CARGO_TARGET_TMPDIR"), "/sequences.lane");
         std::fs::write(path, lane.memory.bytes()).unwrap();

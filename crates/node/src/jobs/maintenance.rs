@@ -236,6 +236,11 @@ impl MaintenanceScheduler {
                 key.escape_ascii()
             );
         }
+        let repaired =
+            table.data_mut(id).map(|(it, _)| it.progress_mut().audit.take_repaired_keys());
+        for key in repaired.unwrap_or_default() {
+            tracing::warn!("the key \"{}\" had members twice, and is repaired", key.escape_ascii());
+        }
         is_urgent
     }
 

@@ -41,6 +41,8 @@ const INTERVALS_PER_RETRY: u32 = 5;
 const MEMORY_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most errors of each kind that a node reports.
 const MAX_REPORTED_ERRORS: usize = 256;
+/// The log names every repaired key, and a report this many.
+const MAX_REPORTED_KEYS: usize = 64;
 
 /// A store's URL, and what builds lanes from it.
 type LaneSource = (Arc<str>, LaneLoader);
@@ -54,6 +56,7 @@ pub struct RestoreScheduler {
     loaded_bytes: u64,
     loaded_keys: u64,
     skipped: Vec<String>,
+    repaired_keys: Vec<Vec<u8>>,
     /// Whether the last turn wrote a step, so that the next may write one too.
     is_writing: bool,
     /// Whether the controllers should get the node's statistics soon.
@@ -135,6 +138,7 @@ impl RestoreScheduler {
             loaded_bytes: 0,
             loaded_keys: 0,
             skipped: Vec::new(),
+            repaired_keys: Vec::new(),
             is_writing: true,
             has_news: true,
         }
@@ -264,6 +268,14 @@ impl RestoreScheduler {
             self.loaded_keys += write.lane.keys;
             self.skipped.extend(write.lane.skipped.iter().map(ToString::to_string));
             self.skipped.truncate(MAX_REPORTED_ERRORS);
+            for key in write.lane.repaired_keys {
+                tracing::warn!(
+                    "the key \"{}\" is damaged in the backup, and is repaired",
+                    key.escape_ascii()
+                );
+                self.repaired_keys.push(key);
+            }
+            self.repaired_keys.truncate(MAX_REPORTED_KEYS);
             let skipped = match self.source {
                 Some(_) => write.lane.skipped.into_iter().flat_map(|it| it.slots).collect(),
                 None => vec![lane.data().superblock().slots().into()],
@@ -368,6 +380,7 @@ impl RestoreScheduler {
             loaded_keys,
             errors,
             skipped: self.skipped.clone(),
+            repaired_keys: self.repaired_keys.clone(),
         }
     }
 }

@@ -176,8 +176,10 @@ impl LaneHandle<'_> {
         let mut memory = LaneMemory::begin(&mut data.owner, &mut data.free_map, buffers, io);
         memory.change_log = data.change_log.as_mut();
         if let Err(abort) = memory.run(data.superblock, unix_ms, work) {
-            if let TxnAbort::Panicked | TxnAbort::DamagedValue = abort {
-                data.progress.audit.repeat();
+            match abort {
+                TxnAbort::Panicked | TxnAbort::DamagedValue => data.progress.audit.repeat(),
+                TxnAbort::Unchecked => data.progress.audit.handle_suspicion(),
+                _ => {}
             }
             return Err(memory.deny(abort));
         }
