@@ -23,6 +23,7 @@ mod queue;
 pub mod saving;
 mod server_info;
 mod snapshot;
+pub mod statistics;
 mod stream;
 mod survey;
 mod topology;

@@ -57,6 +57,11 @@ pub enum SaveObstacle {
          move, or give the applications named users and turn the user `default` off"
     )]
     AppendOnlyFile,
+    /// Somebody else may have saved the fence, and to save the users now could do harm, or has failed.
+    #[error(
+        "its statistics have been reset, so nothing shows whether Sentinel or anybody else has saved the fence"
+    )]
+    Untraceable,
     /// It has tried, and failed.
     #[error("it said {0:?}. Give it an `aclfile` or a configuration file that it can write")]
     Refused(String),
@@ -101,7 +106,7 @@ impl SaveMethod {
     /// Whether somebody else may have saved the server's fence in this way, as Sentinel does in a failover. Another
     /// save then exposes nothing new.
     pub fn may_have_been_used(self, info: &ServerInfo, users: &[String]) -> bool {
-        let has_run = info.calls_of(&self.command().join("|").to_lowercase()) > 0;
+        let has_run = info.has_run(self.command());
         fence::is_marked(users) && (has_run || fence::has_outlasted_restart(users, info))
     }
 

@@ -155,6 +155,11 @@ impl ServerInfo {
         count("calls").saturating_sub(count("failed_calls"))
     }
 
+    /// Whether a command with this subcommand has succeeded since then.
+    pub fn has_run(&self, words: [&str; 2]) -> bool {
+        self.calls_of(&words.join("|").to_lowercase()) > 0
+    }
+
     /// Why an import cannot follow this server, if it cannot.
     pub fn check_version(&self) -> Result<(), String> {
         match self.version("redis_version") {

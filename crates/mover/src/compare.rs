@@ -96,13 +96,13 @@ impl Comparison<'_> {
             if wanted(&stored) {
                 batch.push(&key, stored)?;
             }
-            if batch.is_full() { batch.send(self.master).map(drop) } else { Ok(()) }
+            if batch.is_full() { batch.overwrite(self.master) } else { Ok(()) }
         };
         for key in read_values(self.lanes, self.table, keys, &mut write)? {
             let stored = read_under_lock(self.lanes, self.table, &key)?;
             write(key, stored)?;
         }
-        batch.send(self.master).map(drop)
+        batch.overwrite(self.master)
     }
 
     /// Clears the suspects that were only lagging.

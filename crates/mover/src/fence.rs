@@ -10,17 +10,19 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use cluster::{ClusterMap, FenceSaving, ImportSource, MasterIdentity, SourceShard, StrayWrites};
 use import::fence::{self, Breach, FenceClaim};
-use import::saving::{self, SaveObstacle};
+use import::saving::{self, SaveMethod, SaveObstacle};
+use import::statistics::CountedSince;
 use import::{Disagreement, ServerInfo, Verdict};
 
 use crate::census::{Census, Scope};
 use crate::connection::{Connection, StopFlag};
 use crate::in_threads;
 use crate::lanes::RETRY_DELAY;
-use crate::saver::{self, FenceSaver, SaveStep};
+use crate::saver::{self, FenceSaver, Lowered, SaveStep};
 use crate::sender::SENDER_ROLE;
 use crate::source::{self, BUSY_SERVER_TIMEOUT, Source, shard_in};
 use crate::watch::GUARD_ROLE;
+use crate::writer;
 
 const OPERATOR_ROLE: &str = "operator";
 /// No server's `timeout` closes a connection that has been idle for less than this.
@@ -47,6 +49,8 @@ pub(crate) struct Server {
     run_id: String,
     source: Source,
     password: String,
+    /// How this command has taken the fence out of the server's file, which so has the command's own user.
+    saved_with: Option<SaveMethod>,
     /// It is dropped after an error, since replies may be outstanding.
     connection: Option<(Connection, Instant)>,
 }
@@ -69,6 +73,13 @@ impl Server {
         let outcome = work(&mut connection)?;
         self.connection = Some((connection, Instant::now()));
         Ok(outcome)
+    }
+
+    /// Deletes the command's user, also from the file. That ends its connection, so the save takes another.
+    fn leave(&mut self) -> anyhow::Result<()> {
+        self.call(|server| server.run(&["ACL", "DELUSER", &source::user_for(OPERATOR_ROLE)]))?;
+        let Some(method) = self.saved_with else { return Ok(()) };
+        self.source.connect(&self.address)?.0.run(&method.command())
     }
 
     fn reconnect(&self) -> anyhow::Result<Connection> {
@@ -156,6 +167,7 @@ impl Fence {
                 run_id: info.run_id().to_owned(),
                 source: servers.clone(),
                 password,
+                saved_with: None,
                 connection,
             })
         });
@@ -205,8 +217,25 @@ impl Fence {
         self.list(|_, server| saver::foresee_obstacle(server, allowed))
     }
 
+    /// Fails if some master could not be sent keys after the cut-over. It changes nothing.
+    pub fn check_way_back(&mut self) -> anyhow::Result<()> {
+        self.on_masters(writer::check_scripts).map(drop)
+    }
+
+    /// Has the masters count from now on, for [`Switch::inspect_masters`](crate::Switch::inspect_masters). Returns
+    /// one whose counts do not reach back to its fence, and which may so have evicted keys unseen.
+    pub fn begin_counting(&mut self) -> anyhow::Result<Option<String>> {
+        let doubtful = self.on_masters(|master| {
+            master.run(&CountedSince::Comparison.command())?;
+            let is_whole = CountedSince::Fence.holds_for(&source::statistics(master)?);
+            Ok((!is_whole).then(|| master.address.clone()))
+        })?;
+        Ok(doubtful.into_iter().flatten().next())
+    }
+
     /// Takes every user's keys away. Replicas are included, since they serve reads and one may be promoted.
     pub fn raise(&mut self, claim: &FenceClaim) -> anyhow::Result<()> {
+        self.servers.iter_mut().for_each(|server| server.saved_with = None);
         self.on_every_server(|_, server| source::raise_fence(server, claim)).map(drop)
     }
 
@@ -287,6 +316,15 @@ impl Fence {
         Ok(users.iter().flat_map(|users| fence::nodes_of_other_clusters(users, map)).collect())
     }
 
+    /// Whether the cluster of `map` may have fenced a server that says that it is a master.
+    pub fn may_be_closed_by(&mut self, map: &ClusterMap) -> anyhow::Result<bool> {
+        let answers = self.on_every_server(|_, server| {
+            Ok(source::info(server)?.is_master()
+                && fence::may_be_fenced_by(&source::users(server)?, map))
+        })?;
+        Ok(answers.contains(&true))
+    }
+
     /// The servers that some node is sending keys to.
     pub fn servers_with_senders(&mut self) -> anyhow::Result<Vec<String>> {
         let user = format!("user={}", source::user_for(SENDER_ROLE));
@@ -302,19 +340,30 @@ impl Fence {
     /// Ends the nodes' connections, and gives every user its rights again. It does so on every server
     /// that it can, even if some fail. Returns those whose files still have the fence.
     pub fn lower(&mut self) -> anyhow::Result<Unsaved> {
-        let [sender, guard] = [SENDER_ROLE, GUARD_ROLE].map(source::user_for);
-        self.list(|_, server| {
-            server.run(&["ACL", "DELUSER", &sender, &guard])?;
+        self.lower_with(|server| {
+            delete_nodes_users(server)?;
             saver::lower_and_save(server)
         })
     }
 
     /// Undoes a cut-over that has failed in its pause. Each server goes on as soon as it can, whatever the others do.
     pub fn lower_and_unpause(&mut self) -> anyhow::Result<Unsaved> {
-        self.list(|_, server| {
-            let obstacle = saver::lower_and_save(server)?;
-            server.run(&["CLIENT", "UNPAUSE"]).map(|()| obstacle)
+        self.lower_with(|server| {
+            let lowered = saver::lower_and_save(server)?;
+            server.run(&["CLIENT", "UNPAUSE"]).map(|()| lowered)
         })
+    }
+
+    fn lower_with(
+        &mut self,
+        lower: impl Fn(&mut Connection) -> anyhow::Result<Lowered> + Sync,
+    ) -> anyhow::Result<Unsaved> {
+        let outcomes = in_threads(&mut self.servers, |server| {
+            let Lowered { saved_with, obstacle } = server.call(&lower)?;
+            server.saved_with = saved_with;
+            Ok(obstacle.map(|obstacle| (server.address.clone(), obstacle)))
+        });
+        outcomes.into_iter().filter_map(Result::transpose).collect()
     }
 
     /// Holds the masters' writes for up to `time`. Their keys neither expire nor are evicted meanwhile.
@@ -328,18 +377,10 @@ impl Fence {
         self.on_masters(|server| server.run(&["CLIENT", "UNPAUSE"])).map(drop)
     }
 
-    /// Deletes the users through which the nodes have reached the keys, as far as it can.
+    /// Deletes the users through which the nodes have reached the keys. Nobody knows the password of a user that is
+    /// left behind, so a failure does no harm.
     pub fn end_move(mut self) {
-        self.delete_users(&[SENDER_ROLE, GUARD_ROLE]);
-    }
-
-    /// Nobody knows the password of a user that is left behind, so a failure does no harm.
-    fn delete_users(&mut self, roles: &[&str]) {
-        _ = self.on_every_server(|_, server| {
-            roles
-                .iter()
-                .try_for_each(|role| server.run(&["ACL", "DELUSER", &source::user_for(role)]))
-        });
+        _ = self.on_every_server(|_, server| delete_nodes_users(server));
     }
 
     /// What each master says of itself. It fails if any server has restarted, changed its role or got a new replica.
@@ -397,10 +438,15 @@ impl Fence {
     }
 }
 
+fn delete_nodes_users(server: &mut Connection) -> anyhow::Result<()> {
+    let [sender, guard] = [SENDER_ROLE, GUARD_ROLE].map(source::user_for);
+    server.run(&["ACL", "DELUSER", &sender, &guard])
+}
+
 /// Even a command that refuses leaves no user of its own behind.
 impl Drop for Fence {
     fn drop(&mut self) {
         self.set_deadline(Some(Instant::now() + TIDYING_TIME));
-        self.delete_users(&[OPERATOR_ROLE]);
+        in_threads(&mut self.servers, Server::leave);
     }
 }

@@ -108,9 +108,7 @@ impl FenceGuard {
         if self.write_commands.is_empty() {
             self.write_commands = server.ask_lines(&["ACL", "CAT", "write"])?;
         }
-        let sections =
-            ["INFO", "server", "replication", "persistence", "stats", "keyspace", "commandstats"];
-        let info = ServerInfo::parse(server.ask(&sections)?.as_bytes());
+        let info = source::statistics(server)?;
         let writes = fence::count_writes(&info, &self.write_commands);
         let breach = fence::find_breach(&info, users, writes, self.expected_writes.replace(writes));
         if let Some(breach) = breach {

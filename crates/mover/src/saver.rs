@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use cluster::FenceSaving;
 use import::saving::{self, ACL_FILE_SETTING, SECRET_SETTINGS, SaveMethod, SaveObstacle};
+use import::statistics::CountedSince;
 use import::{ServerInfo, fence};
 use resp::RespReply;
 
@@ -72,21 +73,32 @@ pub fn foresee_obstacle(
     Ok(verdict.and_then(|()| saving::check_append_only_file(&info, &users)).err())
 }
 
-/// Takes a server's fence down. If its file has the fence and keeps it, this returns why.
-pub fn lower_and_save(server: &mut Connection) -> anyhow::Result<Option<SaveObstacle>> {
+/// What has become of a server's file when its fence was taken down.
+pub struct Lowered {
+    /// How the file was written, if it was.
+    pub saved_with: Option<SaveMethod>,
+    /// Why the file may still have the fence.
+    pub obstacle: Option<SaveObstacle>,
+}
+
+/// Takes a server's fence down, and out of its file if it may be there.
+pub fn lower_and_save(server: &mut Connection) -> anyhow::Result<Lowered> {
     let users = source::users(server)?;
     let (restorations, deletions) = (fence::lower(&users), fence::forget(&users));
-    let info = ServerInfo::parse(server.ask(&["INFO", "server", "commandstats"])?.as_bytes());
+    let info = source::statistics(server)?;
     let method = method_of(server, &info)?;
     let is_saved_by_others = method.as_ref().is_ok_and(|it| it.may_have_been_used(&info, &users));
-    let Some(has_secrets) =
-        fence::saved_with_secrets(&users).or(is_saved_by_others.then_some(true))
-    else {
-        return restorations
-            .iter()
-            .chain(&deletions)
-            .try_for_each(|it| server.run(it))
-            .map(|()| None);
+    let known = fence::saved_with_secrets(&users).or(is_saved_by_others.then_some(true));
+    let is_untraceable =
+        method.is_ok() && fence::is_marked(&users) && !CountedSince::Fence.holds_for(&info);
+    let is_harmless =
+        method.as_ref().is_ok_and(|it| it.check(&users, FenceSaving::Harmless).is_ok());
+    let Some(has_secrets) = known.or((is_untraceable && is_harmless).then_some(false)) else {
+        restorations.iter().chain(&deletions).try_for_each(|it| server.run(it))?;
+        return Ok(Lowered {
+            saved_with: None,
+            obstacle: is_untraceable.then_some(SaveObstacle::Untraceable),
+        });
     };
     let method = method.and_then(|method| match method.exposed_secret() {
         Some(secret) if !has_secrets => Err(SaveObstacle::Secret(secret)),
@@ -99,10 +111,16 @@ pub fn lower_and_save(server: &mut Connection) -> anyhow::Result<Option<SaveObst
         let refusal = run_at_once(server, &commands, method.as_ref().ok().copied())?;
         obstacle = method.clone().err().or(refusal.map(SaveObstacle::Refused));
     }
-    if obstacle.is_some() {
-        server.run(&fence::mark_saved(has_secrets))?;
+    match (obstacle, known) {
+        (None, _) => Ok(Lowered { saved_with: method.ok(), obstacle: None }),
+        (Some(_), None) => {
+            Ok(Lowered { saved_with: None, obstacle: Some(SaveObstacle::Untraceable) })
+        }
+        (obstacle, Some(_)) => {
+            server.run(&fence::mark_saved(has_secrets))?;
+            Ok(Lowered { saved_with: None, obstacle })
+        }
     }
-    Ok(obstacle)
 }
 
 /// Runs `commands` and a save in one transaction. Returns the server's refusal of the save, if it refuses.

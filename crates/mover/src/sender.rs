@@ -368,12 +368,13 @@ impl GuardedMaster<'_> {
     }
 
     fn flush(&mut self) -> anyhow::Result<()> {
-        if self.batch.is_empty() {
-            return Ok(());
+        while !self.batch.is_empty() {
+            let writes = self.batch.stamp(&mut self.server)?;
+            self.attempts.guard.1.expect_writes(writes);
+            self.patrol()?;
+            let writes = self.batch.write_unchanged(&mut self.server)?;
+            self.attempts.guard.1.expect_writes(writes);
         }
-        self.patrol()?;
-        let writes = self.batch.send(&mut self.server)?;
-        self.attempts.guard.1.expect_writes(writes);
         Ok(())
     }
 }

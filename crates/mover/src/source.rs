@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, ensure};
 use cluster::ImportSource;
 use import::fence::{self, FenceClaim};
+use import::statistics::CountedSince;
 use import::{DumpedValue, ServerInfo, Topology, TopologyShard};
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
@@ -129,6 +130,13 @@ pub fn info(server: &mut Connection) -> anyhow::Result<ServerInfo> {
     Ok(ServerInfo::parse(server.ask(&["INFO"])?.as_bytes()))
 }
 
+/// What [`info`] says of the server's identity and keys, with its counts of commands.
+pub fn statistics(server: &mut Connection) -> anyhow::Result<ServerInfo> {
+    let sections =
+        ["INFO", "server", "replication", "persistence", "stats", "keyspace", "commandstats"];
+    Ok(ServerInfo::parse(server.ask(&sections)?.as_bytes()))
+}
+
 /// The name of the user that [`take_over`] logs in as.
 pub fn user_for(role: &str) -> String {
     format!("{}{role}", fence::OWN_USER_PREFIX)
@@ -157,6 +165,9 @@ pub fn raise_fence(server: &mut Connection, claim: &FenceClaim) -> anyhow::Resul
     let users = users(server)?;
     claim.check(&server.address, &users)?;
     let mark = fence::mark_process(&users, &info(server)?);
+    if mark.is_some() {
+        server.run(&CountedSince::Fence.command())?;
+    }
     fence::raise(&users, claim).iter().chain(&mark).try_for_each(|words| server.run(words))?;
     let orders = fence::end_unfenced_connections(&clients(server)?, &users);
     let mut requests = Vec::new();

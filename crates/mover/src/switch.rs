@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{bail, ensure};
 use auth::Credentials;
 use cluster::{ClusterMap, ImportJob, MasterIdentity};
+use import::statistics::CountedSince;
 use import::{Inspection, Mark, Part, PartTable, ServerInfo, fence};
 use status::format;
 
@@ -121,11 +122,17 @@ impl Switch {
     }
 
     /// Each master's identity now, and whether it lets clients write. It asks no replica.
+    ///
+    /// One whose counts have been reset since [`Fence::begin_counting`] may have evicted any number of keys.
     pub fn inspect_masters(&mut self) -> anyhow::Result<Vec<(MasterIdentity, bool)>> {
         self.fence.on_masters(|master| {
-            let info = source::info(master)?;
+            let info = source::statistics(master)?;
             ensure!(info.is_master(), "{} is no longer a master", master.address);
-            Ok((info.identity(&master.address), fence::admits_writes(&source::users(master)?)))
+            let mut identity = info.identity(&master.address);
+            if !CountedSince::Comparison.holds_for(&info) {
+                identity.evicted_keys = u64::MAX;
+            }
+            Ok((identity, fence::admits_writes(&source::users(master)?)))
         })
     }
 

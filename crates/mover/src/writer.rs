@@ -1,105 +1,169 @@
 //! Writes whole keys to a master of the source.
+//!
+//! A client may get past the fence and write to a key while our value is on its way. So each key is *stamped* before
+//! the guard looks for such writes, and is replaced only if it still has that stamp (`journal/1279`).
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use commands::{slot_of, tag_of};
 use import::ServerInfo;
 use rdb::{Dialect, StreamLayout};
 use resp::encode_request;
 
 use crate::connection::Connection;
+use crate::saver::refusal_of;
 use crate::values::StoredValue;
 
 /// A batch is sent once it takes this much.
 pub const BATCH_BYTES: usize = 256 << 10;
 
+/// Returns the key's stamp, unless that is the first argument. Then it runs the others as a command, and returns 1.
+///
+/// A script with one write goes into an append-only file as that write alone. A fenced server could drop a
+/// transaction at its next start.
+const WRITE_IF_UNCHANGED: &str = "\
+local stamp = redis.sha1hex(redis.call('DUMP', KEYS[1]) or '') .. redis.call('PEXPIRETIME', KEYS[1]) \
+if stamp ~= ARGV[1] then return stamp end redis.call(unpack(ARGV, 2)) return 1";
+/// A key also changes when it or some of its fields expire. It is then stamped again, up to this many times.
+const MAX_TRIES: u32 = 8;
+
+/// Fails unless a server can run the script.
+pub fn check_scripts(server: &mut Connection) -> anyhow::Result<()> {
+    let refusal = refusal_of(server, &["EVAL", "return redis.sha1hex('')", "0"])?;
+    let Some(refusal) = refusal else { return Ok(()) };
+    bail!("{} said {refusal:?} to EVAL, which the way back needs", server.address)
+}
+
 /// Commands that make a master's keys equal to the lanes'.
 pub struct WriteBatch {
     dialect: Dialect,
-    /// A write that finds its key expired goes into the append-only file as a transaction with the deletion. A
-    /// fenced server may drop that at its next start, so a read lets the key expire first.
-    expires_keys_first: bool,
     /// How the master lays streams out, once a stream has depended on that.
     stream_layout: Option<StreamLayout>,
     /// The batch's last key, if it waits for that layout to be learned.
     undecided: Option<(Vec<u8>, StoredValue)>,
-    requests: Vec<u8>,
-    writes: u64,
-    replies: u64,
+    writes: Vec<KeyWrite>,
+    size_bytes: usize,
+}
+
+struct KeyWrite {
+    key: Vec<u8>,
+    /// The expiry and the payload for `RESTORE`, unless the key is to be deleted.
+    restored: Option<(String, Vec<u8>)>,
+    stamp: Vec<u8>,
+    tries: u32,
+}
+
+impl KeyWrite {
+    fn encode_script(&self, requests: &mut Vec<u8>, arguments: &[&[u8]]) {
+        let call = [b"EVAL", WRITE_IF_UNCHANGED.as_bytes(), b"1", &self.key];
+        encode_request(requests, &[&call[..], arguments].concat());
+    }
 }
 
 impl WriteBatch {
     pub fn new(master: &ServerInfo) -> Self {
-        let expires_keys_first = master.replays_as_default_user();
         Self {
             dialect: master.dialect(),
-            expires_keys_first,
             stream_layout: None,
             undecided: None,
-            requests: Vec::new(),
-            writes: 0,
-            replies: 0,
+            writes: Vec::new(),
+            size_bytes: 0,
         }
     }
 
     /// Adds a key to a batch that is not full.
     pub fn push(&mut self, key: &[u8], stored: Option<StoredValue>) -> anyhow::Result<()> {
         assert!(!self.is_full(), "a full batch must be sent first");
-        match stored {
+        let restored = match stored {
             Some(stored)
                 if self.stream_layout.is_none() && StreamLayout::matters_to(&stored.value) =>
             {
                 self.undecided = Some((key.to_vec(), stored));
                 return Ok(());
             }
-            None => encode_request(&mut self.requests, &[b"UNLINK", key]),
+            None => None,
             Some(StoredValue { value, expires_at_ms }) => {
                 ensure!(
                     self.dialect != Dialect::Common || !value.has_expiring_fields(),
                     "it cannot hold {}, whose fields expire. That takes Redis 7.4 or Valkey 9",
                     status::format::key(key)
                 );
-                if self.expires_keys_first {
-                    encode_request(&mut self.requests, &[b"EXISTS", key]);
-                    self.replies += 1;
-                }
-                let expiry = expires_at_ms.unwrap_or(0).to_string();
                 let payload = match self.stream_layout {
                     Some(layout) => rdb::dump_in_layout(&value, self.dialect, layout),
                     None => rdb::dump_for(&value, self.dialect),
                 };
-                encode_request(
-                    &mut self.requests,
-                    &[b"RESTORE", key, expiry.as_bytes(), &payload, b"REPLACE", b"ABSTTL"],
-                );
+                self.size_bytes += payload.len();
+                Some((expires_at_ms.unwrap_or(0).to_string(), payload))
             }
-        }
-        self.writes += 1;
-        self.replies += 1;
+        };
+        self.size_bytes += 2 * key.len() + WRITE_IF_UNCHANGED.len();
+        self.writes.push(KeyWrite { key: key.to_vec(), restored, stamp: Vec::new(), tries: 0 });
         Ok(())
     }
 
     pub fn is_empty(&self) -> bool {
-        (self.writes == 0) && self.undecided.is_none()
+        self.writes.is_empty() && self.undecided.is_none()
     }
 
     pub fn is_full(&self) -> bool {
-        (self.requests.len() >= BATCH_BYTES) || self.undecided.is_some()
+        (self.size_bytes >= BATCH_BYTES) || self.undecided.is_some()
     }
 
-    /// Empties the batch. Returns how many writes the master has confirmed.
-    pub fn send(&mut self, master: &mut Connection) -> anyhow::Result<u64> {
+    /// Empties the batch, whatever clients have written to its keys.
+    pub fn overwrite(&mut self, master: &mut Connection) -> anyhow::Result<()> {
+        while !self.is_empty() {
+            self.stamp(master)?;
+            self.write_unchanged(master)?;
+        }
+        Ok(())
+    }
+
+    /// Notes what the master has in each key now. Returns how many writes of its own that took.
+    pub fn stamp(&mut self, master: &mut Connection) -> anyhow::Result<u64> {
+        let (mut requests, mut probe_writes) = (Vec::new(), 0);
         if let Some((key, stored)) = self.undecided.take() {
-            self.learn_stream_layout(master, &key)?;
+            probe_writes = self.learn_stream_layout(master, &key)?;
             self.push(&key, Some(stored))?;
         }
-        master.send(&std::mem::take(&mut self.requests))?;
-        (0..std::mem::take(&mut self.replies)).try_for_each(|_| master.expect(|_| Some(())))?;
-        Ok(std::mem::take(&mut self.writes))
+        self.writes.iter().for_each(|write| write.encode_script(&mut requests, &[]));
+        master.send(&requests)?;
+        for write in &mut self.writes {
+            write.stamp = master.expect(|reply| Some(reply.as_bytes()?.to_vec()))?;
+        }
+        Ok(probe_writes)
+    }
+
+    /// Writes the keys that still have their stamps, and returns how many those were. The others stay in the batch.
+    pub fn write_unchanged(&mut self, master: &mut Connection) -> anyhow::Result<u64> {
+        let (mut requests, mut written) = (Vec::new(), 0);
+        for write @ KeyWrite { key, restored, stamp, .. } in &self.writes {
+            let arguments: &[&[u8]] = match restored {
+                Some((expiry, payload)) => {
+                    &[stamp, b"RESTORE", key, expiry.as_bytes(), payload, b"REPLACE", b"ABSTTL"]
+                }
+                None => &[stamp, b"UNLINK", key],
+            };
+            write.encode_script(&mut requests, arguments);
+        }
+        master.send(&requests)?;
+        for write in std::mem::take(&mut self.writes) {
+            if master.expect(|reply| Some(reply.as_bytes().is_none()))? {
+                written += 1;
+                continue;
+            }
+            ensure!(
+                write.tries < MAX_TRIES,
+                "{} keeps changing there",
+                status::format::key(&write.key)
+            );
+            self.writes.push(KeyWrite { tries: write.tries + 1, ..write });
+        }
+        self.size_bytes = 0;
+        Ok(written)
     }
 
     /// The wrong layout crashes a server, and its version does not tell which it has. So the master writes a stream
-    /// itself, for a moment, in the slot of `key`.
-    fn learn_stream_layout(&mut self, master: &mut Connection, key: &[u8]) -> anyhow::Result<()> {
+    /// itself, for a moment, in the slot of `key`. Returns how many writes that took.
+    fn learn_stream_layout(&mut self, master: &mut Connection, key: &[u8]) -> anyhow::Result<u64> {
         let probe = format!("{{{}}}\0stripewell probe", tag_of(slot_of(key)));
         let (probe, mut requests) = (probe.as_bytes(), Vec::new());
         encode_request(&mut requests, &[b"UNLINK", probe]);
@@ -111,7 +175,6 @@ impl WriteBatch {
         self.stream_layout =
             Some(master.expect(|reply| StreamLayout::of_probe(reply.as_bytes()?))?);
         // The guard must be told of every write, or it takes them for a client's.
-        self.writes += 3;
-        master.expect(|_| Some(()))
+        master.expect(|_| Some(3))
     }
 }

@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use cluster::{ClusterMap, IMPORT_RECORDS_VERSION, ImportJob, ImportPhase, StrayWrites};
+use cluster::{
+    ClusterMap, IMPORT_RECORDS_VERSION, ImportJob, ImportPhase, ImportSource, MapVersion,
+    StrayWrites, SwitchRecord,
+};
 use controller::{AdminReply, AdminRequest};
 use mover::{Fence, FenceClaim, Source, SourceLogin, Switch};
 use runtime::settings::values;
@@ -46,6 +49,19 @@ impl JobHandle {
     pub async fn read(client: &mut ControllerClient) -> anyhow::Result<Option<Self>> {
         let map = read_map(client).await?;
         Ok(map.settings.import.clone().map(|job| Self { map, job }))
+    }
+
+    /// Puts a new job into the map, which closes the lanes.
+    pub async fn begin(
+        client: &mut ControllerClient,
+        phase: ImportPhase,
+        source: ImportSource,
+        switch: SwitchRecord,
+    ) -> anyhow::Result<Self> {
+        let (id, began) = (runtime::process::seed(), MapVersion::default());
+        let job = ImportJob { id, began, revision: 0, phase, retries: 0, source, switch };
+        client.request(AdminRequest::SetImport(job.clone().into())).await?;
+        Ok(Self { map: read_map(client).await?, job })
     }
 
     /// Stores the job as it now is, in `phase`. That fails if any other command has changed it meanwhile.

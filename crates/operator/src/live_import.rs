@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use cluster::{ImportJob, ImportPhase, ImportSource, MapVersion, ShardState, SwitchRecord};
+use cluster::{ImportPhase, ImportSource, ShardState, SwitchRecord};
 use controller::{AdminRequest, RestoreScope};
 use mover::{Fence, ForeignFence, Source, SourceArgs, SourceCheck, Switch, describe_stray_writes};
 use runtime::settings::values;
@@ -111,17 +111,9 @@ async fn start(client: &mut ControllerClient, from: &str, args: &ImportArgs) -> 
         return Ok(());
     }
 
-    let job = ImportJob {
-        id: runtime::process::seed(),
-        began: MapVersion::default(),
-        revision: 0,
-        phase: ImportPhase::Checking,
-        retries: 0,
-        source: ImportSource { sealed_login, ..check.source },
-        switch: SwitchRecord::default(),
-    };
-    client.request(AdminRequest::SetImport(job.clone().into())).await?;
-    let handle = JobHandle { map: read_map(client).await?, job };
+    let source = ImportSource { sealed_login, ..check.source };
+    let handle =
+        JobHandle::begin(client, ImportPhase::Checking, source, SwitchRecord::default()).await?;
     let shards = 0..handle.job.source.shards.len();
     begin_following(client, handle).await?;
     follow(client, args, shards.collect()).await
@@ -317,6 +309,14 @@ async fn cancel(
         handle.job.switch.unopened.is_empty(),
         "`stripewell go-back` is unfinished, so this cluster may have the only copy of some writes: run it again"
     );
+    if handle.job.switch.is_after_finish {
+        handle.end(client).await?;
+        print_line(format!(
+            "This cluster has kept its keys, and is open again. It has no tie to {source} any more: see that no \
+             application uses both."
+        ));
+        return Ok(());
+    }
     // A command that was interrupted may have left the source fenced.
     if phase != ImportPhase::Checking {
         let phase = if phase == ImportPhase::CuttingOver { ImportPhase::Following } else { phase };

@@ -122,7 +122,7 @@ impl ImportStatus {
             ),
             ImportPhase::GoneBack => Some(
                 "The clients have gone back, so the keys here are out of date and refused. \
-                 `stripewell import --cancel` deletes them.",
+                 `stripewell import --cancel` deletes them, unless the move had been finished, and opens the cluster.",
             ),
         };
         let problem = self.problem().map(|problem| match self.count(ShardState::Stopped) {

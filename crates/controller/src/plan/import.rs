@@ -13,8 +13,10 @@ pub(crate) fn set_import(builder: &mut MapBuilder, job: &ImportJob) -> Result<()
     if !job.source.is_complete() {
         return refuse("the source's shards must have each slot once");
     }
+    let first_phase =
+        if job.switch.is_after_finish { ImportPhase::GoneBack } else { ImportPhase::Checking };
     let began = match &settings.import {
-        None if job.revision != 0 || job.phase != ImportPhase::Checking => {
+        None if job.revision != 0 || job.phase != first_phase => {
             return refuse(OVERTAKEN);
         }
         None if settings.restore.as_ref().is_some_and(is_unfinished) => {
@@ -77,6 +79,7 @@ pub(crate) fn end_import(
     let Some(job) = job else { return refuse(OVERTAKEN) };
     match job.phase {
         ImportPhase::Checking | ImportPhase::WayBack => Ok(()),
+        _ if job.switch.is_after_finish => Ok(()),
         phase if (phase == ImportPhase::GoingBack) || !job.switch.unopened.is_empty() => {
             refuse("`stripewell go-back` is unfinished: run it again")
         }

@@ -132,6 +132,11 @@ pub fn nodes_of_other_clusters(users: &[String], map: Option<&ClusterMap>) -> Ve
     patterns.map(|pattern| pattern.trim_start_matches('~').to_owned()).collect()
 }
 
+/// Whether the cluster of this `map` has fenced the server, or may have: release 0.2.0 did not name its fences.
+pub fn may_be_fenced_by(users: &[String], map: &ClusterMap) -> bool {
+    is_unnamed(users) || job_marks(users).any(|mark| mark.name.starts_with(&job_prefix(map)))
+}
+
 /// The commands that fence a server whose `ACL LIST` gives `users`. They may be cut short, and worked out again.
 pub fn raise(users: &[String], claim: &FenceClaim) -> Vec<Words> {
     let mut commands = Vec::new();
@@ -232,8 +237,11 @@ pub fn find_breach(
 ) -> Option<Breach> {
     match expected {
         _ if !info.is_master() => None,
-        Some(expected) => (writes > expected).then(|| Breach(Some(writes - expected))),
-        None => (admits_writes(users) && (info.keys() + writes > 0)).then_some(Breach(None)),
+        Some(expected) if writes >= expected => {
+            (writes > expected).then(|| Breach(Some(writes - expected)))
+        }
+        // A count that has fallen has been reset.
+        _ => (admits_writes(users) && (info.keys() + writes > 0)).then_some(Breach(None)),
     }
 }
 

@@ -83,6 +83,7 @@ pub async fn cut_over(args: CutOverArgs) -> anyhow::Result<ExitCode> {
         bail!("{UNCHANGED}: the import has stopped at {}", import.problem().unwrap_or_default());
     }
     check_fence_lasts(&mut fence, args.saving()).context(UNCHANGED)?;
+    fence.check_way_back().context(UNCHANGED)?;
     let mut switch = handle.switch(client, fence)?;
     let prepared = switch.await_catching_up(Instant::now() + PREPARATION_TIME);
     let compared =
@@ -104,8 +105,11 @@ pub async fn cut_over(args: CutOverArgs) -> anyhow::Result<ExitCode> {
     .await;
     switch.fence.set_deadline(None);
     if let Err(error) = outcome {
-        let is_done = undo(client, &mut handle, &mut switch.fence, step).await;
-        if !is_done.context(format!("{error:#}"))? {
+        let cause = || format!("{error:#}");
+        let is_done = (step == Step::Deciding)
+            && settle(client, &mut handle, Following, WayBack).await.with_context(cause)?;
+        if !is_done {
+            undo(client, &mut handle, switch.fence, step).await.with_context(cause)?;
             return Err(error.context(UNCHANGED));
         }
     }
@@ -165,28 +169,32 @@ fn close_source(
     switch.await_source_writes(start + CLOSED_TIME).map(drop)
 }
 
-/// Opens the source again after a failure at `step`, unless the cut-over has been decided. Returns whether it has.
+/// Opens the source again after a failure at `step`. If that is [`Step::Deciding`], the job must be settled first.
 async fn undo(
     client: &mut ControllerClient,
     handle: &mut JobHandle,
-    fence: &mut Fence,
+    mut fence: Fence,
     step: Step,
-) -> anyhow::Result<bool> {
-    if (step == Step::Deciding) && settle(client, handle, Following, WayBack).await? {
-        return Ok(true);
-    }
-    let unsaved = match step {
+) -> anyhow::Result<()> {
+    // The nodes hold the clients that the fence has sent them until the map changes. So that must not wait for a
+    // silent server, nor the source for a silent controller.
+    let opening = tokio::task::spawn_blocking(move || match step {
         Step::Preparing => Ok(Vec::new()),
         // The pause ends by itself if this fails.
         Step::Pausing => fence.unpause().map(|()| Vec::new()).or(Ok(Vec::new())),
         Step::Fencing | Step::Deciding => fence.lower_and_unpause(),
+    });
+    let settled = match step {
+        Step::Deciding => Ok(false),
+        _ => settle(client, handle, Following, WayBack).await,
     };
-    if step < Step::Deciding {
-        settle(client, handle, Following, WayBack).await?;
-    }
-    let unsaved = unsaved
-        .context("some of the source's servers may still refuse their clients: run this again")?;
-    check_reopened(&unsaved).map(|()| false)
+    let unsaved = opening.await?;
+    settled?;
+    check_reopened(
+        &unsaved.context(
+            "some of the source's servers may still refuse their clients: run this again",
+        )?,
+    )
 }
 
 /// Fails if some server could come back from a restart with no fence. It changes nothing.

@@ -35,7 +35,8 @@ pub struct GoBackArgs {
     /// Go back at once, and lose the writes that the source has not been sent
     #[arg(long, conflicts_with = "compare")]
     lose_unsent_writes: bool,
-    /// Only let clients into this source again, as it is. This is for when the Stripewell cluster is gone
+    /// Let clients into this source again, as it is. This is for when the Stripewell cluster is gone, or has finished
+    /// its move. A cluster that still runs is closed first
     #[arg(long, value_name = "HOST:PORT", value_parser = values::address, requires = "lose_unsent_writes")]
     from: Option<String>,
     /// With --from, take it that no node serves any more, though some of their addresses cannot show that
@@ -78,14 +79,7 @@ pub async fn go_back(args: GoBackArgs) -> anyhow::Result<ExitCode> {
     };
     // Once every owner has closed its lanes for good, no new sender can begin.
     switch.follow(&handle.job);
-    if let Err(error) = switch.await_owners() {
-        let doubt = format!("{error:#}. Its node may not know that the clients are going back");
-        ensure!(
-            args.lose_unsent_writes,
-            "{doubt}, so both sides are still closed. Run this again, or stop that node and add --lose-unsent-writes"
-        );
-        print_line(format!("Warning: {doubt}. Stop it, or it may go on serving them."));
-    }
+    await_closing(&mut switch, args.lose_unsent_writes)?;
     if !args.lose_unsent_writes {
         check_masters(client, &mut handle, &mut switch, args.resend).await.context(STILL_CLOSED)?;
     }
@@ -119,6 +113,19 @@ pub async fn go_back(args: GoBackArgs) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+/// Waits until every owner has closed its lanes for good. If the operator `insists`, a silent one only gets a warning.
+pub(super) fn await_closing(switch: &mut Switch, insists: bool) -> anyhow::Result<()> {
+    if let Err(error) = switch.await_owners() {
+        let doubt = format!("{error:#}. Its node may not know that the clients are going back");
+        ensure!(
+            insists,
+            "{doubt}, so both sides are still closed. Run this again, or stop that node and add --lose-unsent-writes"
+        );
+        print_line(format!("Warning: {doubt}. Stop it, or it may go on serving them."));
+    }
+    Ok(())
+}
+
 /// Closes the lanes for good, whatever the source lacks.
 async fn give_writes_up(
     client: &mut ControllerClient,
@@ -150,8 +157,16 @@ async fn prepare(
         handle.overwrite_source(client, &mut switch).await?;
     }
     check_no_stray_writes(handle, &mut switch)?;
+    let mut scope = args.compare;
+    if let Some(master) = switch.fence.begin_counting()?
+        && scope.compare.take().is_some()
+    {
+        print_line(format!(
+            "{master} has restarted or reset its statistics, so it may have evicted keys unseen. Comparing all keys."
+        ));
+    }
     await_short_logs(client, &mut switch).await?;
-    let compared = compare(&mut switch, args.compare, true)?;
+    let compared = compare(&mut switch, scope, true)?;
     await_short_logs(client, &mut switch).await?;
     Ok((switch, compared))
 }
@@ -220,7 +235,11 @@ async fn close_lanes(
         handle.job.switch.unopened = switch.await_way_back(0, start + CLOSED_TIME)?;
         // The logs were seen to be empty after the masters were asked, and the last keys may have evicted others.
         let is_same = switch.await_way_back(0, start + CLOSED_TIME)? == handle.job.switch.unopened;
-        ensure!(is_same, "the source has just failed over, or evicted keys");
+        let counted = switch.inspect_masters()?.into_iter().map(|(master, _)| master);
+        ensure!(
+            is_same && counted.eq(handle.job.switch.unopened.iter().cloned()),
+            "the source has just failed over, or evicted keys, or reset its statistics"
+        );
         handle.store(client, GoneBack).await
     }
     .await;
@@ -260,6 +279,11 @@ async fn check_masters(
          --lose-unsent-writes to take it as it is",
         master.address
     );
+    // Counting afresh would clear a master for the next run, should this one fail. So the map keeps the doubt.
+    doubtful.iter().for_each(|&shard| handle.job.switch.unopened[shard].run_id.clear());
+    handle.store(client, GoneBack).await?;
+    switch.fence.begin_counting()?;
+    let masters = switch.inspect_masters()?;
     switch.overwrite_masters(&doubtful, &handle.claim())?;
     let filled = switch.inspect_masters()?;
     for shard in doubtful {

@@ -1,21 +1,22 @@
 //! `stripewell go-back --from`, which opens a source with no help from the cluster that has closed it.
 //!
 //! That cluster must not be serving. An error shows only that it cannot be asked, so the command looks for its
-//! nodes: at the source, whose fence names some, and to which one of them sends keys.
+//! nodes: at the source, whose fence names some, and to which one of them sends keys. A cluster that can be
+//! asked, and has finished its move, is closed first.
 
 use std::io::ErrorKind;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use cluster::{ClusterMap, ImportPhase};
-use mover::{Fence, Source, SourceCheck};
+use cluster::{ClusterMap, ImportPhase, ImportSource, SwitchRecord};
+use mover::{Fence, Source, SourceCheck, SourceLogin};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use super::check_reopened;
-use super::go_back::GoBackArgs;
-use crate::import_job::read_map;
+use super::go_back::{GoBackArgs, await_closing};
+use super::{UNCHANGED, check_reopened};
+use crate::import_job::{JobHandle, check_cluster_version, read_map};
 use crate::print_line;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -28,23 +29,58 @@ pub async fn reopen_source(from: &str, args: &GoBackArgs) -> anyhow::Result<()> 
         !phase.is_some_and(|phase| phase.sends_back() || (phase == ImportPhase::CuttingOver)),
         "this cluster is running, and may be serving the clients. Leave out --from, so that it is closed first"
     );
-    let servers = Source::new(args.source.load()?)?;
+    let login = args.source.load()?;
+    let servers = Source::new(login.clone())?;
     let source = SourceCheck::locate(&servers, from)?;
     let mut fence = Fence::open(&servers, &source, None, args.without.servers())?;
     check_cluster_is_gone(&mut fence, map.as_deref(), args).await.context("nothing was changed")?;
+    let closes_cluster = match &map {
+        Some(map) => {
+            map.settings.import.as_ref().is_none_or(|job| job.switch.is_after_finish)
+                && fence.may_be_closed_by(map)?
+        }
+        None => false,
+    };
+    if closes_cluster {
+        fence = close_cluster(fence, source, &login, args).await?;
+    }
     let unsaved = fence.lower()?;
     fence.end_move();
     check_reopened(&unsaved)?;
     let caution = match (map, phase) {
-        (Some(_), None) => {
-            "This cluster is in no move, and serves its own clients too: point them all at one side."
+        _ if closes_cluster => {
+            "This cluster refuses them with LOADING. It keeps its keys, and `stripewell import --cancel` opens it again."
         }
+        (Some(_), None) => "This cluster had closed none of its masters, and is left as it is.",
         _ => {
             "If the Stripewell cluster still has its way back, do not start it again: it would close the source."
         }
     };
     print_line(format!("{from} serves its clients again. {caution}"));
     Ok(())
+}
+
+/// Has every lane refuse its clients, before the `fence` comes down. An earlier run may have begun that.
+async fn close_cluster(
+    fence: Fence,
+    source: ImportSource,
+    login: &SourceLogin,
+    args: &GoBackArgs,
+) -> anyhow::Result<Fence> {
+    let client = &mut args.target.controller_client().await?;
+    fence.check_no_dissent().context(UNCHANGED)?;
+    check_cluster_version(&*read_map(client).await?).context(UNCHANGED)?;
+    let handle = match JobHandle::read(client).await?.filter(|it| it.job.switch.is_after_finish) {
+        Some(handle) => handle,
+        None => {
+            let source = ImportSource { sealed_login: login.seal(client.credentials())?, ..source };
+            let record = SwitchRecord { is_after_finish: true, ..SwitchRecord::default() };
+            JobHandle::begin(client, ImportPhase::GoneBack, source, record).await?
+        }
+    };
+    let mut switch = handle.switch(client, fence)?;
+    await_closing(&mut switch, true)?;
+    Ok(switch.fence)
 }
 
 /// The cluster of `map` has been asked, and has no way back. Any other that has fenced the source must be gone.

@@ -2,7 +2,7 @@
 
 mod every_step;
 mod fence;
-mod known_bugs;
+mod interference;
 mod no_harm;
 mod refusals;
 mod relay;

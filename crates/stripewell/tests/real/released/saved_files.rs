@@ -312,3 +312,17 @@ fn names_in_a_backup_that_do_not_parse_are_reported() -> Result<()> {
     }
     expect_saved_keys(&cluster, "second")
 }
+
+#[test]
+fn a_restore_and_an_export_name_the_key_that_they_repair() -> Result<()> {
+    let saved = copy_of("0.2.0/damaged-set")?;
+    let [backup, export] =
+        ["backup", "export"].map(|it| format!("{}/{it}", saved.path().display()));
+    let cluster = start(plan(3, (2, 1), &[]));
+    for verb in [&["restore"][..], &["export", "--to", &export]] {
+        let printed = cluster.run(&[verb, &["--from", &backup]].concat())?;
+        let repairs = Vec::from_iter(printed.lines().filter(|line| line.starts_with("Repaired")));
+        ensure!(matches!(repairs[..], [line] if line.contains("\"{b}total\"")), "{printed}");
+    }
+    Ok(())
+}
