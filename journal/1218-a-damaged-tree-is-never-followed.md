@@ -22,8 +22,8 @@ A damaged collection is dropped without a look at its nodes, since its reference
 - A new owner's first audit takes the lane's steps of maintenance, so that no sweep comes before it.
 - The audit catches its own panics, and takes them for damage. A listing skips a leaf that lacks its trailer, cannot be decoded, or has names in no order.
 
-**Left open.** Requests are served before the audit has reached their key, and a key that was deleted by then is still freed by its references. To hold requests would add the audit's time to every failover. The same tester found that a set which 0.2.0 has packed with its repeats is never audited (mended-values-2). That would take decompressing every small collection at each takeover, and a packed record has no room for a mark. Both are among the known issues.
+**Left open.** Requests are served before the audit has reached their key, and a key that was deleted by then is still freed by its references. To hold requests would add the audit's time to every failover. The same tester found that a set which 0.2.0 has packed with its repeats is never audited (mended-values-2). That would take decompressing every small collection at each takeover, and a packed record has no room for a mark. [1220](1220-a-suspect-lane-is-checked-before-use.md) has since closed both.
 
-**Tests.** `a_set_with_a_leaf_that_another_key_has_taken_is_deleted_with_no_harm_to_that_key`, and `known_bug_a_damaged_set_is_served_unless_the_audit_has_marked_it`.
+**Tests.** `a_set_with_a_leaf_that_another_key_has_taken_is_deleted_with_no_harm_to_that_key`.
 
 **Cost.** In a lane that has had a large value, expiry and compaction begin only after a new owner's audit.

@@ -14,7 +14,7 @@ Of a member's two entries in a damaged collection, a restore keeps the one that 
 
 A listing searches for each name, and shows the stored entry only if the search finds none. So a score that the union got wrong stays as clients have seen it. That is the lesser harm, since the other choice undoes acknowledged writes.
 
-`restore` and `export` still do not name the keys that they repair. `backup verify` does.
+Since [1221](1221-a-restore-names-what-it-repairs.md), `restore` and `export` name the keys that they repair.
 
 **Tests.** `a_set_that_was_saved_with_repeats_is_reported_and_restored_right` and `a_damaged_set_is_refused_by_name_and_can_be_scanned_and_deleted` compare with what a search gives.
 
