@@ -79,6 +79,11 @@ fn push_command(
     if args.is_empty() || WITHOUT_EFFECT.into_iter().any(is) {
         return Ok(StreamStep::Continue);
     }
+    // Valkey waits for every replica to confirm this, and leaves the slot half moved if one does not. The keys that
+    // follow stop the import.
+    if is("cluster") && args.get(1).is_some_and(|word| word.eq_ignore_ascii_case(b"setslot")) {
+        return Ok(StreamStep::Continue);
+    }
     if is("flushall") || is("flushdb") {
         return Ok(StreamStep::CopyAgain);
     }

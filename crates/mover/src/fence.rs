@@ -217,6 +217,22 @@ impl Fence {
         self.list(|_, server| saver::foresee_obstacle(server, allowed))
     }
 
+    /// Fails if a cluster's master is moving a slot, or has other slots than in `source`. Only it knows the former.
+    pub fn check_slots(&mut self, source: &ImportSource) -> anyhow::Result<()> {
+        let masters =
+            self.servers.iter_mut().filter(|server| source.is_cluster && server.is_master);
+        let checks = in_threads(masters, |master| {
+            let topology = master.call(source::topology)?;
+            ensure!(
+                !topology.is_resharding,
+                "{} is moving a slot. Undo that, and run this again",
+                master.address
+            );
+            shard_in(&topology, source, master.shard).map(drop)
+        });
+        checks.into_iter().collect()
+    }
+
     /// Fails if some master could not be sent keys after the cut-over. It changes nothing.
     pub fn check_way_back(&mut self) -> anyhow::Result<()> {
         self.on_masters(writer::check_scripts).map(drop)

@@ -74,9 +74,7 @@ impl Source {
 
     /// The cluster that the server at `address` is a member of.
     pub(crate) fn topology_at(&self, address: &str) -> anyhow::Result<Topology> {
-        let nodes = self.connect(address)?.0.ask(&["CLUSTER", "NODES"])?;
-        Topology::parse(&nodes, address)
-            .context(format!("{address} gave a list of nodes that Redis would not"))
+        topology(&mut self.connect(address)?.0)
     }
 
     /// The members of a cluster to ask about a shard. Its replicas come first, since a master that has just been
@@ -124,6 +122,13 @@ pub fn shard_in<'t>(
         "the source has moved slots between its masters since the import began. Move them back, or start \
          a new import",
     )
+}
+
+/// The cluster that `server` is a member of.
+pub fn topology(server: &mut Connection) -> anyhow::Result<Topology> {
+    let nodes = server.ask(&["CLUSTER", "NODES"])?;
+    Topology::parse(&nodes, &server.address)
+        .context(format!("{} gave a list of nodes that Redis would not", server.address))
 }
 
 pub fn info(server: &mut Connection) -> anyhow::Result<ServerInfo> {

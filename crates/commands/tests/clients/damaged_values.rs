@@ -14,7 +14,7 @@ use stripewell_commands::slot_of;
 use crate::fixture::{TestClients, assert_contains};
 
 const LANE: &[u8] = include_bytes!("../../../keyspace/tests/golden/damaged-union-0.2.0.lane");
-/// Here that program has trimmed such a union, `{b}total`, to 300 entries, and has packed them with their repeats.
+/// Here that program has cut such a union, `{b}total`, to 311 entries, and has packed them with their repeats.
 const PACKED_LANE: &[u8] =
     include_bytes!("../../../keyspace/tests/golden/packed-repeats-0.2.0.lane");
 /// Where a superblock has its slots, which are all zero in the lanes of the tests' host.

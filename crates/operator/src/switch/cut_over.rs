@@ -83,6 +83,7 @@ pub async fn cut_over(args: CutOverArgs) -> anyhow::Result<ExitCode> {
         bail!("{UNCHANGED}: the import has stopped at {}", import.problem().unwrap_or_default());
     }
     check_fence_lasts(&mut fence, args.saving()).context(UNCHANGED)?;
+    fence.check_slots(&handle.job.source).context(UNCHANGED)?;
     fence.check_way_back().context(UNCHANGED)?;
     let mut switch = handle.switch(client, fence)?;
     let prepared = switch.await_catching_up(Instant::now() + PREPARATION_TIME);
@@ -157,6 +158,7 @@ fn close_source(
     let keys = format::count(theirs as usize, "key");
     ensure!(theirs == ours, "the source has {keys}, and this cluster {ours}");
     switch.compare_suspects()?;
+    switch.fence.check_slots(&handle.job.source)?;
     switch.track_changes()?;
 
     *step = Step::Fencing;

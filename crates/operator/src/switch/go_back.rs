@@ -153,6 +153,7 @@ async fn prepare(
     handle.check_cluster_version()?;
     fence.check_agreement()?;
     let mut switch = handle.switch(client, fence)?;
+    switch.fence.check_slots(&handle.job.source)?;
     if args.resend {
         handle.overwrite_source(client, &mut switch).await?;
     }
@@ -231,6 +232,7 @@ async fn close_lanes(
         switch.await_way_back(0, start + CATCH_UP_TIME)?;
         switch.compare_suspects()?;
         check_no_stray_writes(handle, switch)?;
+        switch.fence.check_slots(&handle.job.source)?;
         // The source may have failed over or evicted meanwhile, and lost what it had confirmed.
         handle.job.switch.unopened = switch.await_way_back(0, start + CLOSED_TIME)?;
         // The logs were seen to be empty after the masters were asked, and the last keys may have evicted others.

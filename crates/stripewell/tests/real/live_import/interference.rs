@@ -1,4 +1,4 @@
-//! Somebody opens the source, resets its statistics or freezes one of its servers, at the worst moment.
+//! Somebody opens the source, resets its statistics, moves its slots or freezes one of its servers, at the worst moment.
 
 use std::time::Instant;
 
@@ -112,8 +112,8 @@ fn no_user_of_the_move_outlasts_go_back_even_in_the_sources_file() -> Result<()>
         let mut source = SourceServers::single(program, "")?;
         switch(&moved_in(&source)?, "go-back")?;
         for _ in 0..2 {
-            let users = source.call(0, "ACL LIST")?;
-            ensure!(users.contains("default") && !users.contains("stripewell-move"), "{users}");
+            let users = source.call(0, "ACL USERS")?;
+            ensure!(users.matches("Bulk").count() == 1, "{users}");
             restart(&mut source)?;
         }
     }
@@ -141,4 +141,19 @@ fn a_failed_cut_over_lets_go_of_its_clients_while_a_server_is_still_silent() -> 
         ensure!(held_for < Duration::from_secs(2), "the client was held for {held_for:?}");
         Ok(())
     })
+}
+
+#[test]
+fn a_slot_can_begin_to_move_in_the_source_and_then_stops_both_switches() -> Result<()> {
+    let source = SourceServers::cluster(3)?;
+    let cluster = TestCluster::start(small_plan())?;
+    cluster.run(&["import", "--from", &source.address(0)])?;
+    let owner = source.call(0, "CLUSTER MYID")?;
+    for command in ["cut-over", "go-back"] {
+        source.call(1, &format!("CLUSTER SETSLOT 0 IMPORTING {owner} TIMEOUT 20000"))?;
+        expect_refusal(&cluster, &[command], &["is moving a slot"])?;
+        source.call(1, "CLUSTER SETSLOT 0 STABLE TIMEOUT 20000")?;
+        switch(&cluster, command)?;
+    }
+    Ok(())
 }

@@ -1,0 +1,17 @@
+# 1283 An import broke Valkey's resharding
+
+Subject: operating. State: current.
+
+An import passes over `CLUSTER SETSLOT`, and both switches refuse while a slot of the source is half moved.
+
+**Who found it.** A developer (a model), who moved slots during whole moves from Redis 7.0, Redis 8.8 and Valkey 9.1.
+
+**How it showed.** `redis-cli --cluster reshard` failed on Valkey with `NOREPLICAS`, and left a slot open. The import stopped with "unknown subcommand". After a new copy, `cut-over` and `go-back` both went ahead with that slot still open.
+
+**Cause.** Valkey replicates `CLUSTER SETSLOT`, and waits until every replica has confirmed it. The import took it for a write that it could not apply. Only the first check of a source asked whether a slot was open, and the guide had a warning for the rest of the move.
+
+**The fix.** The command changes no key, so the import confirms it. It still stops at the first key of a slot that was another master's. Each switch asks every master for its slots, before it compares and again in its pause.
+
+**Test.** `a_slot_can_begin_to_move_in_the_source_and_then_stops_both_switches`.
+
+**Cost.** One more round trip in the pause of a cluster's switch.
