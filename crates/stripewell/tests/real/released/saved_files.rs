@@ -319,8 +319,8 @@ fn a_restore_and_an_export_name_the_key_that_they_repair() -> Result<()> {
     let [backup, export] =
         ["backup", "export"].map(|it| format!("{}/{it}", saved.path().display()));
     let cluster = start(plan(3, (2, 1), &[]));
-    for verb in [&["restore"][..], &["export", "--to", &export]] {
-        let printed = cluster.run(&[verb, &["--from", &backup]].concat())?;
+    let exported = stripewell(&format!("export --from {backup} --to {export}")).output()?.stdout;
+    for printed in [cluster.run(&["restore", "--from", &backup])?, String::from_utf8(exported)?] {
         let repairs = Vec::from_iter(printed.lines().filter(|line| line.starts_with("Repaired")));
         ensure!(matches!(repairs[..], [line] if line.contains("\"{b}total\"")), "{printed}");
     }
