@@ -193,6 +193,11 @@ impl CommandEngine {
         self.shared.sessions.get(&client).is_some_and(|session| session.queue.is_some())
     }
 
+    /// Whether the client's next request will get a reply.
+    pub fn has_replies_on(&self, client: ClientId) -> bool {
+        self.shared.sessions[&client].reply_mode == crate::request::ReplyMode::On
+    }
+
     /// The name that a client has given for its library, or an empty one.
     pub fn library(&self, client: ClientId) -> &str {
         self.shared.sessions.get(&client).map_or("", |session| &session.library)

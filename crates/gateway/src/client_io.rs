@@ -12,9 +12,13 @@ use std::time::Duration;
 
 use auth::ClientStream;
 use bytes::{Buf, Bytes, BytesMut};
+use cluster::timeouts::{ACKNOWLEDGE_SLACK, MAX_PROBE_TIME};
+use runtime::client_path::{self, FIRST_LOOK_DELAY};
 use runtime::send_queue::unacknowledged_bytes;
+use runtime::tcp_info::{shortest_round_trip, tcp_info};
+use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, Sleep, sleep, timeout, timeout_at};
 
 use crate::budget::{Account, Holding};
 use crate::hangup::{Hangup, Presence};
@@ -32,6 +36,8 @@ const READ_AHEAD_BYTES: usize = 256 << 10;
 const MAX_PIPELINE_BYTES: usize = 64 << 20;
 /// How long a client that is still sending gets to read its last replies.
 const LINGER_TIME: Duration = Duration::from_secs(2);
+/// TCP doubles what it sends in each round trip, so a few of them bring a long pipeline.
+const MAX_PROBE_ROUNDS: usize = 8;
 
 pub struct ClientIo {
     stream: Box<dyn ClientStream>,
@@ -47,6 +53,9 @@ pub struct ClientIo {
     account: Rc<Account>,
     presence: Rc<Cell<Presence>>,
     hangup: Hangup,
+    /// When to look at the path to the client, and whether that has been done before.
+    next_look: Pin<Box<Sleep>>,
+    has_looked: bool,
     has_input_ended: bool,
     /// Whether the client reads no more. What it has sent still runs, unless it has given up on that.
     is_reset: bool,
@@ -62,7 +71,8 @@ pub enum Reading {
     Ahead,
     /// A request is blocked. An element would be lost if a hangup stayed unseen behind a long pipeline.
     BehindWait,
-    AfterPause,
+    /// The client may have given up on the input, and its hangup would be behind that.
+    InDoubt,
 }
 
 impl ClientIo {
@@ -86,6 +96,8 @@ impl ClientIo {
             account,
             presence,
             hangup: Hangup::new(Instant::now()),
+            next_look: Box::pin(sleep(FIRST_LOOK_DELAY)),
+            has_looked: false,
             has_input_ended: false,
             is_reset: false,
             pauses,
@@ -178,10 +190,50 @@ impl ClientIo {
             return Err(io::ErrorKind::OutOfMemory.into());
         }
         if let Some(until) = self.hangup.stale_until() {
-            while let Ok(outcome) = timeout_at(until, self.transfer(Reading::AfterPause)).await {
-                outcome?;
-            }
+            self.read_until(until).await?;
             self.hangup.handle_aftermath_end();
+        }
+        Ok(())
+    }
+
+    /// Whether a write must wait for [`Self::probe`].
+    #[inline]
+    pub fn is_suspect(&self) -> bool {
+        self.hangup.is_suspect()
+    }
+
+    /// Has the input acknowledged at once, and waits for a hangup that the client's kernel may have kept back.
+    pub async fn probe(&mut self) -> io::Result<()> {
+        let round_trip = shortest_round_trip(&tcp_info(self.stream.socket())?);
+        let ends_at = Instant::now() + MAX_PROBE_TIME;
+        for _ in 0..MAX_PROBE_ROUNDS {
+            SockRef::from(self.stream.socket()).set_tcp_quickack(true)?;
+            let until = ends_at.min(Instant::now() + 2 * round_trip + ACKNOWLEDGE_SLACK);
+            let input_bytes = self.input.len();
+            self.read_until(until).await?;
+            // A hangup would be behind any further input.
+            if self.has_hung_up() || self.input.len() == input_bytes {
+                break;
+            }
+        }
+        self.hangup.handle_probe_end();
+        Ok(())
+    }
+
+    async fn read_until(&mut self, until: Instant) -> io::Result<()> {
+        while let Ok(outcome) = timeout_at(until, self.transfer(Reading::InDoubt)).await {
+            outcome?;
+        }
+        Ok(())
+    }
+
+    fn watch_path(&mut self, context: &mut Context<'_>) -> io::Result<()> {
+        while self.next_look.as_mut().poll(context).is_ready() {
+            let is_first = !std::mem::replace(&mut self.has_looked, true);
+            let report = client_path::look(self.stream.socket().as_fd(), is_first)?;
+            let now = Instant::now();
+            self.hangup.handle_broken_path(now + report.suspect_for.unwrap_or_default());
+            self.next_look.as_mut().reset(now + report.next_look_in);
         }
         Ok(())
     }
@@ -205,6 +257,7 @@ impl ClientIo {
         context: &mut Context<'_>,
         reading: Reading,
     ) -> Poll<io::Result<()>> {
+        self.watch_path(context)?;
         let has_written = self.poll_write(context).or_else(|error| self.handle_reset(error))?;
         let has_read = self.poll_read(context, reading).or_else(|error| {
             self.has_input_ended = true;
@@ -288,7 +341,7 @@ impl ClientIo {
             _ if !self.is_logged_in => READ_BYTES,
             // The client's account bounds this.
             Reading::BehindWait => usize::MAX,
-            Reading::AfterPause => MAX_PIPELINE_BYTES,
+            Reading::InDoubt => MAX_PIPELINE_BYTES,
             Reading::Ahead if self.input.len() >= READ_AHEAD_BYTES && self.must_read_on() => {
                 MAX_PIPELINE_BYTES
             }
@@ -308,7 +361,11 @@ impl ClientIo {
         } else {
             self.forwarded.handle_input(count);
             let now = Instant::now();
-            self.hangup.handle_input(now, self.pauses.aftermath(now));
+            self.hangup.handle_input(
+                now,
+                self.pauses.aftermath(now),
+                self.forwarded.reads_every_reply(),
+            );
         }
         Ok(true)
     }

@@ -8,7 +8,11 @@
 //! given up if its hangup is late and a request is held up, or if it hung up during a pause of the gateway. Its writes
 //! are then answered with errors, which it can read if it was only half-closed.
 //!
-//! A node probes its client instead. That does not work through a load balancer (journal/1336).
+//! So has one whose hangup comes just behind *suspect* input, which the network may have held up. The evidence is a
+//! node's: a broken path, or a silence of a library that reads every reply (journal/1372).
+//!
+//! A node also sends a byte of urgent data, to spare a half-closed client. That does not work through a load balancer
+//! (journal/1336).
 
 use std::time::Duration;
 
@@ -34,17 +38,54 @@ pub struct Hangup {
     working_since: Option<Instant>,
     /// Set if input was read just after a pause of the gateway. A hangup may be waiting behind it until then.
     stale_until: Option<Instant>,
+    /// Until when input is suspect since the path has been broken.
+    broken_until: Instant,
+    /// The same for a silence, which only hides a delay until a probe has found the client present.
+    unprobed_until: Instant,
+    /// Whether the latest input is suspect, and has had no probe.
+    is_suspect: bool,
 }
 
 impl Hangup {
     pub fn new(now: Instant) -> Self {
-        Self { heard_at: now, working_since: None, stale_until: None }
+        Self {
+            heard_at: now,
+            working_since: None,
+            stale_until: None,
+            broken_until: now,
+            unprobed_until: now,
+            is_suspect: false,
+        }
     }
 
     /// `aftermath` is when that of a pause ends, if one has just ended.
-    pub fn handle_input(&mut self, now: Instant, aftermath: Option<Instant>) {
+    pub fn handle_input(
+        &mut self,
+        now: Instant,
+        aftermath: Option<Instant>,
+        reads_every_reply: bool,
+    ) {
+        if reads_every_reply && !self.is_talking(now) {
+            self.unprobed_until = now + MIN_WAIT;
+        }
+        self.is_suspect = now < self.broken_until.max(self.unprobed_until);
         self.heard_at = now;
         self.stale_until = self.stale_until.max(aftermath);
+    }
+
+    /// What the connection brings `until` then may have been held up on its way.
+    pub fn handle_broken_path(&mut self, until: Instant) {
+        self.broken_until = self.broken_until.max(until);
+    }
+
+    pub fn is_suspect(&self) -> bool {
+        self.is_suspect
+    }
+
+    /// No hangup has followed the suspect input in time to have been held up with it.
+    pub fn handle_probe_end(&mut self) {
+        self.is_suspect = false;
+        self.unprobed_until = self.heard_at;
     }
 
     pub fn stale_until(&self) -> Option<Instant> {
@@ -73,7 +114,7 @@ impl Hangup {
     /// Judges a hangup that has just been read.
     pub fn judge(&self, now: Instant, follows_pause: bool) -> Presence {
         let is_held_up = self.held_up_at().is_some_and(|at| at <= now);
-        if follows_pause || self.stale_until.is_some() || is_held_up {
+        if follows_pause || self.stale_until.is_some() || is_held_up || self.is_suspect {
             Presence::GivenUp
         } else if self.is_talking(now) {
             Presence::HungUp

@@ -72,6 +72,11 @@ impl ForwardedWrites {
         }
     }
 
+    /// Whether the client's library closes without a reply only when it has given up.
+    pub fn reads_every_reply(&self) -> bool {
+        self.applied.borrow().is_kept()
+    }
+
     pub fn handle_input(&self, bytes: usize) {
         let (mut applied, begins_piece) = (self.applied.borrow_mut(), self.is_all_answered.take());
         if applied.is_kept() {

@@ -165,7 +165,11 @@ impl Session {
         if self.io.is_output_full() {
             return Ok(Some(Reading::Ahead));
         }
-        match self.gather_wave() {
+        let next = self.gather_wave();
+        if self.io.is_suspect() && self.may_write(&next) {
+            Box::pin(self.io.probe()).await?;
+        }
+        match next {
             NextStep::RunWave => self.run_wave().await?,
             NextStep::Read if self.io.has_hung_up() => {
                 if !self.io.is_reset() {
@@ -191,6 +195,14 @@ impl Session {
         self.account.set(Holding::Replies, 0);
         self.is_closing |= self.commands.connection.caller.as_ref().is_some_and(Caller::must_close);
         Ok(None)
+    }
+
+    fn may_write(&self, step: &NextStep) -> bool {
+        match step {
+            NextStep::RunWave => self.wave.parts.iter().any(|part| !part.is_repeatable),
+            NextStep::RunAlone(route, _) => !route.is_repeatable || route.name == "exec",
+            NextStep::Read | NextStep::Refuse(_) => false,
+        }
     }
 
     /// Whether the latest request came by itself, so that a library that tries it again repeats nothing else.

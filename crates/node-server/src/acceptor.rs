@@ -11,8 +11,7 @@ use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token};
 use runtime::clock;
 use runtime::logging::LogThrottle;
-
-use crate::tcp::tcp_info;
+use runtime::tcp_info::tcp_info;
 
 /// Above the length of any listen queue, which the kernel's `somaxconn` bounds.
 const MAX_QUEUED_CONNECTIONS: usize = 1 << 16;

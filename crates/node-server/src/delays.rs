@@ -1,7 +1,4 @@
 //! Evidence that a client's request has been held up, in the network or in its socket (journal/1350).
-//!
-//! A request that TCP sends again after an outage looks like any other that follows a silence. So the node has TCP
-//! test each idle client with keepalives, and notes when one goes unanswered.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -11,21 +8,8 @@ use std::time::Duration;
 use cluster::MonoTime;
 use mio::Token;
 use node::MIN_PATIENCE;
-use socket2::{SockRef, TcpKeepalive};
-
-use crate::tcp::tcp_info;
-
-/// A connection that ends sooner costs no system call.
-const FIRST_LOOK_DELAY: Duration = Duration::from_millis(500);
-/// No outage that outlasts the guide's timeout can fall between two keepalives.
-const KEEPALIVE_PERIOD: Duration = Duration::from_secs(1);
-/// The kernel drops a client that has been out of reach for this long. One that only listens would not notice.
-const MAX_OUTAGE: Duration = Duration::from_secs(3600);
-/// How late the kernel may send a keepalive: an eighth of its period, by the grain of its timers.
-const KEEPALIVE_SLACK: Duration = Duration::from_millis(125);
-const ANSWER_SLACK: Duration = Duration::from_millis(30);
-/// Linux waits no longer than this to send a lost packet again.
-const MAX_RESEND_DELAY: Duration = Duration::from_secs(120);
+use runtime::client_path::{self, FIRST_LOOK_DELAY};
+use runtime::tcp_info::tcp_info;
 
 /// The next look at one client's connection.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,37 +40,18 @@ impl PathWatch {
 
     /// If the path is broken, returns until when a request that it has held up may arrive.
     pub fn look(&mut self, look: Look, socket: BorrowedFd<'_>, now: MonoTime) -> Option<MonoTime> {
-        if look.is_first {
-            _ = start_keepalives(socket);
-        }
-        let info = tcp_info(&socket).ok()?;
-        let silence = Duration::from_millis(info.tcpi_last_ack_recv.into());
-        let round_trip = Duration::from_micros(info.tcpi_rtt.into());
-        let overdue_after = KEEPALIVE_PERIOD + KEEPALIVE_SLACK + 2 * round_trip + ANSWER_SLACK;
-        let due_at = now + overdue_after.checked_sub(silence).unwrap_or(KEEPALIVE_PERIOD);
-        self.looks.push(Reverse(Look { due_at, is_first: false, ..look }));
-
-        let is_keepalive_lost = (info.tcpi_probes > 0) && (silence >= overdue_after);
-        let is_reply_lost = info.tcpi_retransmits > 0;
-        // The path may stay broken until the next look. TCP doubles its wait each time, so the request comes at
-        // most as long after that as the path was broken.
-        let longest_wait = MAX_RESEND_DELAY.min(silence + (due_at - now));
-        (is_keepalive_lost || is_reply_lost).then(|| due_at + longest_wait)
+        let report = client_path::look(socket, look.is_first).ok()?;
+        self.looks.push(Reverse(Look {
+            due_at: now + report.next_look_in,
+            is_first: false,
+            ..look
+        }));
+        report.suspect_for.map(|span| now + span)
     }
 
     pub fn shrink(&mut self) {
         self.looks.shrink_to(2 * self.looks.len());
     }
-}
-
-/// If the kernel refuses them, only lost replies show a broken path.
-fn start_keepalives(socket: BorrowedFd<'_>) -> std::io::Result<()> {
-    let socket = SockRef::from(&socket);
-    // This takes the place of the count of unanswered keepalives, which cannot pass 127.
-    socket.set_tcp_user_timeout(Some(MAX_OUTAGE))?;
-    socket.set_tcp_keepalive(
-        &TcpKeepalive::new().with_time(KEEPALIVE_PERIOD).with_interval(KEEPALIVE_PERIOD),
-    )
 }
 
 /// Whether a client that has just been seen to hang up had waited after its last request. The node may have been
@@ -104,6 +69,8 @@ pub fn has_waited_before_hangup(socket: BorrowedFd<'_>, is_reset: bool) -> bool 
 mod tests {
     use std::net::{TcpListener, TcpStream};
     use std::os::fd::AsFd;
+
+    use socket2::SockRef;
 
     use super::*;
 

@@ -2,10 +2,10 @@
 
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsRawFd, BorrowedFd};
-use std::time::Duration;
 
 use auth::KEEPALIVE_TIME;
 use node::{Probe, ProbeOutcome};
+use runtime::tcp_info::{shortest_round_trip, tcp_info};
 use socket2::{SockRef, TcpKeepalive};
 
 /// The state in which the other end has acknowledged all that was sent, and the end of it.
@@ -62,8 +62,7 @@ pub fn send_probe(socket: BorrowedFd<'_>, probe: Probe) -> io::Result<ProbeOutco
     }
     let info = tcp_info(&socket)?;
     Ok(ProbeOutcome {
-        // The average includes the other end's delayed acknowledgements, and the minimum may have no sample.
-        round_trip: Duration::from_micros(info.tcpi_min_rtt.min(info.tcpi_rtt).into()),
+        round_trip: shortest_round_trip(&info),
         // This counts the timeouts since the last acknowledgement of anything new.
         is_reply_lost: info.tcpi_retransmits > 0,
     })
@@ -114,20 +113,6 @@ impl StrainMeter {
 /// Whether the other end has all that a socket had sent when its sending side was shut down.
 pub fn is_delivered(socket: &impl AsRawFd) -> bool {
     tcp_info(socket).is_ok_and(|it| it.tcpi_state == TCP_FIN_WAIT2)
-}
-
-#[allow(unsafe_code)]
-pub fn tcp_info(socket: &impl AsRawFd) -> io::Result<libc::tcp_info> {
-    let mut info = std::mem::MaybeUninit::<libc::tcp_info>::zeroed();
-    let (file, mut bytes) = (socket.as_raw_fd(), size_of_val(&info) as libc::socklen_t);
-    let start = info.as_mut_ptr().cast();
-    // SAFETY: the kernel writes at most `bytes`, and any bytes are valid for a struct of integers.
-    unsafe {
-        match libc::getsockopt(file, libc::IPPROTO_TCP, libc::TCP_INFO, start, &raw mut bytes) {
-            0 => Ok(info.assume_init()),
-            _ => Err(io::Error::last_os_error()),
-        }
-    }
 }
 
 #[cfg(test)]

@@ -1,11 +1,12 @@
-//! Whether a client still waits for the write that it has sent (journal/732 and journal/1350).
+//! Whether a client still waits for the write that it has sent (journal/732, journal/1350 and journal/1372).
 //!
 //! A client that times out closes its connection, and goes on with another. If its write ran after that, it would
 //! undo later ones. But a client may also write and close at once, and that write must run. Neither a close nor a
 //! silence tells the two apart. So a write is in doubt only on evidence that it has been held up:
 //!
-//! - its client waited for it, and hung up while it had yet to run; or
-//! - the driver has seen the path to the client broken, so that the request may be an old one that TCP sends again.
+//! - its client waited for it, and hung up while it had yet to run;
+//! - the driver has seen the path to the client broken, so that the request may be an old one that TCP sends again; or
+//! - it follows a silence, and comes from a library that closes without a reply only when it has given up.
 //!
 //! Such a write waits for a [`Probe`], and runs if its client is still there. That rests on the client's kernel
 //! getting what the node sends, so the write does not run while an earlier reply is being sent again (journal/923).
@@ -13,13 +14,11 @@
 use std::time::Duration;
 
 use cluster::MonoTime;
-use cluster::timeouts::REQUEST_HOLD_TIMEOUT;
+use cluster::timeouts::{ACKNOWLEDGE_SLACK, MAX_PROBE_TIME, REQUEST_HOLD_TIMEOUT};
 pub use commands::MIN_PATIENCE;
 
-/// What the two kernels may take over a probe, besides two round trips.
-const ACKNOWLEDGE_SLACK: Duration = Duration::from_micros(200);
+/// What the two kernels may take over an urgent byte, besides two round trips.
 const URGENT_BYTE_SLACK: Duration = Duration::from_millis(20);
-const MAX_PROBE_TIME: Duration = Duration::from_millis(500);
 /// TCP doubles what it sends in each round trip, so a few of them bring any pipeline that a node buffers.
 const MAX_PROBE_EXTENSIONS: u8 = 8;
 
@@ -49,6 +48,8 @@ pub struct Presence {
     heard_at: MonoTime,
     /// Until when input, or a hangup, may come from a client that has given up.
     suspect_until: MonoTime,
+    /// The same for a silence, which only hides a delay until a probe has found the client present.
+    unprobed_until: MonoTime,
     may_have_given_up: bool,
     state: State,
 }
@@ -78,11 +79,33 @@ impl Presence {
         self.suspect_until = self.suspect_until.max(until);
     }
 
+    /// Whether the client has been silent for long enough to have timed out on a request.
+    #[inline]
+    pub fn is_silent(&self, now: MonoTime) -> bool {
+        now - self.heard_at >= MIN_PATIENCE
+    }
+
+    /// Input or a hangup ends the silence of a client that reads every reply. If that input is late, the rest of
+    /// its pipeline is just behind.
+    pub fn handle_silence_end(&mut self, now: MonoTime) {
+        self.unprobed_until = now + MIN_PATIENCE;
+        // A probe from before the silence proves nothing.
+        if self.deadline().is_some() && !self.may_have_given_up {
+            self.state = State::Present;
+        }
+    }
+
+    #[inline]
+    fn is_suspect(&self, now: MonoTime) -> bool {
+        now < self.suspect_until.max(self.unprobed_until)
+    }
+
     #[inline]
     pub fn handle_input(&mut self, now: MonoTime) {
         self.heard_at = now;
+        let is_suspect = self.is_suspect(now);
         match &mut self.state {
-            State::Present if now < self.suspect_until => {
+            State::Present if is_suspect => {
                 self.state = State::InDoubt(Probe::Acknowledge);
             }
             // A hangup would be behind this input too.
@@ -97,17 +120,20 @@ impl Presence {
     /// Every request that has arrived has run.
     #[inline]
     pub fn handle_input_drained(&mut self) {
-        // The socket may still hold input from before the hangup.
-        if self.state != State::InDoubt(Probe::UrgentByte) {
-            self.state = State::Present;
+        match self.state {
+            // The socket may still hold input from before the hangup.
+            State::Present | State::InDoubt(Probe::UrgentByte) => return,
+            State::Probing { .. } => self.unprobed_until = MonoTime::default(),
+            _ => {}
         }
+        self.state = State::Present;
     }
 
     /// If a complete request has yet to run, `unanswered_since` is when the oldest unanswered one arrived.
     pub fn handle_hangup(&mut self, unanswered_since: Option<MonoTime>, now: MonoTime) {
         let has_waited =
             unanswered_since.is_some_and(|since| now - since.min(self.heard_at) >= MIN_PATIENCE);
-        if has_waited || now < self.suspect_until {
+        if has_waited || self.is_suspect(now) {
             self.may_have_given_up = true;
             self.state = State::InDoubt(Probe::UrgentByte);
         }

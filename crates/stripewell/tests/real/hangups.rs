@@ -12,11 +12,18 @@ use testkit::known_bug::{Outcome, expect_failure};
 use testkit::raw_client::{RawClient, connect, read_until_closed};
 use testkit::{TEST_TIMEOUT, TestCluster, wait_for};
 
+use crate::gateway::TestGateway;
 use crate::program::small_plan;
 
 const SILENCES: [Duration; 2] = [Duration::from_millis(600), Duration::from_millis(1500)];
-/// Long enough for two of a node's keepalives.
-const OUTAGE: Duration = Duration::from_millis(2500);
+const OUTAGES: [Outage; 5] = [
+    // This is long enough for two keepalives.
+    Outage { library: "", spares_keepalives: false, length: Duration::from_millis(2500) },
+    Outage { library: "redis-py", spares_keepalives: false, length: SILENCES[0] },
+    Outage { library: "valkey-py", spares_keepalives: false, length: SILENCES[1] },
+    Outage { library: "go-redis(,go1.24)", spares_keepalives: true, length: SILENCES[0] },
+    Outage { library: "jedis", spares_keepalives: true, length: SILENCES[1] },
+];
 /// Requests that each make the key `@`.
 const WRITES: [&str; 7] = [
     "SET @ v EX 100",
@@ -40,26 +47,61 @@ fn used_connection(cluster: &TestCluster) -> Result<TcpStream> {
     Ok(client.stream)
 }
 
-/// Used connections whose clients have just been cut off for a while.
-fn connections_after_outage(cluster: &TestCluster, count: usize) -> Result<Vec<TcpStream>> {
-    let sockets: Vec<_> = (0..count).map(|_| used_connection(cluster)).collect::<Result<_>>()?;
-    cut_off(&sockets, OUTAGE)?;
-    Ok(sockets)
+/// How a client's packets are lost, and for how long.
+#[derive(Clone, Copy, Debug)]
+struct Outage {
+    /// The name that the client has given.
+    library: &'static str,
+    spares_keepalives: bool,
+    length: Duration,
 }
 
-fn cut_off(sockets: &[TcpStream], outage: Duration) -> Result<()> {
-    let drop_all = [SockFilter::new(libc::BPF_RET as u16, 0, 0, 0)];
-    sockets.iter().try_for_each(|it| SockRef::from(it).attach_filter(&drop_all))?;
-    sleep(outage);
-    sockets.iter().try_for_each(|it| SockRef::from(it).detach_filter())?;
-    Ok(())
+impl Outage {
+    /// Used connections that have just been through the outage.
+    fn connections(self, address: &str, count: usize) -> Result<Vec<TcpStream>> {
+        let mut sockets = Vec::new();
+        for _ in 0..count {
+            let mut client = RawClient::connect(address)?;
+            assert_eq!(client.call(&["CLIENT", "SETINFO", "LIB-NAME", self.library])?, "OK");
+            sockets.push(client.stream);
+        }
+        sockets.iter().try_for_each(if self.spares_keepalives {
+            lose_replies
+        } else {
+            lose_all
+        })?;
+        sleep(self.length);
+        sockets.iter().try_for_each(|it| SockRef::from(it).detach_filter())?;
+        Ok(sockets)
+    }
+}
+
+fn lose_all(socket: &TcpStream) -> Result<()> {
+    Ok(SockRef::from(socket).attach_filter(&[SockFilter::new(libc::BPF_RET as u16, 0, 0, 0)])?)
+}
+
+/// Runs `test` with the address of a node and then with that of a gateway, and with a key of that node.
+fn at_a_node_and_a_gateway(test: impl Fn(&str, &str) -> Result<()>) -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let key = RawClient::connect(cluster.address(0))?.own_key()?;
+    test(&cluster.address(0), &key)?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    test(&gateway.port.address().to_string(), &key)
 }
 
 #[test]
 fn a_write_that_arrives_after_its_client_has_timed_out_and_closed_undoes_nothing() -> Result<()> {
-    let cluster = TestCluster::start(small_plan())?;
-    let mut client = RawClient::connect(cluster.address(0))?;
-    let key = client.own_key()?;
+    at_a_node_and_a_gateway(|address, key| {
+        for outage in OUTAGES {
+            assert_eq!(value_after_late_writes(address, key, outage)?, "latest", "{outage:?}");
+        }
+        Ok(())
+    })
+}
+
+/// Sets `key`, and returns what it holds once some older writes have arrived.
+fn value_after_late_writes(address: &str, key: &str, outage: Outage) -> Result<String> {
+    let mut client = RawClient::connect(address)?;
     let set = format!("SET {key} late\r\n");
     let script = format!("EVAL \"return redis.call('DEL', KEYS[1])\" 1 {key}\r\n");
     let requests = [
@@ -71,14 +113,13 @@ fn a_write_that_arrives_after_its_client_has_timed_out_and_closed_undoes_nothing
         script,
         set,
     ];
-    let sockets = connections_after_outage(&cluster, requests.len())?;
-    assert_eq!(client.call(&["SET", &key, "latest"])?, "OK");
+    let sockets = outage.connections(address, requests.len())?;
+    assert_eq!(client.call(&["SET", key, "latest"])?, "OK");
     for (socket, request) in sockets.into_iter().zip(&requests) {
         write_with_hangup(&socket, request)?;
     }
     await_only_client(&mut client)?;
-    assert_eq!(client.call(&["GET", &key])?, "latest");
-    Ok(())
+    client.call(&["GET", key])
 }
 
 #[test]
@@ -92,7 +133,7 @@ fn a_client_that_only_shuts_down_its_sending_side_is_answered_after_any_silence(
         socket.shutdown(Shutdown::Write)?;
         assert_eq!(read_until_closed(socket)?, format!(":{count}\r\n").as_bytes());
     }
-    let socket = connections_after_outage(&cluster, 1)?.remove(0);
+    let socket = OUTAGES[0].connections(&cluster.address(0), 1)?.remove(0);
     write_with_hangup(&socket, &format!("INCR {key}\r\n"))?;
     socket.shutdown(Shutdown::Write)?;
     assert_eq!(read_until_closed(socket)?, b":4\r\n");
@@ -115,35 +156,32 @@ fn a_client_may_connect_write_and_close_without_reading() -> Result<()> {
 #[test]
 fn a_write_whose_client_has_timed_out_and_closed_is_dropped_though_no_other_followed_it()
 -> Result<()> {
-    let cluster = TestCluster::start(small_plan())?;
-    let mut client = RawClient::connect(cluster.address(0))?;
-    let tag = client.own_key()?;
-    let key_of = |index: usize| format!("{{{tag}}}:{index}");
-    let sockets = connections_after_outage(&cluster, WRITES.len())?;
-    for (index, (socket, request)) in sockets.into_iter().zip(WRITES).enumerate() {
-        write_with_hangup(&socket, &format!("{}\r\n", request.replace('@', &key_of(index))))?;
-    }
-    await_only_client(&mut client)?;
-    for (index, request) in WRITES.into_iter().enumerate() {
-        assert_eq!(client.call(&["EXISTS", &key_of(index)])?, "0", "{request}");
-    }
-    Ok(())
+    at_a_node_and_a_gateway(|address, tag| {
+        let mut client = RawClient::connect(address)?;
+        let key_of = |index: usize| format!("{{{tag}}}:{index}");
+        for outage in OUTAGES {
+            let sockets = outage.connections(address, WRITES.len())?;
+            for (index, (socket, request)) in sockets.into_iter().zip(WRITES).enumerate() {
+                write_with_hangup(&socket, &(request.replace('@', &key_of(index)) + "\r\n"))?;
+            }
+            await_only_client(&mut client)?;
+            for (index, request) in WRITES.into_iter().enumerate() {
+                assert_eq!(client.call(&["EXISTS", &key_of(index)])?, "0", "{request}, {outage:?}");
+            }
+        }
+        Ok(())
+    })
 }
 
 /// The node then sees what it would of a client that idles, writes and closes.
 #[test]
-fn known_bug_a_late_write_runs_if_its_outage_has_lost_no_keepalive() -> Result<()> {
+fn known_bug_a_late_write_of_an_unknown_library_runs_if_its_outage_has_lost_no_keepalive()
+-> Result<()> {
     expect_failure(|| {
         let cluster = TestCluster::start(small_plan())?;
-        let mut client = RawClient::connect(cluster.address(0))?;
-        let key = client.own_key()?;
-        let socket = used_connection(&cluster)?;
-        cut_off(std::slice::from_ref(&socket), SILENCES[0])?;
-        assert_eq!(client.call(&["SET", &key, "latest"])?, "OK");
-        write_with_hangup(&socket, &format!("SET {key} late\r\n"))?;
-        drop(socket);
-        await_only_client(&mut client)?;
-        let value = client.call(&["GET", &key])?;
+        let key = RawClient::connect(cluster.address(0))?.own_key()?;
+        let outage = Outage { library: "", ..OUTAGES[1] };
+        let value = value_after_late_writes(&cluster.address(0), &key, outage)?;
         Ok(if value == "latest" {
             Outcome::Held
         } else {
@@ -158,9 +196,15 @@ fn a_client_may_idle_write_and_close_without_reading() -> Result<()> {
     let cluster = TestCluster::start(small_plan())?;
     let mut client = RawClient::connect(cluster.address(0))?;
     let tag = client.own_key()?;
+    let openings = [
+        "",
+        "PING\r\n",
+        "CLIENT SETINFO LIB-NAME ioredis\r\n",
+        "CLIENT REPLY OFF\r\nCLIENT SETINFO LIB-NAME redis-py\r\n",
+    ];
     for silence in SILENCES {
         let mut writes = Vec::new();
-        for earlier in ["", "PING\r\n"] {
+        for earlier in openings {
             for request in WRITES {
                 let mut socket = used_connection(&cluster)?;
                 socket.write_all(earlier.as_bytes())?;
@@ -290,7 +334,13 @@ fn a_write_that_arrives_behind_lost_replies_undoes_nothing() -> Result<()> {
 
 fn await_only_client(client: &mut RawClient<TcpStream>) -> Result<()> {
     wait_for("the node to close the others", TEST_TIMEOUT, || {
-        ensure!(client.call(&["INFO", "clients"])?.contains("connected_clients:1\r"));
+        let info = client.call(&["INFO", "clients", "gateway"])?;
+        let is_gateway = info.contains("gateway_clients");
+        ensure!(info.contains(if is_gateway {
+            "gateway_clients:1\r"
+        } else {
+            "connected_clients:1\r"
+        }));
         Ok(())
     })
 }
