@@ -16,6 +16,7 @@ use keyspace::StreamId;
 use rustc_hash::FxHashMap;
 
 use crate::client_id::ClientId;
+use crate::relayed_reads::{Relay, RelayOutbox};
 use crate::watch::WatchTable;
 
 /// A waiter runs again this often, though nobody has written its keys. That is how it learns of all that is no
@@ -81,6 +82,7 @@ pub enum Release {
 #[derive(Default)]
 pub struct Attempt {
     ticket: Option<Ticket>,
+    pub ends_at: Option<MonoTime>,
     /// Whether the time is up, so that this attempt is the last.
     pub is_last: bool,
     /// Whether an earlier attempt has looked at the keys.
@@ -111,11 +113,13 @@ struct Waiter {
     deferrals: u8,
     has_looked: bool,
     release: Option<Release>,
+    relay: Option<Box<Relay>>,
 }
 
 #[derive(Default)]
 pub struct BlockedClients {
     pub attempt: Option<Attempt>,
+    pub relay_outbox: RelayOutbox,
     waiters: BTreeMap<Ticket, Waiter>,
     tickets: FxHashMap<ClientId, Ticket>,
     /// All queues, by the hash of their key.
@@ -159,6 +163,7 @@ impl BlockedClients {
             Attempt { ticket: self.tickets.get(&client).copied(), ..Attempt::default() };
         if let Some(waiter) = attempt.ticket.map(|ticket| &self.waiters[&ticket]) {
             waiter.release.map_or(Ok(()), Err)?;
+            attempt.ends_at = waiter.ends_at;
             attempt.is_last = waiter.ends_at.is_some_and(|ends_at| ends_at <= now);
             attempt.has_looked = waiter.has_looked;
             if waiter.unsaved_generation.is_none_or(|it| generation_of(waiter.lane) == Some(it)) {
@@ -218,6 +223,7 @@ impl BlockedClients {
                 deferrals: 0,
                 has_looked: false,
                 release: None,
+                relay: None,
             };
             self.waiters.insert(ticket, waiter);
             self.tickets.insert(client, ticket);
@@ -226,6 +232,7 @@ impl BlockedClients {
         let ticket = self.tickets[&client];
         let waiter = self.waiter_mut(ticket);
         waiter.lane = lane;
+        waiter.relay = None;
         waiter.is_called = false;
         waiter.has_looked |= !has_deferred;
         waiter.deferrals = if has_deferred { waiter.deferrals + 1 } else { 0 };
@@ -236,6 +243,21 @@ impl BlockedClients {
                 None => RECHECK_INTERVAL,
             };
         let due_at = waiter.ends_at.map_or(recheck_at, |ends_at| ends_at.min(recheck_at));
+        self.set_due(ticket, due_at);
+    }
+
+    /// The place for the [`Relay`] of a client that waits.
+    pub fn relay_of(&mut self, client: ClientId) -> Option<&mut Option<Box<Relay>>> {
+        let ticket = *self.tickets.get(&client)?;
+        Some(&mut self.waiter_mut(ticket).relay)
+    }
+
+    /// Has a client go on waiting, though its lane is not served here.
+    pub fn await_relay(&mut self, client: ClientId, due_at: MonoTime, relay: Box<Relay>) {
+        let ticket = self.tickets[&client];
+        let waiter = self.waiter_mut(ticket);
+        waiter.relay = Some(relay);
+        waiter.is_called = false;
         self.set_due(ticket, due_at);
     }
 

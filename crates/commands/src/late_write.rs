@@ -78,8 +78,8 @@ impl CommandEngine {
         let (command, ParsedRequest { args, length }) = peek(&mut self.parser, session, input)?;
         let is_lone_read = length == input.len()
             && command.has_flag(CommandFlag::Read)
-// If `XREAD` were sent again, its `$` would skip the entries that came meanwhile.
-&& !command.categories.contains(Category::Blocking)
+            // If `XREAD` were sent again, its `$` would skip the entries that came meanwhile.
+            && !command.categories.contains(Category::Blocking)
             && matches!(command.handler, CommandHandler::Data(_))
             && session.queue.is_none()
             && session.watches.iter().len() == 0;

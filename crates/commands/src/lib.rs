@@ -54,6 +54,7 @@ mod meter;
 mod observers;
 mod pubsub;
 mod random;
+mod relayed_reads;
 mod request;
 mod resends;
 mod route;
@@ -99,6 +100,7 @@ pub use pubsub::{
     InterestChange, KEYEVENT_PREFIX, Message, MessageOrigin, PubSubAction, Subscriptions,
     TopicKind, TopicMatch, TopicName, TopicTable,
 };
+pub use relayed_reads::RelayedRead;
 pub use resends::{AbandonedWrites, AppliedWrites, MIN_PATIENCE};
 pub use route::{Route, route};
 pub use screening::ScreeningResult;

@@ -27,8 +27,6 @@ const SLOWLY_RESENT_WRITE_LIFETIME_S: u8 = 60;
 pub const MIN_PATIENCE: Duration = Duration::from_millis(200);
 /// One that hangs up sooner has not timed out. It sends its requests again at once, if at all.
 const CANCELLED_WRITE_LIFETIME_S: u8 = 2;
-/// Long requests that redis-py tries again look like further pieces. Its tries last twice as long as this.
-const POSTPONED_SLOT_TIME: Duration = Duration::from_millis(200);
 /// A client may have timed out on a reply that took this long, even though the reply was sent.
 const SLOW_REPLY_TIME: Duration = Duration::from_millis(500);
 /// The reset of such a client follows the reply within this time.
@@ -73,8 +71,6 @@ pub struct AppliedWrites {
     hung_up_at: Option<MonoTime>,
     /// The slots in which a write of the latest piece has been refused as a repeat, in ascending order.
     refused_slots: Vec<HashSlot>,
-    /// When each slot last had a request of this pipeline told to try again.
-    postponed_slots: FxHashMap<HashSlot, MonoTime>,
 }
 
 impl AppliedWrites {
@@ -101,9 +97,6 @@ impl AppliedWrites {
         if begins_piece {
             let may_continue = (self.piece_bytes.max(bytes) >= MIN_LONG_PIECE_BYTES)
                 && (now - self.waiting_since < MAX_PAUSE_BETWEEN_PIECES);
-            if !may_continue {
-                self.postponed_slots = FxHashMap::default();
-            }
             let kept = if may_continue { MAX_ANSWERED_WRITES } else { 0 };
             self.writes.drain(..self.writes.len().saturating_sub(kept));
             self.piece = self.piece.wrapping_add(1);
@@ -138,18 +131,9 @@ impl AppliedWrites {
         self.refused_slots.binary_search(&slot).is_ok()
     }
 
-    /// A request has got `TRYAGAIN`. redis-py sends it again by itself, after the rest of its pipeline.
-    pub fn handle_postponed(&mut self, slot: HashSlot, now: MonoTime) {
-        if self.library() == Some(ResendingLibrary::RedisPy) {
-            self.postponed_slots.insert(slot, now);
-        }
-    }
-
-    /// Whether a request for `slot` would overtake such a request.
-    #[inline]
-    pub fn would_overtake(&self, slot: HashSlot, now: MonoTime) -> bool {
-        !self.postponed_slots.is_empty()
-            && self.postponed_slots.get(&slot).is_some_and(|&at| now - at < POSTPONED_SLOT_TIME)
+    /// Whether the latest piece is so long that more of its pipeline may follow it.
+    pub fn may_continue(&self) -> bool {
+        self.piece_bytes >= MIN_LONG_PIECE_BYTES
     }
 
     /// A request is slow by design: it blocks, is paused, or runs in slices.
@@ -185,7 +169,6 @@ impl AppliedWrites {
         if now - self.answered_at > CROSSED_HANGUP_TIME.max(MAX_PAUSE_BETWEEN_PIECES) {
             self.writes = Vec::new();
             self.refused_slots = Vec::new();
-            self.postponed_slots = FxHashMap::default();
         }
     }
 

@@ -500,37 +500,26 @@ impl World {
     }
 }
 
-/// Has redis-py send long pieces through the end of a restore. Returns the first reply that the restore has not caused.
-fn first_reply_after_a_restore(pause_between_pieces_ms: u64) -> String {
+/// redis-py sends a request again after `TRYAGAIN`, but only after the rest of its pipeline, however late that comes.
+#[test]
+fn redis_py_is_asked_to_repeat_no_request_that_its_pipeline_may_overtake() {
     let mut world = backed_up_cluster(7);
     world.set("kept");
     world.replace_everything(RestoreSource { cluster: ClusterId(0), ..world.restore_source(None) });
     world.wait(1000);
     let client = DirectClient::connect(&mut world, "list");
     client.ask(&mut world, &["CLIENT", "SETINFO", "LIB-NAME", "redis-py"]);
-    let piece = ["RPUSH", "list", &"v".repeat(6000)];
-    assert!(client.ask_briefly(&mut world, &piece, millis(5)).contains("is being restored"));
-    world.repeat_admin_request(&AdminRequest::CancelRestore { id: 2 }).unwrap();
-    let mut replies = (0..200).map(|_| {
-        world.wait(pause_between_pieces_ms);
-        client.ask_briefly(&mut world, &piece, millis(20))
-    });
-    let reply = replies.find(|it| !it.contains("is being restored")).unwrap();
-    world.wait(200);
-    assert!(client.ask(&mut world, &piece).starts_with(':'));
-    reply
-}
-
-/// redis-py would send the refused requests again, after those that had run.
-#[test]
-fn no_piece_of_a_pipeline_overtakes_one_that_a_restore_has_refused() {
-    assert!(first_reply_after_a_restore(20).starts_with("-TRYAGAIN an earlier request"));
-}
-
-#[test]
-#[should_panic(expected = "the later piece has run")]
-fn known_bug_a_piece_of_a_pipeline_overtakes_a_refused_one_after_a_pause() {
-    assert_ne!(first_reply_after_a_restore(300), ":1\r\n", "the later piece has run");
+    let mut codes_of = |lengths: &[usize]| {
+        let push = |&length: &usize| vec!["RPUSH".into(), "list".into(), "v".repeat(length)];
+        client.send_pipeline(&mut world, lengths.iter().map(push));
+        world.wait(100);
+        let replies = client.take_replies(&mut world);
+        Vec::from_iter(replies.lines().map(|it| it.split(' ').next().unwrap().to_owned()))
+    };
+    assert_eq!(codes_of(&[1]), ["-TRYAGAIN"]);
+    assert_eq!(codes_of(&[1, 1]), ["-TRYAGAIN:", "-TRYAGAIN"]);
+    // The library ends a piece here, and may send the next after any pause.
+    assert_eq!(codes_of(&[1, 6000]), ["-TRYAGAIN:", "-TRYAGAIN:"]);
 }
 
 #[test]

@@ -8,6 +8,7 @@ use crate::arg::ArgExt;
 use crate::blocked::{Attempt, Awaited, Release, SeenLane, WaitRequest};
 use crate::failure::{CommandFailure, CommandResult, WRONG_TYPE, exceed, fail};
 use crate::observers::TxnObservers;
+use crate::relayed_reads::relay_after;
 use crate::request::{ClientId, CommandSpec, CommandTxn, RequestContext};
 use crate::score::parse_score;
 
@@ -68,8 +69,13 @@ fn attempt(
         txn.run(command, args)
     }) {
         let attempt = context.shared.observers.blocked.attempt.as_mut().expect("it has just begun");
-        attempt.most_entries = Some(attempt.fewer_entries.take().ok_or(failure)?);
+        attempt.most_entries = attempt.fewer_entries.take();
         context.reply.rewind(start);
+        match (attempt.most_entries, slot) {
+            (Some(_), _) => {}
+            (None, Some(slot)) => return relay_after(context, args, slot, failure),
+            (None, None) => return Err(failure),
+        }
     }
     let attempt = context.shared.observers.blocked.attempt.take();
     let Some((Attempt { request: Some(request), is_last, has_deferred, .. }, slot)) =

@@ -36,6 +36,7 @@ mod rival_controllers;
 mod rolling_updates;
 mod slowness;
 mod splits;
+mod stream_readers;
 mod subscriptions;
 mod sweeps;
 

@@ -125,31 +125,6 @@ fn a_message_that_no_other_node_has_heard_of_is_not_answered() {
 }
 
 #[test]
-#[should_panic(expected = "the reader has skipped the entry")]
-fn known_bug_a_blocked_xread_of_new_entries_skips_one_when_its_lane_moves() {
-    let mut world = quiet_cluster();
-    let (key, former) = (world.key_at(0), world.holder(0));
-    let request = ["XREAD", "BLOCK", "0", "STREAMS", &key, "$"];
-    let reader = DirectClient::connect_to(&mut world, former);
-    assert_eq!(reader.ask_briefly(&mut world, &request, millis(100)), "");
-    world.cut(&[former], &[&CONTROLLERS[..], &world.nodes_except(&[former])].concat(), 2500);
-    world.wait(2400);
-    let at_heir = DirectClient::connect(&mut world, &key);
-    assert!(at_heir.ask(&mut world, &["XADD", &key, "1-1", "field", "value"]).contains("1-1"));
-    world.wait(2000);
-    let first_reply = reader.take_replies(&mut world);
-    if first_reply.contains("1-1") {
-        return;
-    }
-    assert!(first_reply.starts_with('-'), "{first_reply}");
-    // The reader's library follows the lane, within the same call of its program.
-    let reader = DirectClient::connect(&mut world, &key);
-    let reply = reader.ask_briefly(&mut world, &request, millis(100));
-    assert!(!reply.starts_with('-'), "{reply}");
-    assert!(reply.contains("1-1"), "the reader has skipped the entry");
-}
-
-#[test]
 #[should_panic(expected = "it is open")]
 fn known_bug_the_event_of_a_node_s_last_write_is_lost_with_that_node() {
     let mut world = quiet_cluster();

@@ -1,0 +1,72 @@
+//! Carries the [relayed reads](commands::RelayedRead) of blocked clients between nodes.
+//!
+//! The owner runs each on a connection with no socket. So it waits for leases, pages and unsaved writes as any
+//! client's request does.
+
+use cluster::NodeId;
+use commands::RelayedRead;
+
+use crate::transport::{PeerMessage, RelayMessage};
+use crate::{ConnKind, Node};
+
+/// A link between nodes carries no longer reply. Its reader gets an error, with the ids to read on from.
+const MAX_REPLY_BYTES: usize = 16 << 20;
+const TOO_LONG_ERROR: &[u8] = b"-ERR the reply is too long to relay\r\n";
+
+/// Where the one reply of a connection with no socket goes.
+pub struct RelayOrigin {
+    node: NodeId,
+    id: (u64, u64),
+}
+
+impl Node {
+    /// Sends this turn's relayed reads, and its replies to other nodes' reads.
+    #[inline]
+    pub(crate) fn send_relayed_reads(&mut self) {
+        for read in self.clients.runner.engine.take_relayed_reads() {
+            let RelayedRead { id, slot, is_resp3, request } = read;
+            let owner = self.membership.map().map(|map| map.owner(map.lane_of(slot)).node);
+            if let Some(owner) = owner.filter(|&owner| owner != self.id) {
+                self.send_relay_message(owner, RelayMessage::Read { id, is_resp3, request });
+            }
+        }
+        while let Some(conn) = self.clients.answered_relays.pop() {
+            let origin = self.clients.conns.get_mut(&conn).and_then(|it| it.relay_origin.take());
+            let Some(RelayOrigin { node, id }) = origin.map(|it| *it) else { continue };
+            let output = self.clients.output(conn);
+            let reply =
+                if output.len() > MAX_REPLY_BYTES { TOO_LONG_ERROR } else { output }.to_vec();
+            self.clients.close(conn, &mut self.actions);
+            self.send_relay_message(node, RelayMessage::Reply { id, reply });
+        }
+    }
+
+    #[cold]
+    fn send_relay_message(&mut self, to: NodeId, message: RelayMessage) {
+        if let Some(map) = self.membership.map() {
+            self.transport.link_for_messages(to, map, self.lanes.outbox_mut());
+            self.lanes.outbox_mut().send(to, &PeerMessage::Relay(message));
+        }
+    }
+
+    pub(crate) fn handle_relay_message(&mut self, peer: NodeId, message: RelayMessage) {
+        match message {
+            RelayMessage::Reply { id, reply } => {
+                self.clients.runner.engine.handle_relayed_reply(id, reply)
+            }
+            RelayMessage::Read { .. } if self.client_headroom() == 0 => {}
+            RelayMessage::Read { id, is_resp3, request } => {
+                let member = self.membership.map().and_then(|map| map.members.get(&peer));
+                let Some(address) = member.map(|it| it.profile.peer_address.clone()) else {
+                    return;
+                };
+                let conn = self.handle_accept(ConnKind::Client, &address, self.now);
+                let (clients, mut context, actions) = self.split_borrows();
+                let client_conn = clients.conns.get_mut(&conn).expect("it has just been accepted");
+                client_conn.relay_origin = Some(Box::new(RelayOrigin { node: peer, id }));
+                clients.runner.engine.admit_relayed_read(client_conn.pipeline.client, is_resp3);
+                clients.handle_bytes(conn, &request, &mut context, actions);
+            }
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Clients that wait in `XREAD $` while their stream's lane moves.
+
+use super::{CONTROLLERS, cluster};
+use crate::actor::ActorId;
+use crate::direct_client::DirectClient;
+use crate::faults::Fault;
+use crate::network::MachineState;
+use crate::time::millis;
+use crate::world::World;
+
+/// A cluster with a stream of one entry, its key, and a reader that has begun to wait for this long.
+fn waiting_reader(protocol: &str, block_ms: &str) -> (World, String, DirectClient) {
+    let mut world = cluster("3+2", 8, |_| {});
+    world.stop_clients().unwrap();
+    let key = world.key_at(0);
+    add(&mut world, &key, "1-1");
+    let reader = DirectClient::connect(&mut world, &key);
+    reader.ask_briefly(&mut world, &["HELLO", protocol], millis(100));
+    let request = ["XREAD", "BLOCK", block_ms, "STREAMS", &key, "$"];
+    assert_eq!(reader.ask_briefly(&mut world, &request, millis(100)), "");
+    (world, key, reader)
+}
+
+fn add(world: &mut World, key: &str, id: &str) {
+    let writer = DirectClient::connect(world, key);
+    assert!(writer.ask(world, &["XADD", key, id, "field", "value"]).contains(id));
+}
+
+fn drain_owner(world: &mut World) {
+    let former = world.holder(0);
+    world.begin_drain(former);
+    world.wait_until(|it| it.holder(0) != former);
+}
+
+fn cut_off(world: &mut World, node: ActorId, ms: u64) {
+    world.cut(&[node], &[&CONTROLLERS[..], &world.nodes_except(&[node])].concat(), ms);
+}
+
+#[track_caller]
+fn assert_has_second_entry(reply: &str, start: &str) {
+    assert!(reply.starts_with(start) && reply.contains("2-1") && !reply.contains("1-1"), "{reply}");
+}
+
+#[test]
+fn a_blocked_xread_of_new_entries_skips_none_when_its_node_is_replaced() {
+    for is_paused in [false, true] {
+        let (world, key, reader) = &mut waiting_reader("2", "0");
+        if is_paused {
+            world.inject(Fault::Pause(vec![reader.owner], millis(2500)));
+        } else {
+            cut_off(world, reader.owner, 2500);
+        }
+        world.wait(2400);
+        add(world, key, "2-1");
+        world.wait(3000);
+        assert_has_second_entry(&reader.take_replies(world), "*1");
+    }
+}
+
+#[test]
+fn a_blocked_xread_of_new_entries_follows_its_lane_through_moves_with_no_redirection() {
+    for (protocol, start) in [("2", "*1"), ("3", "%1")] {
+        let (world, key, reader) = &mut waiting_reader(protocol, "0");
+        for _ in 0..2 {
+            drain_owner(world);
+            world.wait(5000);
+        }
+        add(world, key, "2-1");
+        world.wait(100);
+        assert_has_second_entry(&reader.take_replies(world), start);
+        assert!(
+            reader.ask(world, &["XREAD", "BLOCK", "0", "STREAMS", key, "$"]).starts_with("-MOVED")
+        );
+    }
+}
+
+#[test]
+fn a_relayed_xread_keeps_its_timeout() {
+    let (world, _, reader) = &mut waiting_reader("2", "30000");
+    let began = world.network.now;
+    drain_owner(world);
+    world.run_until(began + millis(28_000)).unwrap();
+    assert_eq!(reader.take_replies(world), "");
+    world.wait(4000);
+    assert_eq!(reader.take_replies(world), "*-1\r\n");
+}
+
+/// Its library would follow `CLUSTERDOWN` or `MOVED` with a new `$`.
+#[test]
+fn a_reader_of_new_entries_at_a_node_that_stays_cut_off_is_told_where_to_read_on() {
+    let (world, _, reader) = &mut waiting_reader("2", "0");
+    cut_off(world, reader.owner, 20_000);
+    world.wait(10_000);
+    let reply = reader.take_replies(world);
+    assert!(reply.starts_with("-UNCERTAIN") && reply.ends_with("read on from 1-1\r\n"), "{reply}");
+}
+
+#[test]
+#[should_panic(expected = "the reader has skipped the entry")]
+fn known_bug_a_blocked_xread_of_new_entries_skips_one_when_its_node_ends() {
+    let (world, key, reader) = &mut waiting_reader("2", "0");
+    world.end_all(&[reader.owner], MachineState::Stopped);
+    world.wait_until(|it| it.holder(0) != reader.owner);
+    add(world, key, "2-1");
+    // The reader's library connects again, within the same call of its program.
+    let again = DirectClient::connect(world, key);
+    let reply =
+        again.ask_briefly(world, &["XREAD", "BLOCK", "0", "STREAMS", key, "$"], millis(100));
+    assert!(reply.contains("2-1"), "the reader has skipped the entry");
+}
