@@ -1,31 +1,66 @@
+import io.lettuce.core.RedisChannelWriter;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisException;
 import io.lettuce.core.RedisURI;
 import io.lettuce.core.SocketOptions;
+import io.lettuce.core.api.sync.RedisCommands;
 import io.lettuce.core.api.sync.RedisStringCommands;
 import io.lettuce.core.cluster.ClusterClientOptions;
 import io.lettuce.core.cluster.ClusterTopologyRefreshOptions;
 import io.lettuce.core.cluster.RedisClusterClient;
 import io.lettuce.core.protocol.CommandHandler;
+import io.lettuce.core.protocol.RedisCommand;
 import io.lettuce.core.resource.ClientResources;
 import io.lettuce.core.resource.NettyCustomizer;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Scanner;
 
 /** Lettuce, set up to recover quickly and to send no write twice. See docs/develop.md. */
 public class WithLettuce {
-  /** Fails the commands that a closed connection leaves unanswered, which Lettuce would send again. */
+  /**
+   * Fails the commands that a closed connection leaves unanswered, which Lettuce would send again. If a WATCH or a
+   * MULTI was open, the connection stays closed, or the rest of the transaction would run without it.
+   */
   static class SendOnce implements NettyCustomizer {
     @Override
     public void afterChannelInitialized(Channel channel) {
-      var unanswered = channel.pipeline().get(CommandHandler.class).getStack();
+      var handler = channel.pipeline().get(CommandHandler.class);
+      var transaction = new OpenTransaction();
       var error = new RedisException("UNCERTAIN the connection has closed");
+      channel.pipeline().addLast(transaction);
       channel
           .closeFuture()
-          .addListener(closed -> List.copyOf(unanswered).forEach(it -> it.completeExceptionally(error)));
+          .addListener(
+              closed -> {
+                var unanswered = List.copyOf(handler.getStack());
+                unanswered.forEach(it -> it.completeExceptionally(error));
+                if (transaction.isOpen && handler.getEndpoint() instanceof RedisChannelWriter writer) {
+                  writer.closeAsync();
+                }
+              });
+    }
+  }
+
+  static class OpenTransaction extends ChannelOutboundHandlerAdapter {
+    boolean isOpen;
+
+    @Override
+    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+      for (var it : message instanceof Collection<?> batch ? batch : List.of(message)) {
+        switch (it instanceof RedisCommand<?, ?, ?> command ? command.getType().toString() : "") {
+          case "WATCH", "MULTI" -> isOpen = true;
+          case "EXEC", "DISCARD", "UNWATCH" -> isOpen = false;
+          default -> {}
+        }
+      }
+      context.write(message, promise);
     }
   }
 
@@ -67,7 +102,12 @@ public class WithLettuce {
     for (var lines = new Scanner(System.in); lines.hasNextLine(); ) {
       var words = lines.nextLine().split(" ");
       try {
-        System.out.println(words.length > 1 ? store.set(words[0], words[1]) : store.get(words[0]));
+        System.out.println(
+            switch (words[0]) {
+              case "WATCH" -> ((RedisCommands<String, String>) store).watch(words[1]);
+              case "MULTI" -> ((RedisCommands<String, String>) store).multi();
+              default -> words.length > 1 ? store.set(words[0], words[1]) : store.get(words[0]);
+            });
       } catch (RuntimeException error) {
         System.out.println("ERROR " + error);
       }

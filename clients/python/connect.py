@@ -19,6 +19,9 @@ class UncertainError(redis.RedisError):
 class SendOnce(redis.Connection):
     """Hides a lost reply from redis-py, which would send the request again. For TLS, derive from SSLConnection."""
 
+    is_watching = False
+    has_lost_watch = False
+
     def connect(self) -> None:
         # No request has been sent yet, so redis-py may try again.
         try:
@@ -26,9 +29,21 @@ class SendOnce(redis.Connection):
         except UncertainError as error:
             raise redis.ConnectionError(str(error)) from error
 
-    def send_packed_command(self, *args: Any, **kwargs: Any) -> None:
+    def disconnect(self, *args: Any, **kwargs: Any) -> None:
+        self.has_lost_watch = self.is_watching
+        super().disconnect(*args, **kwargs)  # type: ignore[no-untyped-call]
+
+    def send_packed_command(self, command: list[bytes], *args: Any, **kwargs: Any) -> None:
+        # redis-py does not learn of a hidden failure, and so would send a transaction without its watch.
+        name = command[0][:32].split(b"\r\n")[2]
+        is_unchecked = self.has_lost_watch and name == b"MULTI"
+        if name in (b"MULTI", b"UNWATCH"):
+            self.is_watching = self.has_lost_watch = False
+        if is_unchecked:
+            raise redis.WatchError("the connection that had the watch has broken")
+        self.is_watching |= name == b"WATCH"
         with self.hiding_failures():
-            super().send_packed_command(*args, **kwargs)  # type: ignore[no-untyped-call]
+            super().send_packed_command(command, *args, **kwargs)  # type: ignore[no-untyped-call]
 
     def read_response(self, *args: Any, **kwargs: Any) -> Any:
         with self.hiding_failures():

@@ -404,6 +404,9 @@ func (c *cluster) nodesOf(host *machine) []string {
 	return c.rec.Nodes[host.index*c.perHost:][:c.perHost]
 }
 
+// firstNodes gives those of the nodes that the cluster formed with.
+func (c *cluster) firstNodes() []string { return c.rec.Nodes[:c.layout.hosts*c.perHost] }
+
 func (c *cluster) startedNodes() (nodes []int16) {
 	for node := range len(c.hosts) * c.perHost {
 		if c.hosts[node/c.perHost].hasStarted.Load() {

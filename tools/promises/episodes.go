@@ -36,6 +36,8 @@ var episodes = []episode{
 	{"full", "nodes with --memory are filled until they refuse, and then fail", []string{"4+2/8", "6+2/10", "4+2/9r3"}, random("destroy", "destroy", "restart", "pause", "cut")},
 	{"full-stops", "full nodes are stopped by SIGTERM, while m others die", []string{"4+2/8", "6+2/10"}, (*run).handoverDeaths},
 	{"game-mix", "stock clients across joins, drains, restarts and m deaths", withSpares, withGame(asInGuide, (*run).gameMix)},
+	{"game-gateway", "as game-mix, with the stock clients at a gateway", withSpares, withGateway((*run).gameMix)},
+	{"game-gateway-faults", "stock clients at a gateway that is restarted, killed and paused", withSpares, withGateway((*run).gatewayFaults)},
 	{"game-moves", "stock clients across joins, drains and their cancels", withSpares, withGame(atDefaults, (*run).gameMoves)},
 	{"game-restarts", "stock clients across rolling restarts by SIGTERM", anyLayout, withGame(atDefaults, (*run).gameRestarts)},
 	{"game-replacements", "stock clients across a rolling update with empty directories, and no death", anyLayout, withGame(atDefaults, func(r *run) { r.replaceHosts() })},

@@ -19,6 +19,7 @@ type run struct {
 	*cluster
 	load    *load
 	game    *game // Only in the episodes of planned operations.
+	gateway *machine
 	options options
 	rng     *rand.Rand
 	mu      sync.Mutex

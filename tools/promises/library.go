@@ -69,6 +69,8 @@ const (
 	atDefaults librarySettings = "defaults"
 	// The very files of clients/ that docs/develop.md gives. They send no write twice, whatever fails.
 	asInGuide librarySettings = "guide"
+	// The same files' settings for a gateway, whose address is then the only one.
+	atGateway librarySettings = "gateway"
 )
 
 // besideTheCheck gives the path of something that `cargo xtask promises` has installed or built.
@@ -84,17 +86,21 @@ func (c *cluster) startLibraries(workers int, settings librarySettings) []*libra
 	stock := besideTheCheck("../tools/promises/stock")
 	pythonPath := besideTheCheck("clients/python") + ":" + besideTheCheck("../clients/python")
 	return []*library{
-		c.startLibrary("go-redis", workers, besideTheCheck("promises-go-redis"), string(settings)),
-		c.startLibrary("ioredis", workers, "env", "NODE_PATH="+besideTheCheck("clients/node/node_modules"), "node", stock+"/ioredis.js", string(settings)),
-		c.startLibrary("redis-py", workers, "env", "PYTHONPATH="+pythonPath, "python3", "-B", stock+"/redis_py.py", string(settings)),
+		c.startLibrary("go-redis", workers, settings, besideTheCheck("promises-go-redis")),
+		c.startLibrary("ioredis", workers, settings, "env", "NODE_PATH="+besideTheCheck("clients/node/node_modules"), "node", stock+"/ioredis.js"),
+		c.startLibrary("redis-py", workers, settings, "env", "PYTHONPATH="+pythonPath, "python3", "-B", stock+"/redis_py.py"),
 	}
 }
 
-func (c *cluster) startLibrary(name string, workers int, words ...string) *library {
+func (c *cluster) startLibrary(name string, workers int, settings librarySettings, words ...string) *library {
 	log, err := os.Create(filepath.Join(c.logs, name+".log"))
 	must(err == nil, "%v", err)
 	defer log.Close()
-	cmd := exec.Command(words[0], slices.Concat(words[1:], c.rec.Nodes[:c.layout.hosts*c.perHost])...)
+	addresses := c.firstNodes()
+	if settings == atGateway {
+		addresses = []string{gatewayAddress}
+	}
+	cmd := exec.Command(words[0], slices.Concat(words[1:], []string{string(settings)}, addresses)...)
 	cmd.Stderr = log
 	input, _ := cmd.StdinPipe()
 	output, _ := cmd.StdoutPipe()

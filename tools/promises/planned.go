@@ -97,6 +97,7 @@ func (r *run) stopByPlan(host *machine, what string, between func()) {
 // rollingRestart takes the steps of deploy/rolling-restart.sh.
 func (r *run) rollingRestart(hosts []*machine) {
 	r.rec.tested("P46")
+	r.expectQuietStops()
 	for _, host := range hosts {
 		awaitConsent := func() bool {
 			out, ok := r.operate(100*time.Second, "safe-to-stop", "--wait", "90", strings.Join(r.nodesOf(host), ","))
@@ -119,6 +120,14 @@ func (r *run) rollingRestart(hosts []*machine) {
 func (r *run) gameMoves() {
 	for _, operation := range shuffled(r.rng, []func(){r.plannedJoin, r.plannedJoin, r.drainAndCancel, r.cancelMidway}) {
 		operation()
+	}
+}
+
+// expectQuietStops says that the episode stops only one host at a time.
+func (r *run) expectQuietStops() {
+	if r.racks == 0 && r.layout.hosts > r.k+r.m {
+		r.rec.tested("P73")
+		r.rec.HasQuietStops = true
 	}
 }
 
@@ -206,6 +215,7 @@ func (r *run) awaitReadiness(host *machine) bool {
 // next is stopped as soon as /readyz agrees. Rebuilds take seconds. It tells whether every host became ready.
 func (r *run) replaceHosts() bool {
 	r.rec.tested("P8", "P58")
+	r.expectQuietStops()
 	hosts := r.someHosts(r.layout.hosts)
 	if slices.ContainsFunc(hosts, func(host *machine) bool { return !r.awaitReadiness(host) }) {
 		return false

@@ -169,6 +169,8 @@ type Record struct {
 
 	mu    sync.Mutex
 	words map[string]uint16
+	// Whether hosts are stopped one at a time while another is spare, so that no stock client may see an error.
+	HasQuietStops bool
 }
 
 func newRecord() *Record {

@@ -71,6 +71,8 @@ func testUses() (code int) {
 		}
 		code |= expectBreaches(test.name, test.broken, r.judgeUses())
 	}
+	quiet := &Record{Uses: []Use{with(unknown, counted(0))}, Faults: []Fault{{Class: stopped, End: forever}}, HasQuietStops: true}
+	code |= expectBreaches("an error in a planned stop beside a spare host", "P73", quiet.judgeUses())
 	r := newRecord()
 	r.Faults = []Fault{{Class: destroyed, End: second}, {Class: away, Start: 9 * second, End: 11 * second}}
 	r.Uses = []Use{wrote(1), {Span: Span{10 * second, 11 * second}, Kind: write, Val: 2, IsWatched: true}}

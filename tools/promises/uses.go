@@ -41,7 +41,7 @@ type trouble uint8
 const (
 	// Calm, a join, a drain or its cancel. The application may see nothing of it.
 	noTrouble trouble = iota
-	// A node was stopped by SIGTERM. A request may fail, but none may run twice.
+	// A node was stopped by SIGTERM. No request may run twice, and none may fail if the record HasQuietStops.
 	plannedStop
 	// Any other fault. The same holds, since those episodes have the guide's settings.
 	crash
@@ -167,9 +167,10 @@ func (r *Record) judgeUses() (breaches []Breach) {
 			promise := [...]string{noTrouble: "P54", plannedStop: "P55", crash: "P56"}[during]
 			breaches = append(breaches, Breach{promise, what, detail, u.Start, -1})
 		}
-		if u.Error != "" && during == noTrouble {
-			what := fmt.Sprintf("%s gave an error in a %s, with no node stopped: %.70s", u.Library, u.How, numbers.ReplaceAllString(u.Error, "N"))
-			breaches = append(breaches, Breach{"P57", what, fmt.Sprint(u.Cell, ": ", u), u.Start, -1})
+		if u.Error != "" && (during == noTrouble || during == plannedStop && r.HasQuietStops) {
+			what := fmt.Sprintf("%s gave an error in a %s, with no fault: %.70s", u.Library, u.How, numbers.ReplaceAllString(u.Error, "N"))
+			promise := [...]string{noTrouble: "P57", plannedStop: "P73"}[during]
+			breaches = append(breaches, Breach{promise, what, fmt.Sprint(u.Cell, ": ", u), u.Start, -1})
 		}
 	}
 	return breaches

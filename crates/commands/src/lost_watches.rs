@@ -26,12 +26,13 @@ const STALE_MAP_TIME: Duration = Duration::from_secs(3);
 /// Whether a client can send a transaction on another connection than its `WATCH`, given how it has spelled the name
 /// of either command.
 ///
-/// iovalkey and older versions of ioredis give no name, nor does ioredis if it is told not to. They spell in lower
-/// case, which spares most other nameless clients the refusals that marks can cause (journal/1353).
+/// Lettuce replaces a closed connection in silence too. iovalkey and older versions of ioredis give no name, nor does
+/// ioredis if it is told not to. They spell in lower case, which spares most other nameless clients the refusals that
+/// marks can cause (journal/1353).
 pub fn can_lose_watch(library: &str, spelling: &[u8]) -> bool {
     match library {
         "" => spelling.iter().all(u8::is_ascii_lowercase),
-        _ => ["ioredis", "iovalkey"].iter().any(|it| library.starts_with(it)),
+        _ => ["ioredis", "iovalkey", "Lettuce"].iter().any(|it| library.starts_with(it)),
     }
 }
 

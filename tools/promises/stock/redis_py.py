@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import TypedDict
 
 import connect
+from redis.client import Pipeline, Redis
 from redis.cluster import ClusterNode, ClusterPipeline, RedisCluster
 from redis.exceptions import WatchError
 
@@ -18,16 +19,21 @@ class Order(TypedDict):
     commands: list[list[str]]
 
 
-settings, *addresses = sys.argv[1:]
-seeds = [ClusterNode(host, int(port)) for host, port in (address.rsplit(":", 1) for address in addresses)]
-cluster = (
-    connect.to_cluster(addresses) if settings == "guide" else RedisCluster(startup_nodes=seeds, decode_responses=True)
-)
-watches: dict[int, ClusterPipeline] = {}
+def connect_with(settings: str, *addresses: str) -> Redis | RedisCluster:
+    if settings == "gateway":
+        return connect.to_gateway(addresses[0])
+    if settings == "guide":
+        return connect.to_cluster(list(addresses))
+    seeds = [ClusterNode(host, int(port)) for host, port in (address.rsplit(":", 1) for address in addresses)]
+    return RedisCluster(startup_nodes=seeds, decode_responses=True)
+
+
+cluster = connect_with(*sys.argv[1:])
+watches: dict[int, Pipeline | ClusterPipeline] = {}
 output_lock = threading.Lock()
 
 
-def pipelined(order: Order, pipe: ClusterPipeline) -> list[object]:
+def pipelined(order: Order, pipe: Pipeline | ClusterPipeline) -> list[object]:
     for words in order["commands"]:
         pipe.execute_command(*words)
     return pipe.execute(raise_on_error=False)

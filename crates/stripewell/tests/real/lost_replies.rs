@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 
 use anyhow::{Result, ensure};
-use testkit::{ReservedPort, TestCluster};
+use testkit::{ReservedPort, TEST_TIMEOUT, TestCluster, wait_for};
 
 use crate::gateway::TestGateway;
 use crate::program::small_plan;
@@ -130,5 +130,40 @@ fn sends_no_write_twice(mut command: Command, servers: Vec<String>) -> Result<()
         ensure!(reply.starts_with("ERROR"), "a write that {value} got {reply}");
     }
     assert_eq!(*proxies.sightings.lock().unwrap(), [BREAKING_VALUE, SILENCING_VALUE]);
+    Ok(())
+}
+
+#[test]
+fn redis_py_runs_no_transaction_whose_watch_went_with_a_lost_reply() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let gateways = vec![gateway.port.address().to_string()];
+    for (mode, servers) in [("--nodes", cluster.addresses()), ("--gateway", gateways)] {
+        let proxies = LossyProxies::start(servers)?;
+        let mut program = crate::stock_clients::python("clients/python/watch.py")?;
+        program.arg(mode).args(proxies.addresses().take(1)).arg(format!("{{key}}{BREAKING_VALUE}"));
+        let output = program.output()?;
+        ensure!(output.stdout.starts_with(b"ERROR WatchError"), "{mode}: {output:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn lettuce_carries_no_open_transaction_to_a_new_connection() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let programs = [crate::stock_clients::lettuce()?, crate::stock_clients::lettuce_6()?];
+    for (mut program, opening) in programs.into_iter().zip(["MULTI", "WATCH key"]) {
+        let proxies = LossyProxies::start(vec![gateway.port.address().to_string()])?;
+        let mut client = StockClient::start(program.arg("--gateway").args(proxies.addresses()))?;
+        assert_eq!(client.ask_until_ok("key before")?, "OK");
+        assert_eq!(client.ask(opening)?, "OK");
+        client.ask(BREAKING_VALUE)?;
+        wait_for("the connection to stay closed", TEST_TIMEOUT, || {
+            let reply = client.ask("key")?;
+            ensure!(reply.contains("Connection is closed"), "{reply}");
+            Ok(())
+        })?;
+    }
     Ok(())
 }

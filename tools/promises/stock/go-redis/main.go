@@ -37,9 +37,12 @@ var (
 	outputLock sync.Mutex
 )
 
-func newCluster() *redis.ClusterClient {
-	if os.Args[1] == "guide" {
+func newCluster() redis.UniversalClient {
+	switch os.Args[1] {
+	case "guide":
 		return connect.ToCluster(os.Args[2:])
+	case "gateway":
+		return connect.ToGateway(os.Args[2])
 	}
 	return redis.NewClusterClient(&redis.ClusterOptions{Addrs: os.Args[2:]})
 }
