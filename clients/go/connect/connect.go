@@ -6,6 +6,8 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"regexp"
+	"sync/atomic"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -32,7 +34,13 @@ func ToGateway(address string) *redis.Client {
 
 // sendOnce hides the kind of a connection's errors. After a timeout or an EOF the cluster client would send the
 // request again, and its only limit on that also limits redirections.
-type sendOnce struct{ *net.TCPConn }
+type sendOnce struct {
+	*net.TCPConn
+	// A subscriber sends no write. go-redis must see its timeouts, or would drop it at each.
+	isSubscriber atomic.Bool
+}
+
+var subscription = regexp.MustCompile(`^\*\d+\r\n\$\d+\r\n[ps]?subscribe\r\n`)
 
 // For TLS, wrap the result in tls.Client.
 func dialSendOnce(ctx context.Context, network, address string) (net.Conn, error) {
@@ -40,14 +48,20 @@ func dialSendOnce(ctx context.Context, network, address string) (net.Conn, error
 	if err != nil {
 		return nil, err
 	}
-	return sendOnce{conn.(*net.TCPConn)}, nil
+	return &sendOnce{TCPConn: conn.(*net.TCPConn)}, nil
 }
 
-func (c sendOnce) Read(bytes []byte) (int, error)  { return uncertain(c.TCPConn.Read(bytes)) }
-func (c sendOnce) Write(bytes []byte) (int, error) { return uncertain(c.TCPConn.Write(bytes)) }
+func (c *sendOnce) Read(bytes []byte) (int, error) { return c.uncertain(c.TCPConn.Read(bytes)) }
 
-func uncertain(count int, err error) (int, error) {
-	if err != nil {
+func (c *sendOnce) Write(bytes []byte) (int, error) {
+	if subscription.Match(bytes) {
+		c.isSubscriber.Store(true)
+	}
+	return c.uncertain(c.TCPConn.Write(bytes))
+}
+
+func (c *sendOnce) uncertain(count int, err error) (int, error) {
+	if err != nil && !c.isSubscriber.Load() {
 		err = fmt.Errorf("UNCERTAIN %v", err)
 	}
 	return count, err

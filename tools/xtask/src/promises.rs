@@ -20,9 +20,10 @@ pub fn run(words: &[String]) -> anyhow::Result<()> {
     shell::run(Command::new(program).args(words))
 }
 
-/// Tests the judge. Episodes are left out, since they need root.
+/// Tests the judge, and the settings for go-redis that it plays with. Episodes are left out, since they need root.
 pub fn test() -> anyhow::Result<()> {
     let program = build_check()?;
+    shell::run(Command::new("go").args(["test", "-C", "clients/go", "./connect"]))?;
     shell::run(Command::new(program).args(["-self-test", "-seed", "1"]))
 }
 

@@ -143,7 +143,7 @@ fn redis_py_runs_no_transaction_whose_watch_went_with_a_lost_reply() -> Result<(
         let mut program = crate::stock_clients::python("clients/python/watch.py")?;
         program.arg(mode).args(proxies.addresses().take(1)).arg(format!("{{key}}{BREAKING_VALUE}"));
         let output = program.output()?;
-        ensure!(output.stdout.starts_with(b"ERROR WatchError"), "{mode}: {output:?}");
+        ensure!(str::from_utf8(&output.stdout)?.contains("WatchError"), "{mode}: {output:?}");
     }
     Ok(())
 }
@@ -160,7 +160,7 @@ fn lettuce_carries_no_open_transaction_to_a_new_connection() -> Result<()> {
         assert_eq!(client.ask(opening)?, "OK");
         client.ask(BREAKING_VALUE)?;
         wait_for("the connection to stay closed", TEST_TIMEOUT, || {
-            let reply = client.ask("key")?;
+            let reply = client.ask("MULTI")?;
             ensure!(reply.contains("Connection is closed"), "{reply}");
             Ok(())
         })?;

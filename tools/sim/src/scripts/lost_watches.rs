@@ -201,6 +201,20 @@ fn a_transaction_that_was_saved_as_its_node_died_is_not_said_to_have_run_nothing
     assert!(Ioredis::connect(&mut world).transact(&mut world, &key).starts_with("-UNCERTAIN"));
 }
 
+/// Lettuce replaces a closed connection in silence too.
+#[test]
+fn a_watch_of_lettuce_is_marked() {
+    let (mut world, key) = cluster_and_key();
+    let connect = |world: &mut World| {
+        let client = Ioredis::connect(world);
+        client.ask(world, &["CLIENT", "SETINFO", "LIB-NAME", "Lettuce"]);
+        client
+    };
+    assert_eq!(connect(&mut world).ask(&mut world, &["WATCH", &key]), "+OK\r\n");
+    disturb_owner(&mut world, 0);
+    assert_eq!(connect(&mut world).transact(&mut world, &key), REFUSED);
+}
+
 #[test]
 fn a_client_with_no_name_has_its_watch_marked_if_it_spells_as_ioredis_does() {
     for (words, expected) in

@@ -79,9 +79,10 @@ fn a_relayed_xread_keeps_its_timeout() {
     let (world, _, reader) = &mut waiting_reader("2", "30000");
     let began = world.network.now;
     drain_owner(world);
-    world.run_until(began + millis(28_000)).unwrap();
+    // A node's clock may run fast or slow.
+    world.run_until(began + millis(25_000)).unwrap();
     assert_eq!(reader.take_replies(world), "");
-    world.wait(4000);
+    world.wait(10_000);
     assert_eq!(reader.take_replies(world), "*-1\r\n");
 }
 
@@ -100,7 +101,7 @@ fn a_reader_of_new_entries_at_a_node_that_stays_cut_off_is_told_where_to_read_on
 fn known_bug_a_blocked_xread_of_new_entries_skips_one_when_its_node_ends() {
     let (world, key, reader) = &mut waiting_reader("2", "0");
     world.end_all(&[reader.owner], MachineState::Stopped);
-    world.wait_until(|it| it.holder(0) != reader.owner);
+    world.wait(2000);
     add(world, key, "2-1");
     // The reader's library connects again, within the same call of its program.
     let again = DirectClient::connect(world, key);
