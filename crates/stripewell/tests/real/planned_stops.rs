@@ -287,7 +287,9 @@ fn nodes_that_stop_together_leave_together() -> Result<()> {
 /// If it read the pipeline only after it had left, it would then wait for a pause, and be back too late.
 #[test]
 fn a_stopping_node_reads_a_long_pipeline_before_it_leaves() -> Result<()> {
-    let mut cluster = TestCluster::start(ClusterPlan { keeps_lanes: true, ..small_plan() })?;
+    // With a spare node it would hand its lanes over, and so redirect long before it left.
+    let mut cluster =
+        TestCluster::start(ClusterPlan { nodes: 3, keeps_lanes: true, ..small_plan() })?;
     let mut client = RawClient::connect(cluster.address(0))?;
     let pipeline = format!("SET {} {}\r\n", client.own_key()?, "x".repeat(30_000)).repeat(100);
     rustix::net::sockopt::set_socket_send_buffer_size(&client.stream, 64 << 10)?;
