@@ -35,14 +35,14 @@ output_lock = threading.Lock()
 
 def pipelined(order: Order, pipe: Pipeline | ClusterPipeline) -> list[object]:
     for words in order["commands"]:
-        pipe.execute_command(*words)
+        pipe.execute_command(*words)  # type: ignore[no-untyped-call]
     return pipe.execute(raise_on_error=False)
 
 
 def carry_out(order: Order) -> list[object]:
     match order["how"]:
         case "command":
-            return [cluster.execute_command(*words) for words in order["commands"]]
+            return [cluster.execute_command(*words) for words in order["commands"]]  # type: ignore[no-untyped-call]
         case "watch":
             pipe = watches[order["worker"]] = cluster.pipeline(transaction=True)
             pipe.watch(order["key"])
