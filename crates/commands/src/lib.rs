@@ -15,7 +15,7 @@
 //! 5. `acl`, `entry_reply`, `list_search`,
 //!    `typed_keyspace`, `observers`, `long_plan`, `key_locks`, `tracking`, `change_log`, `pubsub`, `statistics`,
 //!    `script_cache`, `script_source`,
-//!    `sweep_guard`, `scan_progress`, `cluster_cursor`, `blocked`, `watch`, `lost_watches`, `slowlog`, `cost`, `topology`, `glob`,
+//!    `sweep_guard`, `scan_progress`, `cluster_cursor`, `blocked`, `relayed_reads`, `watch`, `lost_watches`, `slowlog`, `cost`, `topology`, `glob`,
 //!    `resends`, `hot_keys`, `slot_traffic`, `score` and `long_double`: state and algorithms that know of no command.
 //! 6. `meter`: the time and memory of the running request.
 //! 7. `unsupported`, `arg`, `failure`, `host`, `settings`, `category`, `client_id`, `gateway_link`, `slot` and

@@ -1,9 +1,14 @@
 //! What a node asks the engine about [blocked clients](crate::blocked).
 
-use cluster::{LaneId, MonoTime};
+use std::sync::Arc;
 
+use cluster::{LaneId, MonoTime};
+use resp::RespVersion;
+
+use crate::acl::AclUser;
 use crate::engine::CommandEngine;
 use crate::observers::TxnObservers;
+use crate::relayed_reads::RelayedRead;
 use crate::request::ClientId;
 
 impl CommandEngine {
@@ -52,5 +57,30 @@ impl CommandEngine {
         } else {
             blocked.deadline().map(|at| at.max(now))
         }
+    }
+
+    /// Takes the reads to send to other nodes.
+    #[inline]
+    pub fn take_relayed_reads(&mut self) -> Vec<RelayedRead> {
+        std::mem::take(&mut self.shared.observers.blocked.relay_outbox.reads)
+    }
+
+    /// Another node has answered the read with this id.
+    pub fn handle_relayed_reply(&mut self, (client, number): (u64, u64), reply: Vec<u8>) {
+        let blocked = &mut self.shared.observers.blocked;
+        if let Some(Some(relay)) = blocked.relay_of(ClientId(client))
+            && relay.number == number
+        {
+            relay.reply = Some(reply);
+            blocked.interrupt(ClientId(client), None);
+        }
+    }
+
+    /// Readies a new session for a read that another node has relayed. That node has checked its client's rights.
+    pub fn admit_relayed_read(&mut self, client: ClientId, is_resp3: bool) {
+        let session = self.shared.sessions.get_mut(&client).expect("it has just been opened");
+        session.protocol = if is_resp3 { RespVersion::Resp3 } else { RespVersion::Resp2 };
+        let user = AclUser { name: "(node)".into(), is_unrestricted: true, ..AclUser::default() };
+        session.user = Some(Arc::new(user));
     }
 }

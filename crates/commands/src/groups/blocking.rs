@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use resp::RequestArgs;
 
+use super::relaying::relay_after;
 use crate::arg::ArgExt;
 use crate::blocked::{Attempt, Awaited, Release, SeenLane, WaitRequest};
 use crate::failure::{CommandFailure, CommandResult, WRONG_TYPE, exceed, fail};
 use crate::observers::TxnObservers;
-use crate::relayed_reads::relay_after;
 use crate::request::{ClientId, CommandSpec, CommandTxn, RequestContext};
 use crate::score::parse_score;
 

@@ -25,6 +25,7 @@ mod lone_reads;
 mod object;
 mod pause;
 mod pubsub;
+mod relaying;
 mod scan;
 mod scripting;
 mod server;

@@ -187,7 +187,9 @@ pub fn failure(error: &str) -> Option<CallOutcome> {
         "ERR" if error.ends_with("of CPU time, and was rolled back") => {
             Some(CallOutcome::Refused(error.into()))
         }
-        code => REFUSALS.contains(&code).then(|| CallOutcome::Refused(error.into())),
+        code => REFUSALS
+            .contains(&code.trim_end_matches(':'))
+            .then(|| CallOutcome::Refused(error.into())),
     }
 }
 
