@@ -5,10 +5,9 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::{Mutex, MutexGuard};
 
 use bytes::Bytes;
-use resp::{ParseLimits, ParseProgress, RequestArgs, RequestParser};
 use rustc_hash::FxHashSet;
 
-use crate::frames;
+use crate::frames::{self, with_args};
 
 /// Beyond this, the oldest are forgotten. Their clients get `NOSCRIPT`, as after a restart of Redis.
 const MAX_BYTES: usize = 16 << 20;
@@ -67,6 +66,11 @@ impl ScriptBodies {
         }
     }
 
+    /// Whether the script with this digest names `PUBLISH`, or is unknown here.
+    pub fn may_name_publish(&self, digest: &[u8]) -> bool {
+        self.get(digest).is_none_or(|body| names_publish(&body))
+    }
+
     pub fn clear(&self) {
         *self.table() = ScriptTable::default();
     }
@@ -76,10 +80,11 @@ impl ScriptBodies {
     }
 }
 
-/// Reads a client's request once more.
-fn with_args<T>(request: &[u8], read: impl FnOnce(RequestArgs<'_>) -> T) -> T {
-    let (mut parser, limits) =
-        (RequestParser::default(), ParseLimits { bytes: u32::MAX, words: u32::MAX });
-    let parsed = parser.parse(request, &mut ParseProgress::default(), limits).ok().flatten();
-    read(parsed.expect("it has been parsed before").args)
+/// Whether a script's body or argument has the name of that command in it.
+pub fn names_publish(text: &[u8]) -> bool {
+    const NAME: &[u8] = b"publish";
+    let mut starts = memchr::memchr2_iter(b'p', b'P', text);
+    starts.any(|start| {
+        text.get(start..start + NAME.len()).is_some_and(|it| it.eq_ignore_ascii_case(NAME))
+    })
 }

@@ -68,16 +68,12 @@ impl Outage {
         sockets.iter().try_for_each(if self.spares_keepalives {
             lose_replies
         } else {
-            lose_all
+            lose_all_input
         })?;
         sleep(self.length);
         sockets.iter().try_for_each(|it| SockRef::from(it).detach_filter())?;
         Ok(sockets)
     }
-}
-
-fn lose_all(socket: &TcpStream) -> Result<()> {
-    Ok(SockRef::from(socket).attach_filter(&[SockFilter::new(libc::BPF_RET as u16, 0, 0, 0)])?)
 }
 
 /// Runs `test` with the address of a node and then with that of a gateway, and with a key of that node.
@@ -290,6 +286,11 @@ fn a_reset_loses_no_watch_whose_exec_has_been_answered() -> Result<()> {
         await_only_client(&mut client)?;
     }
     Ok(())
+}
+
+/// Has a socket lose every packet that comes to it.
+pub fn lose_all_input(socket: &TcpStream) -> Result<()> {
+    Ok(SockRef::from(socket).attach_filter(&[SockFilter::new(libc::BPF_RET as u16, 0, 0, 0)])?)
 }
 
 /// Has a socket lose every packet that carries data, and keep bare acknowledgements.
