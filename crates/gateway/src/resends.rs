@@ -178,7 +178,7 @@ impl ForwardedWrites {
 
     /// Whether the client's library closes without a reply only when it has given up.
     pub fn reads_every_reply(&self) -> bool {
-        self.applied.borrow().is_kept()
+        self.siblings.get().is_some()
     }
 
     pub fn handle_input(&self, bytes: usize) {
