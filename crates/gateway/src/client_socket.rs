@@ -5,15 +5,10 @@ use std::time::Duration;
 
 use runtime::send_queue::unacknowledged_bytes;
 use runtime::tcp_info::tcp_info;
-use socket2::{SockRef, TcpKeepalive};
 
 const TCP_ESTABLISHED: u8 = 1;
 const TCP_CLOSE: u8 = 7;
 const TCP_CLOSE_WAIT: u8 = 8;
-/// The kernel takes no shorter period.
-const KEEPALIVE_PERIOD: Duration = Duration::from_secs(1);
-/// The kernel takes no greater count.
-const MAX_LOST_KEEPALIVES: u32 = 127;
 
 /// A second descriptor of a client's socket. The connection stays open for as long as this does.
 pub struct ClientSocket(pub OwnedFd);
@@ -52,12 +47,5 @@ impl ClientSocket {
     /// How many of the bytes that were written may not have arrived.
     pub fn unacknowledged_bytes(&self) -> u64 {
         unacknowledged_bytes(self.0.as_fd()).unwrap_or(u64::MAX)
-    }
-
-    /// Has an idle client's kernel show a sign of life every second.
-    pub fn start_keepalives(&self) {
-        let keepalive =
-            TcpKeepalive::new().with_time(KEEPALIVE_PERIOD).with_interval(KEEPALIVE_PERIOD);
-        _ = SockRef::from(&self.0).set_tcp_keepalive(&keepalive.with_retries(MAX_LOST_KEEPALIVES));
     }
 }
