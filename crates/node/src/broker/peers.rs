@@ -11,6 +11,8 @@ pub struct Peers<'a> {
     pub local: NodeId,
     pub map: &'a ClusterMap,
     pub now: MonoTime,
+    /// See [`Transport::is_isolated`].
+    pub is_isolated: bool,
     pub transport: &'a mut Transport,
     pub lanes: &'a mut LaneTable,
 }
@@ -21,6 +23,14 @@ impl Peers<'_> {
         let outbox = self.lanes.outbox_mut();
         self.transport.link_for_messages(to, self.map, outbox);
         outbox.send(to, &PeerMessage::PubSub(message));
+    }
+
+    /// Has a member answer `question` once it has this node's map, and all that this node has sent it.
+    pub(super) fn send_barrier(&mut self, to: NodeId, question: u64) {
+        self.send(
+            to,
+            PubSubMessage::Barrier { question, version: self.map.version(), awaits_events: false },
+        );
     }
 
     /// Whether a member's link is neither stalled nor refused.
