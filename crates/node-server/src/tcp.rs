@@ -2,11 +2,10 @@
 
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsRawFd, BorrowedFd};
-use std::time::Duration;
 
 use auth::KEEPALIVE_TIME;
 use node::{Probe, ProbeOutcome};
-pub use runtime::send_queue::tcp_info;
+use runtime::tcp_info::{shortest_round_trip, tcp_info};
 use socket2::{SockRef, TcpKeepalive};
 
 /// The state in which the other end has acknowledged all that was sent, and the end of it.
@@ -74,8 +73,7 @@ pub fn send_probe(socket: BorrowedFd<'_>, probe: Probe) -> io::Result<ProbeOutco
     }
     let info = tcp_info(&socket)?;
     Ok(ProbeOutcome {
-        // The average includes the other end's delayed acknowledgements, and the minimum may have no sample.
-        round_trip: Duration::from_micros(info.tcpi_min_rtt.min(info.tcpi_rtt).into()),
+        round_trip: shortest_round_trip(&info),
         // This counts the timeouts since the last acknowledgement of anything new.
         is_reply_lost: info.tcpi_retransmits > 0,
     })
