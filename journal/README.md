@@ -128,6 +128,8 @@ What was decided.
 - [1218 A damaged tree is never followed](1218-a-damaged-tree-is-never-followed.md). A damaged collection is dropped without a look at its nodes, since its references may lead to other keys' bytes.
 - [1360 A starved host raised its own bar](1360-a-starved-host-raised-its-own-bar.md). The roll calls of a host that keeps stopping are timed by the usual wait of its first stop, since each stop lengthens that wait.
 - [1409 Two bugs that need a redesign](1409-two-bugs-that-need-a-redesign.md). A zone whose lanes were rebuilt cannot help after a second is lost, and a few large keys in each lane take too much parity. *Open.*
+- [1456 A zone with one host stopped repairs](1456-a-zone-with-one-host-stopped-repairs.md). With `lost-rack rebuild`, a zone now counts for as many lanes as it has living hosts, up to m, where one host used to count for m.
+- [1458 Writes in two zones cannot outlast one of them](1458-no-memory-can-outlast-two-zones.md). No design keeps every key through a second zone's loss under `lost-rack rebuild` within the promised memory, and the partial ones save too little. *Open.*
 
 ## State directories
 
@@ -251,6 +253,9 @@ What was decided.
 - [1401 Unequal hosts limit the whole pod](1401-unequal-hosts-limit-the-whole-pod.md). Every node limits its writes to what its pod's survivors could hold, and whole lanes move out of the way of lost ones.
 - [1402 Limits on memory follow the stripes' own codes](1402-limits-follow-the-stripes-codes.md). A request for another code no longer changes what a node lets its lanes take.
 - [1411 A small host lowers no limit](1411-a-small-host-lowers-no-limit.md). A few very small hosts do not lower their pod's limit on writes, though such a pod then cannot repair two deaths when it is full. *Open.*
+- [1452 A death beside a stopping node crashed the controller](1452-a-death-beside-a-stopping-node-crashed-the-controller.md). A plan that replaced the heir which it had just chosen made a malformed map, and the controller ended on its own assertion.
+- [1453 A host remembers an accepted loss](1453-a-host-remembers-an-accepted-loss.md). The nodes that take the place of lost state directories now record that on their hosts, so those directories cannot undo the loss when they come back there. *Open.*
+- [1454 Protected once the nodes know it](1454-protected-once-the-nodes-know-it.md). `status` calls a rebuild or a drain finished only once most voters have the version that ends it, so m further failures then always leave a quorum.
 
 ## Memory
 
@@ -482,8 +487,16 @@ What was decided.
 - [1366 A cancelled pipeline is no timeout](1366-a-cancelled-pipeline-is-no-timeout.md). The writes of a client that hangs up at once are remembered for 2 s at most, and a refused repeat stops the writes that build on it.
 - [1367 Keepalives outlast an outage](1367-keepalives-outlast-an-outage.md). A client is dropped only after an hour out of reach, since one that only listens would never notice.
 - [1368 A last receipt at a reset](1368-a-last-receipt-at-a-reset.md). When a connection is reset, the node asks the kernel once more whether the reply to its last `EXEC` had arrived.
-- [1369 A refusal holds for the later pieces](1369-a-refusal-holds-for-the-later-pieces.md). Once a request of redis-py has got `TRYAGAIN`, the rest of its pipeline gets the same for that slot, so that the library's repeats keep their order. *Open.*
+- [1369 A refusal holds for the later pieces](1369-a-refusal-holds-for-the-later-pieces.md). Once a request of redis-py has got `TRYAGAIN`, the rest of its pipeline gets the same for that slot, so that the library's repeats keep their order. *Replaced by [1374](1374-redis-py-repeats-no-part-of-a-pipeline.md) and [1374](1374-redis-py-repeats-no-part-of-a-pipeline.md).*
+- [1372 A library that reads every reply is probed](1372-a-library-that-reads-every-reply-is-probed.md). After any silence, nodes and gateways drop the write of redis-py, go-redis or Jedis if its connection has been closed, since those close only to give up.
+- [1373 A blocked reader stays at its node](1373-a-blocked-reader-stays-at-its-node.md). A client that waits in `XREAD $` is not redirected when its lane leaves: its node relays the read to the owner.
+- [1374 redis-py repeats no part of a pipeline](1374-redis-py-repeats-no-part-of-a-pipeline.md). A `TRYAGAIN` gets a colon if more of its pipeline may follow, so that redis-py hands it to the application and reorders nothing.
+- [1375 Lettuce loses watches too](1375-lettuce-loses-watches-too.md). Lettuce's watches get marks, and the guide's settings keep a connection closed that breaks inside a transaction.
+- [1376 A hidden error hid a lost watch](1376-a-hidden-error-hid-a-lost-watch.md). The guide's class for redis-py refuses a transaction whose connection has broken since its `WATCH`.
+- [1377 A hidden timeout dropped a subscriber](1377-a-hidden-timeout-dropped-a-subscriber.md). The guide's dialer for go-redis leaves the errors of a subscriber's connection as they are.
+- [1457 A reply waited for TCP after an outage](1457-a-reply-waited-for-tcp-after-an-outage.md). The blocked clients that heard nothing after a cut were waiting for TCP's next resend, which a node now bounds to 2 s.
 - [1500 Logins took turns at a busy gateway](1500-logins-took-turns-at-a-busy-gateway.md). All clients that wait for a login or for the map are now woken together, and share the outcome.
+- [1502 A message to all members left a newcomer out](1502-a-message-to-all-members-left-a-newcomer-out.md). A node that has lately sent a message to every member tells each new member of a gap.
 
 ## Credentials and hostile input
 
@@ -508,6 +521,7 @@ What was decided.
 - [1171 A reload took up a certificate that everyone refuses](1171-a-reload-took-up-a-certificate-that-everyone-refuses.md). A process now keeps its certificate if the new one fails the check that its peers will make.
 - [1187 One bad file of credentials spoilt the others](1187-one-bad-file-of-credentials-spoilt-the-others.md). Two fixes of reloading had made a bad certificate replace a good one for etcd, and a refused certificate freeze the users.
 - [1254 No rewrite of a configuration with secrets](1254-no-rewrite-of-a-configuration-with-secrets.md). `cut-over` put the source's password into a file that everybody could read, so it now refuses such a rewrite unless the operator allows it.
+- [1282 The operator's user stayed in the file](1282-the-operators-user-stayed-in-the-file.md). A command that has taken the fence out of a server's file saves once more, after it has deleted its own user.
 - [1311 A connection kept its former user's rights](1311-a-connection-kept-its-former-users-rights.md). A new login is carried to the subscriber's link, and breaks the watch.
 - [1322 A gateway opened a user with no password to the network](1322-a-gateway-opened-a-user-with-no-password-to-the-network.md). An exposed gateway asks a node whether each login's user takes any password.
 - [1323 Anyone could log in as the import's user](1323-anyone-could-log-in-as-the-imports-user.md). With no secret, that user exists only on loopback.
@@ -585,6 +599,7 @@ What was decided.
 - [1188 Two more inputs were restored in part](1188-two-more-inputs-were-restored-in-part.md). `restore --from` loaded a stale `dump.rdb` beside an append-only directory, and an export that lacked a file, and exited with 0.
 - [1202 Sets that were saved out of order](1202-sets-that-were-saved-out-of-order.md). A collection that release 0.2.0 saved with members twice is found by an audit, refused by name, reported by `backup verify`, and repaired by a restore.
 - [1219 A repair keeps what clients read](1219-a-repair-keeps-what-clients-read.md). Of a member's two entries in a damaged collection, a restore keeps the one that a search finds.
+- [1221 A restore names what it repairs](1221-a-restore-names-what-it-repairs.md). `restore` and `export` print the name of each damaged collection that they repair.
 - [1250 No server of a source is believed alone](1250-no-server-of-a-source-is-believed-alone.md). Both switches ran against a master that Sentinel had replaced, so they now ask every server that the map remembers, and refuse unless all agree.
 - [1251 A saved fence and the append-only file](1251-a-saved-fence-and-the-append-only-file.md). A fenced source dropped the transactions of its append-only file at a restart, so the file is now rewritten before the fence is saved.
 - [1252 `go-back` checks as much when it is run again](1252-go-back-checks-as-much-when-it-is-run-again.md). A second `go-back` opened a source that had crashed since the comparison, so the map now records which masters were compared.
@@ -610,6 +625,7 @@ What was decided.
 - [1275 Rules that are added to a fenced user](1275-rules-that-are-added-to-a-fenced-user.md). A pattern that was added to a fenced user replaced its kept rules, so the two are now joined.
 - [1276 Opening a source after the move has ended](1276-opening-a-source-after-the-move-has-ended.md). After `--finish`, `go-back --from` opens the source while Stripewell serves, and we have kept that.
 - [1277 A copy to another database took a detour](1277-a-copy-to-another-database-took-a-detour.md). An import skipped `COPY … DB 1` in silence, so the worker now stops at it.
+- [1451 A restore waited for hosts that were there](1451-a-restore-waited-for-hosts-that-were-there.md). `restore --lost` was refused for good if a lost lane had a stand-in, even after the missing hosts had come back empty.
 
 ## Stored formats and upgrades
 
@@ -621,6 +637,7 @@ What was decided.
 - [1203 A list counts its elements](1203-a-list-counts-its-elements.md). A packed list's length is counted from its elements, and no longer worked out from a statistic that a far expiry drops.
 - [1210 Far expiries of fields are capped for Redis](1210-far-expiries-of-fields-are-capped-for-redis.md). A field that expires after the year 10889 is given to Redis with the latest time that Redis takes.
 - [1215 The version of a stream's payload](1215-the-version-of-a-streams-payload.md). `DUMP` of a stream still takes the oldest version that loses nothing, and the reference now says which that is.
+- [1220 A suspect lane is checked before use](1220-a-suspect-lane-is-checked-before-use.md). A lane's header shows whether an earlier release has made a large collection in it, and no collection of such a lane is used or freed until it has been checked.
 - [1269 The way back asks for the layout of streams](1269-the-way-back-asks-for-the-layout-of-streams.md). A stream with a value of 16,378 bytes crashed a Redis 8 source on the way back, so the sender now has the master show its own layout.
 - [1408 The last map of the first release had no vote](1408-the-last-map-of-the-first-release.md). A map of 0.1.0 gets no successor while more than m whole places of some stripe are missing.
 
@@ -674,6 +691,13 @@ What was decided.
 - [1181 A node's address for its controller led to another cluster](1181-a-nodes-address-for-its-controller-led-to-another-cluster.md). `flush --at NODE` through a tunnel flushed the cluster on the operator's own machine, because both had a controller at `127.0.0.1:6999`.
 - [1185 Confirmations were inherited and variables were ignored](1185-confirmations-were-inherited-and-variables-were-ignored.md). Three rules of the reference on the sources of settings did not hold.
 - [1189 A scrub forgot the damage of a node that restarted](1189-a-scrub-forgot-the-damage-of-a-node-that-restarted.md). `scrub` said that every page was sound after it had repaired one, if that node restarted before the end.
+- [1278 A failed cut-over held its clients](1278-a-failed-cut-over-held-its-clients.md). A cut-over that fails changes the map while it opens the source, and not afterwards.
+- [1279 The way back replaces only what it has seen](1279-the-way-back-replaces-only-what-it-has-seen.md). A key of the source is replaced only if it is as it was before the node looked for stray writes.
+- [1280 A reset of the statistics leaves a trace](1280-a-reset-of-the-statistics-leaves-a-trace.md). The move runs a command that no application uses, and trusts a server's counts only while they include that call.
+- [1281 Going back after the finish closes the cluster](1281-going-back-after-the-finish-closes-the-cluster.md). `go-back --from` closes a running cluster whose fence it is about to lower, and that cluster keeps its keys.
+- [1283 An import broke Valkey's resharding](1283-an-import-broke-valkeys-resharding.md). An import passes over `CLUSTER SETSLOT`, and both switches refuse while a slot of the source is half moved.
+- [1450 No lanes are given up unlisted](1450-no-lanes-are-given-up-unlisted.md). If its controller knows of no list, `accept-loss --yes` or `restore --lost` now shows one and changes nothing.
+- [1455 Silence in a standstill is only a doubt](1455-silence-in-a-standstill-is-only-a-doubt.md). A controller with no quorum now lists a silent owner's slots as doubtful, and not as refused, if enough holders for a lease are silent with it. *Open.*
 
 ## Testing and measuring
 
