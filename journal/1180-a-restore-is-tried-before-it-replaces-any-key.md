@@ -21,6 +21,6 @@ Subject: backups. State: current.
 
 **Costs.** The backup is read twice, and keys are refused for both readings. One failed load refuses the restore, where the nodes used to keep trying. `--skip-trial` gives the former way.
 
-**What it does not cover.** There is no trial at cluster version 2, or on top of an unfinished restore, whose lanes cannot be opened. Room or objects can still go between the trial and the load.
+**What it does not cover.** There is no trial at cluster version 2, or on top of an unfinished restore of every slot, whose lanes cannot be opened. Room or objects can still go between the trial and the load.
 
 **Tests.** `restores/trials.rs`. The simulator gives a third of its whole restores a trial. The tests of unfinished restores now truncate an object where they hid one, and give `--skip-trial`, since they need a failure after the checks.

@@ -11,3 +11,5 @@ Two fixes of reloading had made a bad certificate replace a good one for etcd, a
 **For the others.** All files were one set, which was taken or refused whole. That was so in 0.2.0, but stricter checks of certificates made refusals likelier. If the whole set is refused, the secret, the password, the users and TLS are now each tried beside what is in force.
 
 **Tests.** The end of `an_etcd_behind_tls_and_a_password_opens_only_to_the_keys`, and `users_follow_their_file_while_another_file_is_bad`.
+
+**A second try.** The first fix took up a partial set only when a file had changed, so it missed a certificate that became valid later. A tester of the fix (a model) showed that as second-runbook-5: `what_becomes_good_by_itself_is_taken_up_while_another_file_stays_bad`.

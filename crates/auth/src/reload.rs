@@ -104,7 +104,7 @@ fn watch_files<T: Send + Sync + 'static>(
                 let reading = load();
                 if contents_of(&files) == contents {
                     refused_at = reading.refusal.is_some().then(Instant::now);
-                    publish(reading, contents != tried, &sender);
+                    publish(reading, &sender);
                     tried.clone_from(&contents);
                 }
             }
@@ -119,8 +119,8 @@ fn contents_of(files: &[PathBuf]) -> Vec<Option<Vec<u8>>> {
     files.iter().map(|file| TextFile::read(file).ok().map(TextFile::into_bytes)).collect()
 }
 
-fn publish<T>(reading: Reading<T>, has_changed: bool, sender: &watch::Sender<T>) {
-    if let Some(prepared) = reading.prepared.filter(|_| has_changed || reading.refusal.is_none()) {
+fn publish<T>(reading: Reading<T>, sender: &watch::Sender<T>) {
+    if let Some(prepared) = reading.prepared {
         sender.send_replace(prepared);
     }
     match reading.refusal {
@@ -177,5 +177,21 @@ mod tests {
         };
         testkit::wait_for("the users to be reloaded", testkit::TEST_TIMEOUT, is_reloaded).unwrap();
         assert_eq!(loaded.borrow().password(), Some("sesame"));
+    }
+
+    #[test]
+    fn what_becomes_good_by_itself_is_taken_up_while_another_file_stays_bad() {
+        let (file, mut tries) = (tempfile::NamedTempFile::new().unwrap(), 0);
+        let load = move || {
+            tries += 1;
+            Reading {
+                prepared: Some(tries),
+                refusal: (tries > 1).then(|| anyhow::anyhow!("a bad file")),
+            }
+        };
+        let loaded = watch_files(vec![file.path().into()], load).unwrap();
+        fs::write(&file, "changed").unwrap();
+        let is_retried = || (*loaded.borrow() > 2).then_some(()).context("not yet");
+        testkit::wait_for("the retry to be taken up", testkit::TEST_TIMEOUT, is_retried).unwrap();
     }
 }

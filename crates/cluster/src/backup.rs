@@ -84,6 +84,9 @@ pub struct RestoreJob {
     /// Why the job is [`RestorePhase::Impossible`].
     #[serde(with = "wire::AddedField::<3>")]
     pub obstacle: Option<String>,
+    /// Whether a trial has found that the lanes will fit.
+    #[serde(with = "wire::AddedField::<3>")]
+    pub was_tried: bool,
 }
 
 impl RestoreSource {
@@ -119,6 +122,7 @@ impl RestoreJob {
             orphaned,
             suspended,
             obstacle: None,
+            was_tried: false,
         }
     }
 

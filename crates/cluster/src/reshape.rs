@@ -221,7 +221,13 @@ impl ClusterMap {
         };
         let mut places = self.stripes.iter().flat_map(|stripe| &stripe.places);
         let willing = self.members.values().filter(|member| member.accepts_lanes());
-        if self.settings.restore.as_ref().is_some_and(|job| !job.is_complete()) {
+        if self
+            .settings
+            .restore
+            .iter()
+            .chain(&self.settings.shelved_restore)
+            .any(|job| !job.is_complete())
+        {
             Some("a restore or a flush has not ended: wait for it, or end it with its `--cancel`")
         } else if self.settings.import.is_some() {
             Some("an import has not ended")

@@ -5,7 +5,7 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use backup::SlotSpan;
 use backup_store::StoreUrl;
 
@@ -37,10 +37,15 @@ pub fn find(url: &StoreUrl) -> anyhow::Result<Vec<PathBuf>> {
                     file.display()
                 );
             }
-            let (files, others): (Vec<_>, Vec<_>) =
+            let (files, mut others): (Vec<_>, Vec<_>) =
                 entries.into_iter().partition(|path| is_rdb(path));
             if !files.is_empty() {
-                check_has_no_other_keys(&others)?;
+                // The log beside a base file has a check of its own.
+                let has_base = files.iter().any(|it| has_ending(it, ".base.rdb"));
+                others.retain(|it| {
+                    !(is_compressed(&it) || (has_base && has_ending(it, ".incr.aof")))
+                });
+                check_has_no_other_keys(others)?;
                 check_export_is_whole(&files)?;
             }
             files
@@ -51,13 +56,16 @@ pub fn find(url: &StoreUrl) -> anyhow::Result<Vec<PathBuf>> {
 }
 
 /// Redis itself would load an append-only file, and pass over the RDB file beside it, which is usually older.
-fn check_has_no_other_keys(others: &[PathBuf]) -> anyhow::Result<()> {
-    // A folder such as `lost+found` may be closed to this user.
-    let within = others.iter().filter(|it| it.is_dir()).flat_map(|it| list(it).unwrap_or_default());
-    // The log beside a base file has a check of its own.
-    let mut all = others.iter().filter(|it| !has_ending(it, ".incr.aof")).cloned().chain(within);
-    if let Some(other) = all.find(|it| has_ending(it, ".aof") || has_ending(it, ".rdb")) {
-        bail!(
+fn check_has_no_other_keys(others: Vec<PathBuf>) -> anyhow::Result<()> {
+    let mut unseen = others;
+    while let Some(other) = unseen.pop() {
+        // A folder such as `lost+found` may be closed to this user.
+        if other.symlink_metadata().is_ok_and(|it| it.is_dir()) {
+            unseen.extend(list(&other).unwrap_or_default());
+        }
+        let mut endings = [".aof", ".rdb"].iter().chain(&COMPRESSED_ENDINGS);
+        ensure!(
+            !endings.any(|ending| has_ending(&other, ending)),
             "{} would be left out, though it may have other or later keys. Name one file, or a directory \
              with only the RDB files that you mean. `redis-cli --rdb` saves a server's latest keys",
             other.display()
@@ -130,7 +138,7 @@ mod tests {
     /// How many files are found at `name`, in a directory that has `files` with these contents.
     fn find_among(files: &[(&str, &str)], name: &str) -> Result<usize, String> {
         let folder = tempfile::tempdir().unwrap();
-        fs::create_dir(folder.path().join("inner")).unwrap();
+        fs::create_dir_all(folder.path().join("inner/most")).unwrap();
         files.iter().for_each(|(name, text)| fs::write(folder.path().join(name), text).unwrap());
         let found = find(&StoreUrl::Directory(folder.path().join(name)));
         found.map(|paths| paths.len()).map_err(|error| error.to_string())
@@ -148,7 +156,14 @@ mod tests {
 
     #[test]
     fn a_directory_with_keys_in_other_files_is_refused_unless_one_file_is_named() {
-        for other in ["appendonly.aof", "inner/appendonly.aof.1.incr.aof", "inner/dump.rdb"] {
+        for other in [
+            "appendonly.aof",
+            "inner/appendonly.aof.1.incr.aof",
+            "inner/dump.rdb",
+            "inner/dump.rdb.gz",
+            "inner/most/dump.rdb",
+            "a.incr.aof",
+        ] {
             let files = [("dump.rdb", ""), (other, "*1")];
             assert!(find_among(&files, "").unwrap_err().contains(other));
             assert_eq!(find_among(&files, "dump.rdb"), Ok(1));

@@ -222,6 +222,7 @@ impl ClusterSettings {
             unverified_stripes: BTreeSet::new(),
             rebuilds_lost_racks: false,
             idle_retentions_s: None,
+            shelved_restore: None,
             reshape: None,
             cluster_version: CONVERTED.newest,
             compression: self.compression,
@@ -256,6 +257,7 @@ impl RestoreJob {
             orphaned: self.orphaned,
             suspended: self.suspended,
             obstacle: None,
+            was_tried: false,
         }
     }
 }

@@ -27,8 +27,15 @@ pub(crate) fn begin_restore(
             RestoreScope::EverythingAfterTrial
         }
         // A trial that fails opens every lane, which it may not do to one that is half written.
-        (RestoreScope::EverythingAfterTrial, Some(job)) if job.is_loading() => {
+        (RestoreScope::EverythingAfterTrial, Some(job))
+            if job.is_loading() && job.is_of_all_lanes =>
+        {
             RestoreScope::Everything
+        }
+        (RestoreScope::EverythingAfterTrial, Some(job)) if job.is_loading() => {
+            let reason = "a restore of some slots is unfinished, so this one cannot be tried first. End that \
+                one with `stripewell restore --cancel`, or add --skip-trial";
+            return Err(reason.to_owned().into());
         }
         _ => scope,
     };
@@ -140,7 +147,11 @@ fn begin_on_every_lane(
 ) {
     let lanes = lanes_in_scope(&builder.map, RestoreScope::Everything);
     let job = RestoreJob::new(id, builder.version(), source, lanes);
-    builder.map.settings.restore = Some(RestoreJob { phase, is_of_all_lanes: true, ..job });
+    let settings = &mut builder.map.settings;
+    let former = settings.restore.replace(RestoreJob { phase, is_of_all_lanes: true, ..job });
+    let finished = former.filter(|it| it.phase == RestorePhase::Loading);
+    settings.shelved_restore =
+        settings.shelved_restore.take().or(finished).filter(|_| phase == RestorePhase::Trying);
 }
 
 /// Begins a restore that overwrites `lanes`, and those that an unfinished one has left closed. A job
@@ -153,6 +164,7 @@ pub(crate) fn begin_loading(
 ) {
     let mut job = RestoreJob::new(id, builder.version(), source, lanes.into_iter().collect());
     job.is_of_all_lanes = scope == RestoreScope::Everything;
+    builder.map.settings.shelved_restore.take_if(|_| job.source.is_some());
     let is_continued = |it: &RestoreJob| it.is_loading() || scope == RestoreScope::GivenUp;
     if let Some(former) = builder.map.settings.restore.take().filter(is_continued) {
         let to_load = match job.source {
@@ -177,9 +189,12 @@ fn forget_outcomes(job: &mut RestoreJob, lanes: &LaneSet) {
 /// Records that the loss of some lanes has been accepted, which undoes their restore.
 pub(crate) fn note_given_up(builder: &mut MapBuilder, slots: &[SlotRange]) {
     let lanes = slots.iter().map(|it| it.lane).collect();
-    let Some(job) = &mut builder.map.settings.restore else { return };
-    let undone = job.restored.intersection(&lanes);
-    (job.restored, job.given_up) = (job.restored.difference(&undone), job.given_up.union(&undone));
+    let settings = &mut builder.map.settings;
+    for job in settings.restore.iter_mut().chain(&mut settings.shelved_restore) {
+        let undone = job.restored.intersection(&lanes);
+        job.restored = job.restored.difference(&undone);
+        job.given_up = job.given_up.union(&undone);
+    }
 }
 
 /// Counts the closed lanes whose owners in `before` have failed, and have heirs in this version.
@@ -233,7 +248,10 @@ pub(crate) fn advance_restore(builder: &mut MapBuilder, input: &PlanInput) {
         }
         RestorePhase::Trying => match restore_trial::judge(&job, &reports, &builder.map, input) {
             Verdict::Pending => {}
-            Verdict::CanFinish => job.phase = RestorePhase::Loading,
+            Verdict::CanFinish => {
+                job.phase = RestorePhase::Loading;
+                job.was_tried = true;
+            }
             Verdict::Obstacle(reason) => {
                 job.phase = RestorePhase::Impossible;
                 job.closed = LaneSet::default();
@@ -261,11 +279,14 @@ pub(crate) fn advance_restore(builder: &mut MapBuilder, input: &PlanInput) {
         job.closed = job.closed.difference(&unwritable);
         job.cancelled = job.cancelled.union(&unwritable);
     }
+    let settings = &mut builder.map.settings;
+    settings.shelved_restore.take_if(|_| job.was_tried);
     // A reshape gives these lanes other slots.
-    if job.is_complete() && builder.map.settings.reshape.is_some() {
-        job.restored = LaneSet::default();
+    for job in [settings.restore.insert(job)].into_iter().chain(&mut settings.shelved_restore) {
+        if job.is_complete() && settings.reshape.is_some() {
+            job.restored = LaneSet::default();
+        }
     }
-    builder.map.settings.restore = Some(job);
 }
 
 fn has_same_keys(one: &RestoreJob, other: &RestoreJob) -> bool {

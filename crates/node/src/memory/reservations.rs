@@ -8,11 +8,16 @@ use crate::memory::limits::GrowthLimits;
 /// A restore may go beyond the limits by one part in this many. A lane that is built anew can be a little
 /// longer than it was, and a backup must fit into the cluster that made it, however full that was.
 const RESTORE_ALLOWANCE_DIVISOR: u64 = 16;
+/// A trial can only estimate what lanes will reserve. So it leaves one part in this many of the node's room free,
+/// and the restore that follows it is held to nothing but that room.
+const TRIAL_SLACK_DIVISOR: u64 = 32;
 
 pub struct MemoryReservations {
     limits: GrowthLimits,
     /// The lanes that are being restored, with their parities, and the limits for those.
     restoring: (LaneSet, GrowthLimits),
+    /// Whether a trial has found that those lanes will fit.
+    was_restore_tried: bool,
     /// See [`ClusterMap::unlimited_targets`]. They are in order.
     unlimited: Vec<StripeId>,
     /// An upper bound on what all lanes have reserved. It is made exact at each tick and each map.
@@ -36,6 +41,7 @@ impl MemoryReservations {
         Self {
             limits: GrowthLimits::UNBOUNDED,
             restoring: (LaneSet::default(), GrowthLimits::UNBOUNDED),
+            was_restore_tried: false,
             unlimited: Vec::new(),
             total_bytes: 0,
             first_parities: Vec::new(),
@@ -88,6 +94,7 @@ impl MemoryReservations {
             parity_bytes: raise(self.limits.parity_bytes),
         };
         self.restoring = (closed.flat_map(with_parities).collect(), limits);
+        self.was_restore_tried = map.settings.restore.as_ref().is_some_and(|job| job.was_tried);
     }
 
     pub fn restore_limits(&self) -> GrowthLimits {
@@ -97,8 +104,9 @@ impl MemoryReservations {
     /// How long the lanes could be if all of them were restored.
     pub fn restore_room(&self) -> RestoreRoom {
         let GrowthLimits { total_bytes, lane_bytes, parity_bytes } = self.restore_limits();
-        let total_bytes =
-            total_bytes.min(self.file_limit_bytes).saturating_sub(self.file_overhead_bytes);
+        let most_bytes =
+            self.file_limit_bytes.min(self.room_bytes - self.room_bytes / TRIAL_SLACK_DIVISOR);
+        let total_bytes = total_bytes.min(most_bytes).saturating_sub(self.file_overhead_bytes);
         RestoreRoom { total_bytes, parity_bytes, lane_bytes }
     }
 
@@ -132,8 +140,10 @@ impl MemoryReservations {
     /// Raises the reservation of a lane from `held` bytes towards `wanted`, as far as
     /// the limits allow. Returns the new reservation.
     pub fn reserve(&mut self, lane: LaneId, held: u32, wanted: u32) -> u32 {
-        if self.is_unlimited(lane) {
-            let wanted = self.limits.lane_bytes.min(wanted.into()).saturating_sub(held.into());
+        let was_tried = self.was_restore_tried && self.restoring.0.contains(lane);
+        if was_tried || self.is_unlimited(lane) {
+            let lane_bytes = if was_tried { u64::MAX } else { self.limits.lane_bytes };
+            let wanted = lane_bytes.min(wanted.into()).saturating_sub(held.into());
             let granted = self.room_bytes.saturating_sub(self.total_bytes).min(wanted);
             self.add(lane, granted);
             return held + granted as u32;

@@ -1,10 +1,15 @@
 //! A restore that is to replace every key gives up none before it knows that it can finish.
 
+use std::time::SystemTime;
+
 use anyhow::{Result, ensure};
 use redis::cmd;
 use testkit::ClusterPlan;
 
-use super::{expect_all, set_all, spoilt_cluster, while_truncated};
+use super::{
+    expect_all, interrupt, lose_first_lane, run_patiently, set_all, spoilt_cluster, unix_seconds,
+    while_truncated,
+};
 use crate::backup_load::{ask, client_of};
 use crate::backups::{backup_dir, expect_refusal, plan, start};
 use crate::fixture::{await_status, noise};
@@ -65,4 +70,66 @@ fn status_tells_of_a_restore_that_was_refused_after_its_command_had_ended() -> R
     cluster.run(&["restore", "--cancel"])?;
     await_status(&cluster, "the warning to end", |status| !tells(status))?;
     expect_all(&cluster, |_| Some("mistake"))
+}
+
+#[test]
+fn a_refused_restore_leaves_the_record_of_a_finished_one() -> Result<()> {
+    let (_dir, url) = backup_dir();
+    let (cluster, until) = spoilt_cluster(&url)?;
+    let latest = ["restore", "--replace"];
+    interrupt(&cluster, &url, &latest)?;
+    set_all(&cluster, "newer")?;
+    let undo = ["restore", "--until", &until, "--replace"];
+    while_truncated(&url, "/pages/00000-", || expect_refusal(&cluster, &undo, "could not finish"))?;
+    ensure!(run_patiently(&cluster, &latest)?.contains("not repeated"));
+    expect_all(&cluster, |_| Some("newer"))
+}
+
+#[test]
+fn the_trial_is_not_skipped_beside_an_unfinished_restore_of_lost_slots() -> Result<()> {
+    let (_dir, url) = backup_dir();
+    let (mut cluster, until) = spoilt_cluster(&url)?;
+    let lost = lose_first_lane(&mut cluster)?;
+    while_truncated(&url, "/pages/00000-", || {
+        cluster.run(&["restore", "--lost", "--dry-run"])?;
+        expect_refusal(&cluster, &["restore", "--lost"], "is truncated")?;
+        expect_refusal(
+            &cluster,
+            &["restore", "--until", &until, "--replace"],
+            "cannot be tried first",
+        )?;
+        cluster.run(&["restore", "--cancel"])
+    })?;
+    let is_in_first_lane = |slot| slot <= lost[0].last.0;
+    expect_all(&cluster, |slot| (!is_in_first_lane(slot)).then_some("mistake"))
+}
+
+/// The search ends with the largest backup that the trial lets through, to within a hundredth.
+#[test]
+fn a_backup_that_only_just_passes_its_trial_is_restored() -> Result<()> {
+    let (_dir, url) = backup_dir();
+    let source = start(plan(3, (2, 1), &["--backup", &url]));
+    let (mut client, mut moments) = (client_of(&source), Vec::new());
+    source.run(&["backup"])?;
+    for number in 0..18_000 {
+        let key = number.to_string();
+        ask::<()>(&mut client, &key, cmd("SET").arg(&key).arg(noise(number, 4000)))?;
+        moments.extend((number % 100 == 0).then(|| unix_seconds(SystemTime::now())));
+    }
+    source.run(&["backup", "--stall-timeout", "120"])?;
+    drop(source);
+
+    let node_flags = vec!["--memory".into(), "64MiB".into()];
+    let small =
+        start(ClusterPlan { node_flags, controller_flags: Vec::new(), ..plan(4, (2, 1), &[]) });
+    let restored = moments.partition_point(|until| {
+        let outcome = small.run(&["restore", "--from", &url, "--until", until, "--replace"]);
+        outcome
+            .inspect_err(|error| {
+                assert!(format!("{error:#}").contains("nothing was changed"), "{error:#}")
+            })
+            .is_ok()
+    });
+    ensure!((1..moments.len()).contains(&restored), "{restored} of the moments fit");
+    Ok(())
 }
