@@ -8,6 +8,6 @@ A backup that was up to 4% too large passed [the trial](1180-a-restore-is-tried-
 
 **Cause.** The trial added up lengths, and the restore was then held to the same limits in reservations, which have headroom and whole pages.
 
-**Fix.** A better estimate would only narrow the window, and a margin would refuse a full cluster its own backup. So the limits are applied once, by the trial. The restore that follows is held only to each node's whole room, of which the trial leaves a thirty-second free.
+**Fix.** A better estimate would only narrow the window, and a margin would refuse a full cluster its own backup. So the limits are applied once, by the trial. The restore that follows is held only to each node's whole room, of which the trial leaves free a thirty-second, and four pages for each lane.
 
 **Test.** `a_backup_that_only_just_passes_its_trial_is_restored`.

@@ -41,6 +41,8 @@ const STEPS_OF_GROWTH: usize = 8;
 const INTERVALS_PER_RETRY: u32 = 5;
 /// A lane waits this long for memory, since others give back what they have claimed beyond their needs.
 const MEMORY_TIMEOUT: Duration = Duration::from_secs(2);
+/// A short lane reserves fewer pages than this beyond its length.
+const HEADROOM_PAGES: u64 = 4;
 /// The most errors of each kind that a node reports.
 const MAX_REPORTED_ERRORS: usize = 256;
 
@@ -377,6 +379,7 @@ impl RestoreScheduler {
             }
         }
         errors.truncate(MAX_REPORTED_ERRORS);
+        let lane_headroom_bytes = HEADROOM_PAGES * u64::from(table.limits().geometry.page_bytes);
         let Self { job, loaded_bytes, loaded_keys, .. } = *self;
         RestoreStats {
             job,
@@ -387,7 +390,9 @@ impl RestoreScheduler {
             loaded_keys,
             errors,
             skipped: self.skipped.clone(),
-            room: table.reservations().restore_room(),
+            room: table
+                .reservations()
+                .restore_room(table.iter().count() as u64 * lane_headroom_bytes),
         }
     }
 }

@@ -101,11 +101,11 @@ impl MemoryReservations {
         self.restoring.1
     }
 
-    /// How long the lanes could be if all of them were restored.
-    pub fn restore_room(&self) -> RestoreRoom {
+    /// How long the lanes could be if all of them were restored, and reserved `headroom_bytes` beyond that.
+    pub fn restore_room(&self, headroom_bytes: u64) -> RestoreRoom {
         let GrowthLimits { total_bytes, lane_bytes, parity_bytes } = self.restore_limits();
-        let most_bytes =
-            self.file_limit_bytes.min(self.room_bytes - self.room_bytes / TRIAL_SLACK_DIVISOR);
+        let slack_bytes = headroom_bytes + self.room_bytes / TRIAL_SLACK_DIVISOR;
+        let most_bytes = self.file_limit_bytes.min(self.room_bytes.saturating_sub(slack_bytes));
         let total_bytes = total_bytes.min(most_bytes).saturating_sub(self.file_overhead_bytes);
         RestoreRoom { total_bytes, parity_bytes, lane_bytes }
     }
