@@ -27,8 +27,6 @@ const SLOWLY_RESENT_WRITE_LIFETIME_S: u8 = 60;
 pub const MIN_PATIENCE: Duration = Duration::from_millis(200);
 /// One that hangs up sooner has not timed out. It sends its requests again at once, if at all.
 const CANCELLED_WRITE_LIFETIME_S: u8 = 2;
-/// Long requests that redis-py tries again look like further pieces. Its tries last twice as long as this.
-const POSTPONED_SLOT_TIME: Duration = Duration::from_millis(200);
 /// A client may have timed out on a reply that took this long, even though the reply was sent.
 const SLOW_REPLY_TIME: Duration = Duration::from_millis(500);
 /// The reset of such a client follows the reply within this time.
@@ -73,8 +71,6 @@ pub struct AppliedWrites {
     hung_up_at: Option<MonoTime>,
     /// The slots in which a write of the latest piece has been refused as a repeat, in ascending order.
     refused_slots: Vec<HashSlot>,
-    /// When each slot last had a request of this pipeline told to try again.
-    postponed_slots: FxHashMap<HashSlot, MonoTime>,
 }
 
 impl AppliedWrites {
@@ -101,9 +97,6 @@ impl AppliedWrites {
         if begins_piece {
             let may_continue = (self.piece_bytes.max(bytes) >= MIN_LONG_PIECE_BYTES)
                 && (now - self.waiting_since < MAX_PAUSE_BETWEEN_PIECES);
-            if !may_continue {
-                self.postponed_slots = FxHashMap::default();
-            }
             let kept = if may_continue { MAX_ANSWERED_WRITES } else { 0 };
             self.writes.drain(..self.writes.len().saturating_sub(kept));
             self.piece = self.piece.wrapping_add(1);
@@ -138,18 +131,9 @@ impl AppliedWrites {
         self.refused_slots.binary_search(&slot).is_ok()
     }
 
-    /// A request has got `TRYAGAIN`. redis-py sends it again by itself, after the rest of its pipeline.
-    pub fn handle_postponed(&mut self, slot: HashSlot, now: MonoTime) {
-        if self.library() == Some(ResendingLibrary::RedisPy) {
-            self.postponed_slots.insert(slot, now);
-        }
-    }
-
-    /// Whether a request for `slot` would overtake such a request.
-    #[inline]
-    pub fn would_overtake(&self, slot: HashSlot, now: MonoTime) -> bool {
-        !self.postponed_slots.is_empty()
-            && self.postponed_slots.get(&slot).is_some_and(|&at| now - at < POSTPONED_SLOT_TIME)
+    /// Whether the latest piece is so long that more of its pipeline may follow it.
+    pub fn may_continue(&self) -> bool {
+        self.piece_bytes >= MIN_LONG_PIECE_BYTES
     }
 
     /// A request is slow by design: it blocks, is paused, or runs in slices.
@@ -180,12 +164,28 @@ impl AppliedWrites {
             && now - self.waiting_since >= REQUEST_HOLD_TIMEOUT
     }
 
+    /// Whether the client may have timed out just before its last reply arrived, and may only now be hanging up.
+    pub fn follows_slow_reply(&self, now: MonoTime) -> bool {
+        let was_slow = self.piece_bytes <= MAX_TIMED_PIPELINE_BYTES
+            && self.answered_at - self.waiting_since >= SLOW_REPLY_TIME;
+        was_slow && now - self.answered_at < CROSSED_HANGUP_TIME
+    }
+
+    /// How long ago the client has sent the pipeline, if any write of that is remembered.
+    pub fn age(&self, now: MonoTime) -> Option<Duration> {
+        (!self.writes.is_empty()).then(|| now - self.waiting_since)
+    }
+
+    /// Whether `request` is among the remembered writes.
+    pub fn contains(&self, request: Fingerprint) -> bool {
+        self.id_of(request).is_some_and(|id| self.writes.iter().any(|write| write.id == id))
+    }
+
     /// Every request has been answered. Forgets the writes once neither a reset nor a further piece can follow them.
     pub fn expire(&mut self, now: MonoTime) {
         if now - self.answered_at > CROSSED_HANGUP_TIME.max(MAX_PAUSE_BETWEEN_PIECES) {
             self.writes = Vec::new();
             self.refused_slots = Vec::new();
-            self.postponed_slots = FxHashMap::default();
         }
     }
 
@@ -256,9 +256,7 @@ impl AbandonedWrites {
     /// A client has reset its connection, as its kernel does if a reply was left unread. Jedis and some proxies
     /// end every connection so, and therefore this counts only just after a slow reply.
     pub fn handle_reset(&mut self, applied: &mut AppliedWrites, now: MonoTime) {
-        let was_slow = applied.piece_bytes <= MAX_TIMED_PIPELINE_BYTES
-            && applied.answered_at - applied.waiting_since >= SLOW_REPLY_TIME;
-        if was_slow && now - applied.answered_at < CROSSED_HANGUP_TIME {
+        if applied.follows_slow_reply(now) {
             self.take_over(applied);
         }
     }

@@ -7,19 +7,26 @@ use std::io;
 use std::os::fd::AsFd;
 use std::pin::{Pin, pin};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use auth::ClientStream;
 use bytes::{Buf, Bytes, BytesMut};
+use cluster::timeouts::{ACKNOWLEDGE_SLACK, MAX_PROBE_TIME};
+use runtime::client_path::{self, FIRST_LOOK_DELAY};
 use runtime::send_queue::unacknowledged_bytes;
+use runtime::tcp_info::{shortest_round_trip, tcp_info};
+use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, Sleep, sleep, timeout, timeout_at};
 
 use crate::budget::{Account, Holding};
+use crate::client_socket::ClientSocket;
 use crate::hangup::{Hangup, Presence};
 use crate::process::Pauses;
 use crate::resends::ForwardedWrites;
+use crate::watch_reports::ReplyPosition;
 
 const READ_BYTES: usize = 4 << 10;
 /// A shorter reply is copied, so that many go out in one write. No larger buffer is kept once it is empty.
@@ -32,6 +39,8 @@ const READ_AHEAD_BYTES: usize = 256 << 10;
 const MAX_PIPELINE_BYTES: usize = 64 << 20;
 /// How long a client that is still sending gets to read its last replies.
 const LINGER_TIME: Duration = Duration::from_secs(2);
+/// TCP doubles what it sends in each round trip, so a few of them bring a long pipeline.
+const MAX_PROBE_ROUNDS: usize = 8;
 
 pub struct ClientIo {
     stream: Box<dyn ClientStream>,
@@ -42,11 +51,18 @@ pub struct ClientIo {
     output: VecDeque<Bytes>,
     tail: BytesMut,
     output_bytes: usize,
+    /// How many bytes have been written in all, and how many of those have been flushed.
+    written_bytes: u64,
+    flushed_bytes: Rc<Cell<u64>>,
+    shared_socket: Option<Arc<ClientSocket>>,
     needs_flush: bool,
     is_logged_in: bool,
     account: Rc<Account>,
     presence: Rc<Cell<Presence>>,
     hangup: Hangup,
+    /// When to look at the path to the client, and whether that has been done before.
+    next_look: Pin<Box<Sleep>>,
+    has_looked: bool,
     has_input_ended: bool,
     /// Whether the client reads no more. What it has sent still runs, unless it has given up on that.
     is_reset: bool,
@@ -62,7 +78,8 @@ pub enum Reading {
     Ahead,
     /// A request is blocked. An element would be lost if a hangup stayed unseen behind a long pipeline.
     BehindWait,
-    AfterPause,
+    /// The client may have given up on the input, and its hangup would be behind that.
+    InDoubt,
 }
 
 impl ClientIo {
@@ -81,11 +98,16 @@ impl ClientIo {
             output,
             tail,
             output_bytes: 0,
+            written_bytes: 0,
+            flushed_bytes: Rc::default(),
+            shared_socket: None,
             needs_flush: false,
             is_logged_in: false,
             account,
             presence,
             hangup: Hangup::new(Instant::now()),
+            next_look: Box::pin(sleep(FIRST_LOOK_DELAY)),
+            has_looked: false,
             has_input_ended: false,
             is_reset: false,
             pauses,
@@ -123,6 +145,22 @@ impl ClientIo {
 
     pub fn has_output(&self) -> bool {
         self.output_bytes > 0 || self.needs_flush
+    }
+
+    /// There is none if the process is out of files.
+    pub fn shared_socket(&mut self) -> Option<Arc<ClientSocket>> {
+        if self.shared_socket.is_none() {
+            let socket = self.stream.socket().as_fd().try_clone_to_owned().ok()?;
+            self.shared_socket = Some(ClientSocket(socket).into());
+        }
+        self.shared_socket.clone()
+    }
+
+    /// There is none if the replies so far cannot be seen to arrive.
+    pub fn reply_position(&mut self) -> Option<ReplyPosition> {
+        let socket = self.shared_socket().filter(|_| !self.is_reset)?;
+        let end_bytes = self.written_bytes + self.output_bytes as u64;
+        Some(ReplyPosition { socket, flushed_bytes: self.flushed_bytes.clone(), end_bytes })
     }
 
     pub fn push(&mut self, reply: Bytes) {
@@ -178,10 +216,50 @@ impl ClientIo {
             return Err(io::ErrorKind::OutOfMemory.into());
         }
         if let Some(until) = self.hangup.stale_until() {
-            while let Ok(outcome) = timeout_at(until, self.transfer(Reading::AfterPause)).await {
-                outcome?;
-            }
+            self.read_until(until).await?;
             self.hangup.handle_aftermath_end();
+        }
+        Ok(())
+    }
+
+    /// Whether a write must wait for [`Self::probe`].
+    #[inline]
+    pub fn is_suspect(&self) -> bool {
+        self.hangup.is_suspect()
+    }
+
+    /// Has the input acknowledged at once, and waits for a hangup that the client's kernel may have kept back.
+    pub async fn probe(&mut self) -> io::Result<()> {
+        let round_trip = shortest_round_trip(&tcp_info(self.stream.socket())?);
+        let ends_at = Instant::now() + MAX_PROBE_TIME;
+        for _ in 0..MAX_PROBE_ROUNDS {
+            SockRef::from(self.stream.socket()).set_tcp_quickack(true)?;
+            let until = ends_at.min(Instant::now() + 2 * round_trip + ACKNOWLEDGE_SLACK);
+            let input_bytes = self.input.len();
+            self.read_until(until).await?;
+            // A hangup would be behind any further input.
+            if self.has_hung_up() || self.input.len() == input_bytes {
+                break;
+            }
+        }
+        self.hangup.handle_probe_end();
+        Ok(())
+    }
+
+    async fn read_until(&mut self, until: Instant) -> io::Result<()> {
+        while let Ok(outcome) = timeout_at(until, self.transfer(Reading::InDoubt)).await {
+            outcome?;
+        }
+        Ok(())
+    }
+
+    fn watch_path(&mut self, context: &mut Context<'_>) -> io::Result<()> {
+        while self.next_look.as_mut().poll(context).is_ready() {
+            let is_first = !std::mem::replace(&mut self.has_looked, true);
+            let report = client_path::look(self.stream.socket().as_fd(), is_first)?;
+            let now = Instant::now();
+            self.hangup.handle_broken_path(now + report.suspect_for.unwrap_or_default());
+            self.next_look.as_mut().reset(now + report.next_look_in);
         }
         Ok(())
     }
@@ -205,6 +283,7 @@ impl ClientIo {
         context: &mut Context<'_>,
         reading: Reading,
     ) -> Poll<io::Result<()>> {
+        self.watch_path(context)?;
         let has_written = self.poll_write(context).or_else(|error| self.handle_reset(error))?;
         let has_read = self.poll_read(context, reading).or_else(|error| {
             self.has_input_ended = true;
@@ -272,10 +351,12 @@ impl ClientIo {
             }
             self.output.pop_front_if(|first| first.is_empty());
             self.output_bytes -= count;
+            self.written_bytes += count as u64;
             self.needs_flush = true;
             has_written = true;
         }
         if self.needs_flush && Pin::new(&mut self.stream).poll_flush(context)?.is_ready() {
+            self.flushed_bytes.set(self.written_bytes);
             self.needs_flush = false;
             has_written = true;
         }
@@ -288,7 +369,7 @@ impl ClientIo {
             _ if !self.is_logged_in => READ_BYTES,
             // The client's account bounds this.
             Reading::BehindWait => usize::MAX,
-            Reading::AfterPause => MAX_PIPELINE_BYTES,
+            Reading::InDoubt => MAX_PIPELINE_BYTES,
             Reading::Ahead if self.input.len() >= READ_AHEAD_BYTES && self.must_read_on() => {
                 MAX_PIPELINE_BYTES
             }
@@ -308,7 +389,11 @@ impl ClientIo {
         } else {
             self.forwarded.handle_input(count);
             let now = Instant::now();
-            self.hangup.handle_input(now, self.pauses.aftermath(now));
+            self.hangup.handle_input(
+                now,
+                self.pauses.aftermath(now),
+                self.forwarded.reads_every_reply(),
+            );
         }
         Ok(true)
     }
