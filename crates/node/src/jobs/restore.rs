@@ -379,7 +379,7 @@ impl RestoreScheduler {
             }
         }
         errors.truncate(MAX_REPORTED_ERRORS);
-        let lane_headroom_bytes = HEADROOM_PAGES * u64::from(table.limits().geometry.page_bytes);
+        let lane_headroom_bytes = HEADROOM_PAGES << table.limits().geometry.page_shift;
         let Self { job, loaded_bytes, loaded_keys, .. } = *self;
         RestoreStats {
             job,
