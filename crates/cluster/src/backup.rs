@@ -295,6 +295,9 @@ pub struct RestoreStats {
     pub errors: Vec<String>,
     /// Why some slots have been left empty.
     pub skipped: Vec<String>,
+    /// The first of the keys that were damaged in the backup, and have been repaired.
+    #[serde(default, with = "wire::AddedField::<3>")]
+    pub repaired_keys: Vec<Vec<u8>>,
     /// How far the restore may fill this node.
     #[serde(default, with = "wire::AddedField::<3>")]
     pub room: RestoreRoom,
