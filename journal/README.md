@@ -520,6 +520,7 @@ What was decided.
 - [1171 A reload took up a certificate that everyone refuses](1171-a-reload-took-up-a-certificate-that-everyone-refuses.md). A process now keeps its certificate if the new one fails the check that its peers will make.
 - [1187 One bad file of credentials spoilt the others](1187-one-bad-file-of-credentials-spoilt-the-others.md). Two fixes of reloading had made a bad certificate replace a good one for etcd, and a refused certificate freeze the users.
 - [1254 No rewrite of a configuration with secrets](1254-no-rewrite-of-a-configuration-with-secrets.md). `cut-over` put the source's password into a file that everybody could read, so it now refuses such a rewrite unless the operator allows it.
+- [1282 The operator's user stayed in the file](1282-the-operators-user-stayed-in-the-file.md). A command that has taken the fence out of a server's file saves once more, after it has deleted its own user.
 - [1311 A connection kept its former user's rights](1311-a-connection-kept-its-former-users-rights.md). A new login is carried to the subscriber's link, and breaks the watch.
 - [1322 A gateway opened a user with no password to the network](1322-a-gateway-opened-a-user-with-no-password-to-the-network.md). An exposed gateway asks a node whether each login's user takes any password.
 - [1323 Anyone could log in as the import's user](1323-anyone-could-log-in-as-the-imports-user.md). With no secret, that user exists only on loopback.
@@ -600,6 +601,7 @@ What was decided.
 - [1193 A refused restore erased the record of a finished one](1193-a-refused-restore-erased-the-record-of-a-finished-one.md). A restore that its trial refused had taken the place of a finished job, whose command then repeated it over later writes.
 - [1202 Sets that were saved out of order](1202-sets-that-were-saved-out-of-order.md). A collection that release 0.2.0 saved with members twice is found by an audit, refused by name, reported by `backup verify`, and repaired by a restore.
 - [1219 A repair keeps what clients read](1219-a-repair-keeps-what-clients-read.md). Of a member's two entries in a damaged collection, a restore keeps the one that a search finds.
+- [1221 A restore names what it repairs](1221-a-restore-names-what-it-repairs.md). `restore` and `export` print the name of each damaged collection that they repair.
 - [1250 No server of a source is believed alone](1250-no-server-of-a-source-is-believed-alone.md). Both switches ran against a master that Sentinel had replaced, so they now ask every server that the map remembers, and refuse unless all agree.
 - [1251 A saved fence and the append-only file](1251-a-saved-fence-and-the-append-only-file.md). A fenced source dropped the transactions of its append-only file at a restart, so the file is now rewritten before the fence is saved.
 - [1252 `go-back` checks as much when it is run again](1252-go-back-checks-as-much-when-it-is-run-again.md). A second `go-back` opened a source that had crashed since the comparison, so the map now records which masters were compared.
@@ -637,6 +639,7 @@ What was decided.
 - [1203 A list counts its elements](1203-a-list-counts-its-elements.md). A packed list's length is counted from its elements, and no longer worked out from a statistic that a far expiry drops.
 - [1210 Far expiries of fields are capped for Redis](1210-far-expiries-of-fields-are-capped-for-redis.md). A field that expires after the year 10889 is given to Redis with the latest time that Redis takes.
 - [1215 The version of a stream's payload](1215-the-version-of-a-streams-payload.md). `DUMP` of a stream still takes the oldest version that loses nothing, and the reference now says which that is.
+- [1220 A suspect lane is checked before use](1220-a-suspect-lane-is-checked-before-use.md). A lane's header shows whether an earlier release has made a large collection in it, and no collection of such a lane is used or freed until it has been checked.
 - [1269 The way back asks for the layout of streams](1269-the-way-back-asks-for-the-layout-of-streams.md). A stream with a value of 16,378 bytes crashed a Redis 8 source on the way back, so the sender now has the master show its own layout.
 - [1408 The last map of the first release had no vote](1408-the-last-map-of-the-first-release.md). A map of 0.1.0 gets no successor while more than m whole places of some stripe are missing.
 
@@ -690,6 +693,11 @@ What was decided.
 - [1181 A node's address for its controller led to another cluster](1181-a-nodes-address-for-its-controller-led-to-another-cluster.md). `flush --at NODE` through a tunnel flushed the cluster on the operator's own machine, because both had a controller at `127.0.0.1:6999`.
 - [1185 Confirmations were inherited and variables were ignored](1185-confirmations-were-inherited-and-variables-were-ignored.md). Three rules of the reference on the sources of settings did not hold.
 - [1189 A scrub forgot the damage of a node that restarted](1189-a-scrub-forgot-the-damage-of-a-node-that-restarted.md). `scrub` said that every page was sound after it had repaired one, if that node restarted before the end.
+- [1278 A failed cut-over held its clients](1278-a-failed-cut-over-held-its-clients.md). A cut-over that fails changes the map while it opens the source, and not afterwards.
+- [1279 The way back replaces only what it has seen](1279-the-way-back-replaces-only-what-it-has-seen.md). A key of the source is replaced only if it is as it was before the node looked for stray writes.
+- [1280 A reset of the statistics leaves a trace](1280-a-reset-of-the-statistics-leaves-a-trace.md). The move runs a command that no application uses, and trusts a server's counts only while they include that call.
+- [1281 Going back after the finish closes the cluster](1281-going-back-after-the-finish-closes-the-cluster.md). `go-back --from` closes a running cluster whose fence it is about to lower, and that cluster keeps its keys.
+- [1283 An import broke Valkey's resharding](1283-an-import-broke-valkeys-resharding.md). An import passes over `CLUSTER SETSLOT`, and both switches refuse while a slot of the source is half moved.
 - [1450 No lanes are given up unlisted](1450-no-lanes-are-given-up-unlisted.md). If its controller knows of no list, `accept-loss --yes` or `restore --lost` now shows one and changes nothing.
 - [1455 Silence in a standstill is only a doubt](1455-silence-in-a-standstill-is-only-a-doubt.md). A controller with no quorum now lists a silent owner's slots as doubtful, and not as refused, if enough holders for a lease are silent with it. *Open.*
 
