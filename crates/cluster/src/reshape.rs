@@ -24,8 +24,9 @@ use crate::{
 const SIZE_TOLERANCE: f64 = 1.5;
 /// A batch stays closed for at most this long, which is less than a node holds a request.
 const CLOSED_TIMEOUT: Duration = Duration::from_secs(1);
-/// From this many setbacks in a row, each doubles that time. A huge key that keeps being replaced needs longer.
-const SETBACKS_BEFORE_PATIENCE: u32 = 3;
+/// From this many overdue closures since the last switch, each doubles that time.
+/// A huge key that keeps being replaced needs longer.
+const CLOSURES_BEFORE_PATIENCE: u32 = 3;
 const MAX_DOUBLINGS: u32 = 6;
 
 /// The reshape that is under way. Its code is [`ClusterMap::code`].
@@ -45,6 +46,9 @@ pub struct ReshapeJob {
     /// turns nothing back, since it would then leave the nodes beyond those limits.
     #[serde(with = "wire::AddedField::<3>")]
     pub passes_limits: bool,
+    /// How many of the setbacks had another cause than a batch that stayed closed for too long.
+    #[serde(with = "wire::AddedField::<3>")]
+    pub failures: u32,
 }
 
 /// Names a batch, and is never used for another.
@@ -98,7 +102,9 @@ pub enum CopyState {
 impl ReshapeJob {
     /// How long a batch may stay closed before it is cancelled.
     pub fn closed_timeout(&self) -> Duration {
-        let doublings = self.setbacks.saturating_sub(SETBACKS_BEFORE_PATIENCE).min(MAX_DOUBLINGS);
+        let overdue_closures = self.setbacks.saturating_sub(self.failures);
+        let doublings =
+            overdue_closures.saturating_sub(CLOSURES_BEFORE_PATIENCE).min(MAX_DOUBLINGS);
         CLOSED_TIMEOUT * (1 << doublings)
     }
 }

@@ -1,6 +1,60 @@
 //! The log of which keys have changed, in a lane that is being copied.
 
+use std::ops::Range;
+
 use crate::memory::{KeyChange, TxnMemory};
+
+/// The changes of a lane's transactions, in order.
+#[derive(Clone, Debug, Default)]
+pub struct ChangeLog {
+    committed: Vec<KeyChange>,
+    uncommitted: Vec<KeyChange>,
+}
+
+impl ChangeLog {
+    /// Where the present transaction lists its changes.
+    pub fn uncommitted(&mut self) -> &mut Vec<KeyChange> {
+        &mut self.uncommitted
+    }
+
+    /// Keeps the present transaction's entries.
+    pub fn commit(&mut self) {
+        self.committed.append(&mut self.uncommitted);
+    }
+
+    /// Drops the entries of a transaction that has not committed.
+    pub fn roll_back(&mut self) {
+        self.uncommitted.clear();
+    }
+
+    /// Takes the entries of the transactions that have committed.
+    pub fn take(&mut self) -> Vec<KeyChange> {
+        std::mem::take(&mut self.committed)
+    }
+}
+
+/// What an edit has done to a list or a stream. Any edit may also have changed its state and its expiry.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SequenceChange {
+    /// Nothing else has changed.
+    State,
+    /// One after another, the elements with these ranks were replaced by so many others.
+    Splices(Vec<(Range<usize>, usize)>),
+    /// These keys of the side table may have changed.
+    SideKeys(Vec<Vec<u8>>),
+}
+
+impl SequenceChange {
+    /// A copy that differs in more places than this begins again, since each edit takes time for each place.
+    pub(crate) const MAX_PLACES: usize = 2048;
+
+    pub(crate) fn splices(
+        splices: impl IntoIterator<Item = (Range<usize>, usize)>,
+    ) -> Option<Self> {
+        let splices = Vec::from_iter(splices.into_iter().take(Self::MAX_PLACES + 1));
+        (splices.len() <= Self::MAX_PLACES).then_some(Self::Splices(splices))
+    }
+}
 
 /// A change to some members of a large collection that is about to be made.
 ///

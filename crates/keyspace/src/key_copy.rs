@@ -1,7 +1,7 @@
 //! Keeping a copy of a lane's keys in other lanes, while clients go on changing them.
 //!
 //! The source logs only *which* keys and members change. A [`KeyCopy`] carries their state at the moment
-//! that it is read. So a key that changes often is sent once, and a change that was rolled back does no harm.
+//! that it is read. So a key that changes often is sent once. `sequence_copy` does the same for lists and streams.
 
 use serde::{Deserialize, Serialize};
 
@@ -9,6 +9,7 @@ use crate::collection::MemberUpdate;
 use crate::memory::TxnAbort;
 use crate::meter::{Unmetered, ValueError};
 use crate::operations::Keyspace;
+use crate::sequence_copy::{SequenceLag, SequencePatch, SequenceProgress};
 use crate::value::{Value, ValuePiece};
 use crate::watch_marks::{MarkSet, WatchMarks};
 
@@ -42,6 +43,9 @@ enum CopyStep {
         bits: u64,
         expires_at_s: u32,
     },
+    /// Part of a list or a stream, or of what has changed in it.
+    #[serde(with = "wire::AddedVariant::<3>")]
+    Sequence(Box<SequencePatch>),
 }
 
 impl KeyCopy {
@@ -51,6 +55,7 @@ impl KeyCopy {
         let value_bytes = |value: &Value| value.raw_bytes() + ITEM_BYTES * value.member_count();
         let step_bytes = match &self.step {
             CopyStep::Remove | CopyStep::LostWatches { .. } => 0,
+            CopyStep::Sequence(patch) => patch.items().map(|it| ITEM_BYTES + it.len()).sum(),
             CopyStep::Piece { value, .. } => value_bytes(value),
             CopyStep::Members { present, absent, .. } => {
                 value_bytes(present) + absent.iter().map(|it| ITEM_BYTES + it.len()).sum::<usize>()
@@ -125,6 +130,24 @@ impl Keyspace<'_> {
         Ok(Some((KeyCopy { key: key.to_vec(), step }, count)))
     }
 
+    /// Copies some of what the `lag` of a list or a stream names, or its beginning if there is no lag. Returns `None`
+    /// if the key holds no sequence, or not that of the lag.
+    pub fn copy_sequence(
+        &mut self,
+        key: &[u8],
+        lag: Option<&SequenceLag>,
+    ) -> Result<Option<(KeyCopy, SequenceProgress)>, ValueError> {
+        let found = self.find_record(key.into())?.map(|record| record.meta);
+        let Some(meta) = found.filter(|it| it.kind.value_kind().is_sequence()) else {
+            return Ok(None);
+        };
+        let original = self.sequence(key.into(), meta.kind.value_kind(), &Unmetered)?;
+        let read = SequenceLag::read_patch(lag, &original, meta.expires_at_ms)?;
+        Ok(read.map(|(patch, progress)| {
+            (KeyCopy { key: key.to_vec(), step: CopyStep::Sequence(patch.into()) }, progress)
+        }))
+    }
+
     /// Copies the marks of watches, unless all have expired.
     pub fn copy_watch_marks(&mut self) -> Result<Option<KeyCopy>, ValueError> {
         let (bits, expires_at_s) = self.watch_marks()?.all_at(self.now_ms).into_parts();
@@ -138,6 +161,7 @@ impl Keyspace<'_> {
         assert_eq!(self.now_ms, 0, "a copy expires nothing by its own clock");
         let (key, keys_before) = (&copy.key[..], self.open()?.heap.header.keys);
         match &copy.step {
+            CopyStep::Sequence(patch) => patch.apply(self, key)?,
             CopyStep::Remove => _ = self.remove(key)?,
             CopyStep::LostWatches { bits, expires_at_s } => {
                 let stored = self.watch_marks()?;

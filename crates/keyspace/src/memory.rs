@@ -1,6 +1,7 @@
 //! The interface to the transactional memory that a keyspace is stored in.
 
 use crate::free_map::FreeMap;
+use crate::key_change::SequenceChange;
 
 /// Why a transaction cannot go on. Pass it up with `?`, and the memory's owner will roll back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -93,6 +94,9 @@ pub enum KeyChange {
     /// This key holds a large collection. Its expiry and the members with these names may have changed, and
     /// fields may have expired.
     Members(Vec<u8>, Vec<Vec<u8>>),
+    /// This key held a large list or stream, which has been edited so. Unlike the others, such an entry is right
+    /// only if its transaction commits.
+    Sequence(Vec<u8>, SequenceChange),
     /// Every key may have been removed.
     All,
 }
@@ -147,7 +151,8 @@ pub trait TxnMemory {
     /// wait for.
     fn record_access(&mut self, access: KeyAccess);
 
-    /// Where to list the keys that change, while the lane is being copied. Entries need not be rolled back.
+    /// Where to list the keys that change, while the lane is being copied. Entries must be rolled back with
+    /// their transaction, as a [`ChangeLog`](crate::ChangeLog) does.
     fn change_log(&mut self) -> Option<&mut Vec<KeyChange>> {
         None
     }

@@ -1,7 +1,8 @@
 //! A [`TxnMemory`] without erasure coding, for tests and for requests that have no keys.
 
 use crate::free_map::FreeMap;
-use crate::memory::{KeyAccess, TransactionSize, TxnAbort, TxnMemory};
+use crate::key_change::ChangeLog;
+use crate::memory::{KeyAccess, KeyChange, TransactionSize, TxnAbort, TxnMemory};
 
 const PAGE_BYTES: u32 = 1024;
 
@@ -15,6 +16,8 @@ pub struct PlainMemory {
     pub limit: Option<u32>,
     /// Whether growth beyond the limit is left pending, as when a claim has yet to be answered.
     pub is_room_pending: bool,
+    /// The keys that change are listed here, if it is set.
+    pub changes: Option<ChangeLog>,
     bytes: Vec<u8>,
     greatest_length: u32,
     free_map: FreeMap,
@@ -83,6 +86,7 @@ impl PlainMemory {
     /// Keeps the transaction's changes.
     pub fn commit(&mut self) {
         self.free_map.commit();
+        self.changes.iter_mut().for_each(ChangeLog::commit);
         self.undo_log.clear();
         self.former_bytes.clear();
         self.accesses.clear();
@@ -91,6 +95,7 @@ impl PlainMemory {
     /// Undoes the transaction's changes.
     pub fn roll_back(&mut self) {
         self.free_map.roll_back();
+        self.changes.iter_mut().for_each(ChangeLog::roll_back);
         while let Some(undo) = self.undo_log.pop() {
             match undo {
                 MemoryUndo::Resize { length } => self.bytes.resize(length as usize, 0),
@@ -154,6 +159,10 @@ impl TxnMemory for PlainMemory {
 
     fn record_access(&mut self, access: KeyAccess) {
         self.accesses.push(access);
+    }
+
+    fn change_log(&mut self) -> Option<&mut Vec<KeyChange>> {
+        self.changes.as_mut().map(ChangeLog::uncommitted)
     }
 
     fn transaction_size(&self) -> TransactionSize {

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cluster::{ClusterMap, ErasureCode, HashSlot, NodeId, Stripe};
+use cluster::{ClusterMap, CopyState, ErasureCode, HashSlot, NodeId, Stripe};
 use stripewell_controller::{AdminReply, AdminRequest, StripeCount};
 
 use crate::rig::*;
@@ -171,6 +171,19 @@ fn a_reshape_yields_to_congestion_and_still_advances() {
     let has_begun = |it: &TestCluster| it.map().stripes.iter().any(|it| it.code == SIX_TWO);
     let took = jam.last(&mut cluster, ms(20_000), has_begun);
     assert!((ms(4000)..ms(6000)).contains(&took), "{took:?}");
+}
+
+#[test]
+fn only_batches_that_stay_closed_for_too_long_are_given_longer() {
+    for (state, is_longer) in [(CopyState::OutOfRoom, false), (CopyState::CaughtUp, true)] {
+        let mut cluster = form(FOUR_TWO, 10);
+        cluster.nodes.iter_mut().for_each(|node| node.closed_copy_state = state);
+        cluster.admin_request(AdminRequest::Reshape { code: Some(SIX_TWO), stripes: None });
+        cluster.run(ms(20_000));
+        let job = cluster.map().settings.reshape.unwrap();
+        assert!(job.setbacks > 4, "{job:?}");
+        assert_eq!(job.closed_timeout() > ms(1000), is_longer, "{job:?}");
+    }
 }
 
 /// A cluster with no groups forms with each node's lanes side by side, and so no stripe's beside another's.

@@ -12,6 +12,7 @@ use crate::elements::{
 use crate::entry::{MAX_ELEMENT_BYTES, ValueKind};
 use crate::heap::Heap;
 use crate::index::KeyHash;
+use crate::key_change::SequenceChange;
 use crate::large::Anchor;
 use crate::member::Direction;
 use crate::meter::{ValueError, WorkMeter};
@@ -41,7 +42,43 @@ const COPIED_RATIO: usize = 64;
 
 impl<M: WorkMeter> Sequence<'_, '_, M> {
     /// Adds each of `pushed` at `end`, one after another.
-    pub fn push(&mut self, end: End, mut pushed: &[&[u8]]) -> Result<(), M::Error> {
+    pub fn push(&mut self, end: End, pushed: &[&[u8]]) -> Result<(), M::Error> {
+        let rank = if end == End::Front { 0 } else { self.len };
+        let describe = || SequenceChange::splices([(rank..rank, pushed.len())]);
+        self.log_as(describe, |it| it.push_elements(end, pushed))
+    }
+
+    /// Puts `element` in place of those that have these ranks, which are one or none.
+    pub fn splice(&mut self, ranks: Range<usize>, element: &[u8]) -> Result<(), M::Error> {
+        let describe = || SequenceChange::splices([(ranks.clone(), 1)]);
+        self.log_as(describe, |it| it.splice_element(ranks.clone(), element))
+    }
+
+    /// Removes the elements that have these ranks, which must be in ascending order.
+    pub fn remove_each(&mut self, ranks: &[usize]) -> Result<(), M::Error> {
+        let runs = ranks.chunk_by(|rank, next| rank + 1 == *next).rev();
+        let describe = || SequenceChange::splices(runs.map(|it| (it[0]..it[0] + it.len(), 0)));
+        self.log_as(describe, |it| it.remove_scattered(ranks))
+    }
+
+    /// Removes the elements that have these ranks.
+    pub fn remove(&mut self, ranks: Range<usize>) -> Result<(), M::Error> {
+        assert!(ranks.end <= self.len, "the ranks are in the sequence");
+        if ranks.is_empty() {
+            return Ok(());
+        }
+        let describe = || SequenceChange::splices([(ranks.clone(), 0)]);
+        self.log_as(describe, |it| it.remove_range(ranks.clone()))
+    }
+
+    /// Removes all elements but those that have these ranks.
+    pub fn keep(&mut self, ranks: Range<usize>) -> Result<(), M::Error> {
+        let len = self.len;
+        let describe = || SequenceChange::splices([(ranks.end..len, 0), (0..ranks.start, 0)]);
+        self.log_as(describe, |it| it.keep_range(ranks.clone()))
+    }
+
+    fn push_elements(&mut self, end: End, mut pushed: &[&[u8]]) -> Result<(), M::Error> {
         let added_bytes = checked_bytes(pushed)?;
         if pushed.is_empty() {
             return Ok(());
@@ -61,8 +98,7 @@ impl<M: WorkMeter> Sequence<'_, '_, M> {
         })
     }
 
-    /// Puts `element` in place of those that have these ranks, which are one or none.
-    pub fn splice(&mut self, ranks: Range<usize>, element: &[u8]) -> Result<(), M::Error> {
+    fn splice_element(&mut self, ranks: Range<usize>, element: &[u8]) -> Result<(), M::Error> {
         assert!(ranks.len() <= 1 && ranks.end <= self.len, "the ranks are within one leaf");
         let added_bytes = checked_bytes(&[element])?;
         if ranks.start == self.len {
@@ -79,8 +115,7 @@ impl<M: WorkMeter> Sequence<'_, '_, M> {
         self.pack_if_small()
     }
 
-    /// Removes the elements that have these ranks, which must be in ascending order.
-    pub fn remove_each(&mut self, mut ranks: &[usize]) -> Result<(), M::Error> {
+    fn remove_scattered(&mut self, mut ranks: &[usize]) -> Result<(), M::Error> {
         if ranks.len() == self.len {
             return self.remove(0..self.len);
         }
@@ -94,13 +129,8 @@ impl<M: WorkMeter> Sequence<'_, '_, M> {
         self.pack_if_small()
     }
 
-    /// Removes the elements that have these ranks.
-    pub fn remove(&mut self, ranks: Range<usize>) -> Result<(), M::Error> {
-        assert!(ranks.end <= self.len, "the ranks are in the sequence");
+    fn remove_range(&mut self, ranks: Range<usize>) -> Result<(), M::Error> {
         let kept = self.len - ranks.len();
-        if ranks.is_empty() {
-            return Ok(());
-        }
         if kept == 0 && self.kind == ValueKind::List {
             self.space.remove(self.key)?;
             self.anchor = None;
@@ -126,8 +156,7 @@ impl<M: WorkMeter> Sequence<'_, '_, M> {
         self.pack_if_small()
     }
 
-    /// Removes all elements but those that have these ranks.
-    pub fn keep(&mut self, ranks: Range<usize>) -> Result<(), M::Error> {
+    fn keep_range(&mut self, ranks: Range<usize>) -> Result<(), M::Error> {
         if ranks.is_empty() && self.kind == ValueKind::List {
             return self.remove(0..self.len);
         }

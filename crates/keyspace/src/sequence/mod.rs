@@ -11,6 +11,7 @@
 //!
 //! Only a stream has a *state*, whose last byte is its length.
 
+mod change;
 mod edit;
 mod side_table;
 
@@ -117,6 +118,13 @@ impl<'a, M: WorkMeter> Sequence<'a, '_, M> {
 
     pub(crate) fn exists(&self) -> bool {
         self.record.is_some()
+    }
+
+    /// What the trees of a large sequence take.
+    pub(crate) fn tree_bytes(&self) -> usize {
+        let bytes =
+            |it: &Anchor| it.by_name.block_bytes as usize + it.by_weight.block_bytes as usize;
+        self.anchor.as_ref().map_or(0, |(anchor, _)| bytes(anchor))
     }
 
     /// What the work on the sequence is charged to.

@@ -4,9 +4,13 @@ use std::ops::Range;
 
 use super::edit::charge_step;
 use super::{LEAF_NS, Sequence};
+use crate::key_change::SequenceChange;
 use crate::meter::WorkMeter;
 use crate::pairs::Pair;
 use crate::tree::{PlainKeys, Tree, TreeEdits};
+
+/// A removal of more entries than this is not worth reading for the change log, so its stream is copied again.
+const MAX_LOGGED_REMOVALS: usize = 4096;
 
 /// Changes to a side table that have yet to be written. The last change of a key counts.
 #[derive(Default)]
@@ -58,10 +62,15 @@ impl<M: WorkMeter> Sequence<'_, '_, M> {
         Ok(entries)
     }
 
-    pub(crate) fn edit_side(&mut self, SideEdits(mut edits): SideEdits) -> Result<(), M::Error> {
+    pub(crate) fn edit_side(&mut self, SideEdits(edits): SideEdits) -> Result<(), M::Error> {
         if edits.is_empty() {
             return Ok(());
         }
+        let keys = self.logs_edits().then(|| edits.keys().cloned().collect());
+        self.log_as(|| keys.map(SequenceChange::SideKeys), |it| it.write_side(edits))
+    }
+
+    fn write_side(&mut self, mut edits: TreeEdits) -> Result<(), M::Error> {
         if self.anchor.is_none() {
             self.unpack()?;
         }
@@ -75,8 +84,17 @@ impl<M: WorkMeter> Sequence<'_, '_, M> {
         self.pack_if_small()
     }
 
-    /// Removes the entries that have these ranks. Whole leaves are not read.
+    /// Removes the entries that have these ranks. Whole leaves are not read, unless for the change log.
     pub(crate) fn remove_side(&mut self, ranks: Range<usize>) -> Result<(), M::Error> {
+        let mut keys = None;
+        if self.logs_edits() && ranks.len() <= MAX_LOGGED_REMOVALS {
+            keys =
+                Some(self.side_entries(ranks.clone())?.iter().map(|it| it.key.to_vec()).collect());
+        }
+        self.log_as(|| keys.map(SequenceChange::SideKeys), |it| it.remove_side_range(ranks))
+    }
+
+    fn remove_side_range(&mut self, ranks: Range<usize>) -> Result<(), M::Error> {
         let kept = self.side_len() - ranks.len();
         self.edit_trees(|anchor, heap, meter| {
             let tree = &mut anchor.by_weight;

@@ -1,5 +1,6 @@
 //! Lists and streams: against plain vectors, in memory and in the size of their deltas, and as pinned bytes.
 
+mod copies;
 mod costs;
 mod golden;
 mod lists;

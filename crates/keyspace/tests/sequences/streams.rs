@@ -10,7 +10,7 @@ use crate::Lane;
 
 type TestStream<'a, 'm> = Stream<'a, 'm, Unmetered>;
 
-fn edit_entries(
+pub fn edit_entries(
     stream: &mut TestStream,
     model: &mut StreamValue,
     random: &mut Rng,
@@ -44,7 +44,7 @@ fn edit_entries(
     Ok(())
 }
 
-fn edit_groups(
+pub fn edit_groups(
     stream: &mut TestStream,
     model: &mut StreamValue,
     random: &mut Rng,

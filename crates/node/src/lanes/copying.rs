@@ -1,7 +1,7 @@
 //! What a data lane does for a reshape, as a source or as a target.
 
 use cluster::{LaneId, Stripe};
-use keyspace::{KeyChange, Keyspace, TxnAbort, ValueError};
+use keyspace::{ChangeLog, KeyChange, Keyspace, TxnAbort, ValueError};
 use probes::{Rule, follows_rule};
 
 use super::data::DataLane;
@@ -37,11 +37,11 @@ impl DataLane {
 
     /// Begins or ends the log of which keys change.
     pub fn set_change_logging(&mut self, is_on: bool) {
-        self.change_log = is_on.then(Vec::new);
+        self.change_log = is_on.then(ChangeLog::default);
     }
 
     pub fn take_changes(&mut self) -> Vec<KeyChange> {
-        self.change_log.as_mut().map(std::mem::take).unwrap_or_default()
+        self.change_log.as_mut().map(ChangeLog::take).unwrap_or_default()
     }
 
     /// The time of day for background work. Nothing expires in a target, whose source may yet prolong any key.

@@ -174,7 +174,10 @@ impl LaneHandle<'_> {
         let Self { data, io, buffers } = self;
         let (room, floor_ahead_ms) = (data.write_room(io), data.floor_ahead(io).unwrap_or(0));
         let mut memory = LaneMemory::begin(&mut data.owner, &mut data.free_map, buffers, io);
-        memory.change_log = data.change_log.as_mut();
+        if let Some(log) = &mut data.change_log {
+            log.roll_back();
+            memory.change_log = Some(log.uncommitted());
+        }
         if let Err(abort) = memory.run(data.superblock, unix_ms, work) {
             if let TxnAbort::Panicked | TxnAbort::DamagedValue = abort {
                 data.progress.audit.repeat();
@@ -222,6 +225,9 @@ impl LaneHandle<'_> {
             abort => TxnDenial::Aborted(abort),
         })?;
         free_map.commit();
+        if let Some(log) = &mut data.change_log {
+            log.commit();
+        }
         data.unsaved.record(accesses, position);
         let generation = data.generation;
         buffers.expiries.commit(|| ReplyGate { lane: io.lane(), generation, position, wrote });

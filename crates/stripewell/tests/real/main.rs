@@ -45,6 +45,7 @@ mod real_memory;
 mod released;
 mod reshape;
 mod reshape_at_scale;
+mod reshaped_queues;
 mod restores;
 mod returns;
 mod safe_to_stop;

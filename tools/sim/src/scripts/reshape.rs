@@ -122,6 +122,40 @@ fn one_write_of_many_members_does_not_set_a_reshape_back() {
     assert_eq!(world.ask_owner(&key, &["HGET", &key, "field199"]), "$5\r\nafter\r\n");
 }
 
+#[test]
+fn long_queues_that_keep_changing_are_copied_before_their_slots_close() {
+    const LENGTH: usize = 3000;
+    let mut world = cluster("3+2", 7, |_| {});
+    world.stop_clients().unwrap();
+    let client = DirectClient::connect(&mut world, "{q}");
+    let words = |line: &str| Vec::from_iter(line.split(' ').map(String::from));
+    let value = "v".repeat(400);
+    let pushes = [format!("LPUSH {{q}}list {value}"), format!("XADD {{q}}stream * field {value}")];
+    for _ in 0..LENGTH / 5 {
+        client.exchange(&mut world, pushes.iter().map(|it| words(it)).cycle().take(10), "$", 5);
+    }
+    assert_eq!(client.ask(&mut world, &["XGROUP", "CREATE", "{q}stream", "g", "0"]), "+OK\r\n");
+    let pops = ["RPOP {q}list", "XREADGROUP GROUP g c COUNT 1 STREAMS {q}stream >", "PING"];
+    let is_closed = |world: &World| world.map().stripes.iter().any(|it| it.is_closed());
+    world.begin_reshape("4+2", 1);
+    let mut rounds = 0;
+    while !is_closed(&world) {
+        let lines = pushes.iter().map(String::as_str).chain(pops);
+        client.send_pipeline(&mut world, lines.map(words));
+        let until = world.network.now + millis(20);
+        world.wait_until(|world| world.network.now >= until || is_closed(world));
+        client.take_replies(&mut world);
+        rounds += 1;
+    }
+    let closed_at = world.network.now;
+    world.wait_until(|world| !is_closed(world));
+    let closure = world.network.now - closed_at;
+    println!("{closure:?} {rounds}");
+    assert!(closure < millis(30) && rounds > 2, "closed for {closure:?} after {rounds} rounds");
+    assert_eq!(world.map().settings.reshape, None);
+    world.assert_reaches("4+2");
+}
+
 /// The survivors cannot tell whether the dead voters had let the switch win (`journal/1121`).
 #[test]
 #[should_panic(expected = "moving to a new stripe")]

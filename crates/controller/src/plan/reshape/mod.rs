@@ -72,7 +72,7 @@ pub(crate) fn advance_reshape(
         timers.reshape = ReshapeTimers::default();
         return;
     };
-    let mut planner = ReshapePlanner { builder, input, timers, job };
+    let mut planner = ReshapePlanner { builder, input, timers, job, has_overdue_batch: false };
     let batches = batches_of(&planner.builder.map);
     planner.timers.reshape.closed_since.retain(|id, _| batches.contains_key(id));
     planner.timers.reshape.watched_since.retain(|id, _| batches.contains_key(id));
@@ -115,6 +115,8 @@ struct ReshapePlanner<'a> {
     input: &'a PlanInput<'a>,
     timers: &'a mut ReplacementTimers,
     job: ReshapeJob,
+    /// Whether this plan has cancelled a batch only for being closed for too long.
+    has_overdue_batch: bool,
 }
 
 impl ReshapePlanner<'_> {
@@ -137,12 +139,15 @@ impl ReshapePlanner<'_> {
         if has_failed || (is_closed && !may_switch && self.is_overdue(id)) {
             cancel(self.builder, [id]);
             // One failure cancels many batches, and counts once.
-            let before = self.builder.map.settings.reshape.map_or(0, |job| job.setbacks);
-            self.job.setbacks = before.saturating_add(1);
+            let before = self.builder.map.settings.reshape.unwrap_or(self.job);
+            self.has_overdue_batch |= !has_failed;
+            self.job.setbacks = before.setbacks.saturating_add(1);
+            self.job.failures = before.failures.saturating_add((!self.has_overdue_batch).into());
             self.job.lacks_room |= lacks_room;
         } else if may_switch {
             self.switch(batch);
             self.job.setbacks = 0;
+            self.job.failures = 0;
             self.job.lacks_room = false;
         } else if may_close && self.have_watches_ended(id, batch) {
             let stage =

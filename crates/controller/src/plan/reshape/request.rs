@@ -48,6 +48,7 @@ pub(crate) fn begin_reshape(
         stripes,
         batches: 0,
         setbacks: 0,
+        failures: 0,
         lacks_room: false,
         passes_limits: growth.is_none(),
     });

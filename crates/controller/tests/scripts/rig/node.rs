@@ -61,6 +61,8 @@ pub struct FakeNode {
     pub heartbeat_at: MonoTime,
     unfinished: Vec<(LaneId, MapVersion)>,
     copies: Vec<(LaneId, MapVersion, CopyState)>,
+    /// What the node says of a reshape's source that is closed.
+    pub closed_copy_state: CopyState,
     /// The origins of the heirs that have been heard from.
     heard_heirs: BTreeSet<(LaneId, MapVersion)>,
     /// The peers to which the node has sent a message, and when.
@@ -97,6 +99,7 @@ impl FakeNode {
             heartbeat_at: MonoTime::default(),
             unfinished: Vec::new(),
             copies: Vec::new(),
+            closed_copy_state: CopyState::Sealed,
             heard_heirs: BTreeSet::new(),
             awaited: BTreeMap::new(),
         }
@@ -249,7 +252,7 @@ impl FakeNode {
                 let lane = LaneId { stripe: id, place };
                 self.pages.insert((lane, holder.origin));
                 let state =
-                    if stripe.is_closed() { CopyState::Sealed } else { CopyState::CaughtUp };
+                    if stripe.is_closed() { self.closed_copy_state } else { CopyState::CaughtUp };
                 self.copies.extend(stripe.stage.batch().map(|_| (lane, stripe.epoch, state)));
                 self.unfinished.extend((!holder.whole).then_some((lane, holder.incarnation)));
             }

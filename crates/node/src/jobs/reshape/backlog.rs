@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-use keyspace::{DraftKey, KeyChange, KeyCopy};
+use keyspace::{DraftKey, KeyChange, KeyCopy, SequenceChange, SequenceLag};
 use probes::{Rule, follows_rule};
 
+use super::sequences::{FollowedSequences, Urgency};
 use crate::lanes::{LaneHandle, TxnDenial, TxnOptions};
 
 /// The scan lists about this many keys at a time.
@@ -19,6 +20,14 @@ type Cursors = BTreeMap<Name, u64>;
 enum Staleness {
     Whole,
     Members(BTreeSet<Name>),
+    /// The key is one of the [`FollowedSequences`], which say what its copy lacks.
+    Sequence,
+}
+
+/// What is left of a key after its first piece.
+enum Remainder {
+    Pieces(Option<u64>),
+    Patches(SequenceLag),
 }
 
 /// # Invariant
@@ -33,11 +42,14 @@ pub struct CopyBacklog {
     unfinished: Cursors,
     /// The same for stale keys, whose pieces are not held to the rate.
     unfinished_stale: Cursors,
+    /// Whether the targets know the patches by which a copy follows a list or a stream.
+    sends_patches: bool,
+    sequences: FollowedSequences,
     stale: BTreeMap<Name, Staleness>,
     stale_bytes: usize,
     /// The stale keys take turns, from the one after this.
     last_refreshed: Name,
-    /// The keys that have taken several pieces.
+    /// The keys that have taken several pieces, or as a sequence have been long.
     bulky: BTreeSet<Name>,
     /// The bulky keys that have changed as a whole. They may do so again and again, so they wait for the lane to close.
     deferred: BTreeSet<Name>,
@@ -49,7 +61,7 @@ pub struct CopyBacklog {
 impl Staleness {
     fn size_bytes(&self, key: &[u8]) -> usize {
         match self {
-            Self::Whole => entry_bytes(key),
+            Self::Whole | Self::Sequence => entry_bytes(key),
             Self::Members(names) => {
                 entry_bytes(key) + names.iter().map(|it| entry_bytes(it)).sum::<usize>()
             }
@@ -77,8 +89,10 @@ fn take_next_piece(
 }
 
 impl CopyBacklog {
-    pub fn of_whole_lane() -> Self {
+    pub fn of_whole_lane(sends_patches: bool) -> Self {
         Self {
+            sends_patches,
+            sequences: FollowedSequences::default(),
             scan_cursor: Some(0),
             scanned: Vec::new(),
             unfinished: BTreeMap::new(),
@@ -100,20 +114,23 @@ impl CopyBacklog {
 
     /// The memory that the list of changes takes.
     pub fn stale_bytes(&self) -> usize {
-        self.stale_bytes
+        self.stale_bytes + self.sequences.size_bytes()
     }
 
     pub fn has_stale_keys(&self) -> bool {
-        !self.stale.is_empty() || self.is_amid_a_stale_key()
+        !self.stale.is_empty() || !self.unfinished_stale.is_empty()
     }
 
     pub fn is_amid_a_stale_key(&self) -> bool {
-        !self.unfinished_stale.is_empty()
+        !self.unfinished_stale.is_empty() || self.sequences.is_any_awaited()
     }
 
     /// Whether some keys or pieces have never been taken.
     pub fn has_bulk(&self) -> bool {
-        self.scan_cursor.is_some() || !self.scanned.is_empty() || !self.unfinished.is_empty()
+        self.scan_cursor.is_some()
+            || !self.scanned.is_empty()
+            || !self.unfinished.is_empty()
+            || self.sequences.next_in_bulk().is_some()
     }
 
     /// Notes a change to one key. [reshape-follows-writes]
@@ -121,8 +138,14 @@ impl CopyBacklog {
         match change {
             _ if !follows_rule(Rule::ReshapeFollowsWrites) => {}
             KeyChange::All => unreachable!("a flush ends the copy"),
-            KeyChange::Whole(key) | KeyChange::Members(key, _) if self.deferred.contains(&key) => {}
+            KeyChange::Whole(key) | KeyChange::Members(key, _) | KeyChange::Sequence(key, _)
+                if self.deferred.contains(&key) => {}
             KeyChange::Whole(key) => self.mark_stale(key),
+            KeyChange::Sequence(key, change) => self.note_edit(key, change),
+            // A sequence has no members, so this is a change of its expiry.
+            KeyChange::Members(key, _) if self.sequences.lag(&key).is_some() => {
+                self.note_edit(key, SequenceChange::State)
+            }
             // All that matters of a draft is whether it exists.
             KeyChange::Members(key, _) if DraftKey::matches(&key) => self.mark_stale(key),
             KeyChange::Members(key, names) => {
@@ -136,6 +159,14 @@ impl CopyBacklog {
                     self.stale_bytes += if known.insert(name) { bytes } else { 0 };
                 }
             }
+        }
+    }
+
+    fn note_edit(&mut self, key: Name, change: SequenceChange) {
+        if self.sequences.note(&key, change) {
+            self.set_staleness(key, Staleness::Sequence);
+        } else {
+            self.mark_stale(key);
         }
     }
 
@@ -159,11 +190,8 @@ impl CopyBacklog {
         let (key, staleness) = in_turn.next().expect("some key is stale");
         let key = key.clone();
         let copy = match staleness {
-            Staleness::Whole => {
-                let copy = self.take_first_piece(&key, lane, options)?;
-                self.unfinished_stale.extend(self.unfinished.remove_entry(&key));
-                copy
-            }
+            Staleness::Whole => self.take_first_piece(&key, Urgency::Stale, lane, options)?,
+            Staleness::Sequence => self.take_patch(&key, Urgency::Stale, lane, options)?,
             Staleness::Members(names) => {
                 let read = lane.run_for_copy(options, |keys| {
                     keys.copy_members(&key, names.iter().map(Vec::as_slice))
@@ -188,13 +216,16 @@ impl CopyBacklog {
         if !self.unfinished.is_empty() {
             return take_next_piece(&mut self.unfinished, lane, options);
         }
+        if let Some(key) = self.sequences.next_in_bulk().cloned() {
+            return self.take_patch(&key, Urgency::Bulk, lane, options);
+        }
         if let Some(key) = self.scanned.pop() {
             // A bulky key that a write has brought forward is up to date already.
-            if self.bulky.contains(&key) {
+            if self.bulky.contains(&key) || self.sequences.lag(&key).is_some() {
                 return Ok(None);
             }
             return self
-                .take_first_piece(&key, lane, options)
+                .take_first_piece(&key, Urgency::Bulk, lane, options)
                 .inspect_err(|_| self.scanned.push(key));
         }
         let Some(cursor) = self.scan_cursor else { return Ok(None) };
@@ -208,21 +239,71 @@ impl CopyBacklog {
     fn take_first_piece(
         &mut self,
         key: &[u8],
+        urgency: Urgency,
         lane: &mut LaneHandle<'_>,
         options: TxnOptions,
     ) -> Result<Option<KeyCopy>, TxnDenial> {
         if DraftKey::matches(key) {
             return self.recount_draft(key, lane, options).map(|()| None);
         }
-        let (copy, next) = lane.run_for_copy(options, |keys| keys.copy_piece(key, 0))?;
+        let (copy, remainder) = lane.run_for_copy(options, |keys| {
+            if self.sends_patches
+                && let Some((copy, progress)) = keys.copy_sequence(key, None)?
+            {
+                return Ok((copy, Remainder::Patches(SequenceLag::after(progress))));
+            }
+            keys.copy_piece(key, 0).map(|(copy, next)| (copy, Remainder::Pieces(next)))
+        })?;
         self.forget_stale(key);
-        let Some(cursor) = next else { return Ok(Some(copy)) };
-        if !self.bulky.insert(key.to_vec()) && !self.is_closed {
+        let is_bulky = match &remainder {
+            Remainder::Pieces(next) => next.is_some(),
+            Remainder::Patches(lag) => lag.is_long() && lag.items() > 0,
+        };
+        if is_bulky && !self.bulky.insert(key.to_vec()) && !self.is_closed {
             self.deferred.insert(key.to_vec());
             return Ok(None);
         }
-        self.unfinished.insert(key.to_vec(), cursor);
+        match (remainder, urgency) {
+            (Remainder::Pieces(None), _) => {}
+            (Remainder::Pieces(Some(cursor)), Urgency::Bulk) => {
+                _ = self.unfinished.insert(key.to_vec(), cursor)
+            }
+            (Remainder::Pieces(Some(cursor)), Urgency::Stale) => {
+                _ = self.unfinished_stale.insert(key.to_vec(), cursor)
+            }
+            (Remainder::Patches(lag), _) => {
+                self.sequences.follow(key, lag, urgency);
+                self.review_sequence(key);
+            }
+        }
         Ok(Some(copy))
+    }
+
+    fn take_patch(
+        &mut self,
+        key: &[u8],
+        urgency: Urgency,
+        lane: &mut LaneHandle<'_>,
+        options: TxnOptions,
+    ) -> Result<Option<KeyCopy>, TxnDenial> {
+        let lag = self.sequences.lag(key).expect("the sequence is followed");
+        let read = lane.run_for_copy(options, |keys| keys.copy_sequence(key, Some(lag)))?;
+        let Some((copy, progress)) = read else {
+            self.mark_stale(key.to_vec());
+            return Ok(None);
+        };
+        self.sequences.advance(key, progress, urgency);
+        self.review_sequence(key);
+        Ok(Some(copy))
+    }
+
+    /// Decides whether a sequence is still stale after a patch, which has brought its state and its expiry up to date.
+    fn review_sequence(&mut self, key: &[u8]) {
+        if self.sequences.is_stale(key) {
+            self.set_staleness(key.to_vec(), Staleness::Sequence);
+        } else {
+            self.forget_stale(key);
+        }
     }
 
     fn recount_draft(
@@ -244,9 +325,14 @@ impl CopyBacklog {
         // The cursor was one into the key's former value.
         self.unfinished.remove(&key);
         self.unfinished_stale.remove(&key);
+        self.sequences.forget(&key);
+        self.set_staleness(key, Staleness::Whole);
+    }
+
+    fn set_staleness(&mut self, key: Name, staleness: Staleness) {
         self.forget_stale(&key);
-        self.stale_bytes += entry_bytes(&key);
-        self.stale.insert(key, Staleness::Whole);
+        self.stale_bytes += staleness.size_bytes(&key);
+        self.stale.insert(key, staleness);
     }
 
     fn forget_stale(&mut self, key: &[u8]) {

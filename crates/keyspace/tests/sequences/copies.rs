@@ -1,0 +1,171 @@
+//! A copy follows a list or a stream through random edits, some of which are rolled back.
+
+use fastrand::Rng;
+use stripewell_keyspace::{
+    ChangeLog, End, KeyChange, Keyspace, SequenceLag, StreamValue, Unmetered, Value, ValueError,
+};
+
+use crate::streams::{edit_entries, edit_groups};
+use crate::{Lane, slices};
+
+const KEY: &str = "queue";
+const SEEDS: u64 = 20;
+
+/// Edits the original and its model alike.
+type Edit = fn(&mut Keyspace<'_>, &mut Value, &mut Rng) -> Result<(), ValueError>;
+
+#[derive(Default)]
+struct Copier {
+    source: Lane,
+    target: Lane,
+    lag: Option<SequenceLag>,
+    beginnings: usize,
+    patches: usize,
+}
+
+impl Copier {
+    /// Sends one patch, and returns whether the copy is then exact.
+    fn step(&mut self) -> bool {
+        for change in self.source.memory.changes.as_mut().unwrap().take() {
+            let is_followed = match change {
+                KeyChange::Sequence(_, change) => {
+                    self.lag.as_mut().is_some_and(|it| it.note(change))
+                }
+                KeyChange::Members(..) => true,
+                KeyChange::Whole(_) | KeyChange::All => false,
+            };
+            self.lag.take_if(|_| !is_followed);
+        }
+        let read = self.source.run(|keys| keys.copy_sequence(KEY.as_bytes(), self.lag.as_ref()));
+        let Some((copy, progress)) = read else {
+            assert!(self.lag.is_none(), "the removal was not logged");
+            self.target.run(|keys| Ok(keys.remove(KEY)?));
+            return true;
+        };
+        self.target.run(|keys| keys.apply_copy(&copy));
+        self.patches += 1;
+        self.beginnings += usize::from(self.lag.is_none());
+        match &mut self.lag {
+            Some(lag) => lag.advance(progress),
+            None => self.lag = Some(SequenceLag::after(progress)),
+        }
+        self.lag.as_ref().unwrap().items() == 0
+    }
+}
+
+fn edit_list(
+    keys: &mut Keyspace<'_>,
+    model: &mut Value,
+    random: &mut Rng,
+) -> Result<(), ValueError> {
+    let (Value::List(model), mut list) = (model, keys.list(KEY, &Unmetered)?) else {
+        unreachable!()
+    };
+    let most = if random.u8(..60) == 0 { 40_000 } else { random.choice([1, 3, 40, 900]).unwrap() };
+    let (count, len) = (random.usize(1..=most), model.len());
+    let element = |_| random.u64(..).to_le_bytes().repeat(random.usize(..6));
+    let added = Vec::from_iter((0..count).map(element));
+    let (few, rank) = (count.min(len), random.usize(..=len));
+    match random.u8(..10) {
+        0 | 1 => {
+            model.splice(..0, added.iter().rev().cloned());
+            list.push(End::Front, &slices(&added))
+        }
+        2 | 3 => {
+            model.extend_from_slice(&added);
+            list.push(End::Back, &slices(&added))
+        }
+        4 | 5 => {
+            let ranks = if random.bool() { 0..few } else { len - few..len };
+            model.drain(ranks.clone());
+            list.remove(ranks)
+        }
+        6 => {
+            let ranks = if random.u8(..10) == 0 {
+                rank..len.min(rank + few)
+            } else {
+                few / 2..len - few / 3
+            };
+            *model = model[ranks.clone()].to_vec();
+            list.keep(ranks)
+        }
+        7 => {
+            let ranks = Vec::from_iter((rank..len).step_by(random.usize(1..9)).take(count));
+            ranks.iter().rev().for_each(|&rank| drop(model.remove(rank)));
+            list.remove_each(&ranks)
+        }
+        _ => {
+            let ranks = rank..len.min(rank + random.usize(..2));
+            model.splice(ranks.clone(), [added[0].clone()]);
+            list.splice(ranks, &added[0])
+        }
+    }
+}
+
+fn edit_stream(
+    keys: &mut Keyspace<'_>,
+    model: &mut Value,
+    random: &mut Rng,
+) -> Result<(), ValueError> {
+    let (Value::Stream(model), mut stream) = (model, keys.stream(KEY, &Unmetered)?) else {
+        unreachable!()
+    };
+    if !stream.exists() {
+        stream.set_state(model.state)?;
+    }
+    let edit = if random.bool() { edit_groups } else { edit_entries };
+    edit(&mut stream, model, random)
+}
+
+fn follow(seed: u64, mut model: Value, edit: Edit) -> Copier {
+    let (random, mut copier) = (&mut Rng::with_seed(seed), Copier::default());
+    copier.source.run(|keys| (0..seed % 50 + 1).try_for_each(|_| edit(keys, &mut model, random)));
+    copier.source.memory.changes = Some(ChangeLog::default());
+    for _ in 0..8 {
+        for _ in 0..random.usize(1..30) {
+            let mut edited = model.clone();
+            let commits = random.u8(..4) > 0;
+            let outcome = copier.source.attempt(|keys| {
+                (0..random.usize(1..3)).try_for_each(|_| edit(keys, &mut edited, random))?;
+                if random.u8(..8) == 0 {
+                    keys.set_expiry(KEY, random.bool().then(|| random.u64(1..1 << 40)))?;
+                }
+                if commits { Ok(()) } else { Err(ValueError::WrongKind) }
+            });
+            assert_eq!(outcome.is_ok(), commits, "{seed}");
+            if commits {
+                model = edited;
+            }
+            (0..random.usize(..3)).for_each(|_| _ = copier.step());
+            copier.source.maintain();
+            copier.target.maintain();
+        }
+        copier.target.check();
+        while !copier.step() {}
+        let [original, copy] = [&mut copier.source, &mut copier.target]
+            .map(|lane| lane.run(|keys| keys.read_value(KEY, &Unmetered)));
+        assert!(copy == original, "{seed}");
+        assert!(copy.map_or(Value::List(Vec::new()), |(value, _)| value) == model, "{seed}");
+    }
+    copier
+}
+
+fn assert_follows(empty: &Value, edit: Edit) {
+    let (mut beginnings, mut patches) = (0, 0);
+    for seed in 0..std::env::var("SEEDS").map_or(SEEDS, |it| it.parse().unwrap()) {
+        let copier = follow(seed, empty.clone(), edit);
+        beginnings += copier.beginnings;
+        patches += copier.patches;
+    }
+    assert!(10 * beginnings < patches, "{beginnings} of {patches} patches began again");
+}
+
+#[test]
+fn a_copy_follows_a_list() {
+    assert_follows(&Value::List(Vec::new()), edit_list);
+}
+
+#[test]
+fn a_copy_follows_a_stream_and_its_groups() {
+    assert_follows(&Value::Stream(StreamValue::default().into()), edit_stream);
+}
