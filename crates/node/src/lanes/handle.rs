@@ -225,10 +225,10 @@ impl LaneHandle<'_> {
             abort => TxnDenial::Aborted(abort),
         })?;
         free_map.commit();
+        data.unsaved.record(accesses, position);
         if let Some(log) = &mut data.change_log {
             log.commit();
         }
-        data.unsaved.record(accesses, position);
         let generation = data.generation;
         buffers.expiries.commit(|| ReplyGate { lane: io.lane(), generation, position, wrote });
         if is_large {
