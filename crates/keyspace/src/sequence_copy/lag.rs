@@ -6,7 +6,7 @@ use std::ops::{ControlFlow, Range};
 use serde_bytes::ByteBuf;
 
 use super::patch::{SequencePatch, Splice};
-use crate::entry::{PIECE_MEMBERS, is_full_piece};
+use crate::entry::{PIECE_BYTES, PIECE_MEMBERS, is_full_piece};
 use crate::key_change::SequenceChange;
 use crate::member::Direction;
 use crate::meter::{Unmetered, ValueError};
@@ -16,8 +16,6 @@ use crate::sequence::Sequence;
 const REMOVALS_PER_ITEM: usize = 64;
 /// About what a listed key of the side table takes, besides its bytes.
 const SIDE_KEY_BYTES: usize = 80;
-/// A sequence that takes less than this is copied in a moment.
-const MIN_LONG_BYTES: usize = 1 << 20;
 
 type Original<'a, 'm> = Sequence<'a, 'm, Unmetered>;
 
@@ -123,7 +121,7 @@ impl SequenceLag {
         elements + self.position.unsent_side_entries + self.stale_side_keys.len()
     }
 
-    /// Whether a whole copy would have taken more than a moment, when the last patch was read.
+    /// Whether the original took more than the bytes of one piece, when the last patch was read.
     pub fn is_long(&self) -> bool {
         self.position.is_long
     }
@@ -144,7 +142,7 @@ impl SequenceLag {
         if position.len != original.len() {
             return Ok(None);
         }
-        position.is_long = original.tree_bytes() >= MIN_LONG_BYTES;
+        position.is_long = original.tree_bytes() > PIECE_BYTES;
         let former_len = lag.map(|_| position.copy_len() as u32);
         let splices = position.take_splices(original)?;
 

@@ -152,12 +152,13 @@ fn follow(seed: u64, mut model: Value, edit: Edit) -> Copier {
 
 fn assert_follows(empty: &Value, edit: Edit) {
     let (mut beginnings, mut patches) = (0, 0);
-    for seed in 0..std::env::var("SEEDS").map_or(SEEDS, |it| it.parse().unwrap()) {
+    for seed in 0..std::env::var("COPY_SEEDS").map_or(SEEDS, |it| it.parse().unwrap()) {
         let copier = follow(seed, empty.clone(), edit);
         beginnings += copier.beginnings;
         patches += copier.patches;
     }
-    assert!(10 * beginnings < patches, "{beginnings} of {patches} patches began again");
+    // A sequence that is packed or missing begins again with each edit.
+    assert!(4 * beginnings < patches, "{beginnings} of {patches} patches began again");
 }
 
 #[test]
