@@ -142,7 +142,7 @@ fn long_queues_that_keep_changing_are_copied_before_their_slots_close() {
     while !is_closed(&world) {
         let lines = pushes.iter().map(String::as_str).chain(pops);
         client.send_pipeline(&mut world, lines.map(words));
-        let until = world.network.now + millis(20);
+        let until = world.network.now + millis(2);
         world.wait_until(|world| world.network.now >= until || is_closed(world));
         client.take_replies(&mut world);
         rounds += 1;
@@ -150,7 +150,7 @@ fn long_queues_that_keep_changing_are_copied_before_their_slots_close() {
     let closed_at = world.network.now;
     world.wait_until(|world| !is_closed(world));
     let closure = world.network.now - closed_at;
-    assert!(closure < millis(40) && rounds > 2, "closed for {closure:?} after {rounds} rounds");
+    assert!(closure < millis(6) && rounds > 4, "closed for {closure:?} after {rounds} rounds");
     assert_eq!(world.map().settings.reshape, None);
     world.assert_reaches("4+2");
 }
