@@ -15,7 +15,7 @@
 //! 5. `acl`, `entry_reply`, `list_search`,
 //!    `typed_keyspace`, `observers`, `long_plan`, `key_locks`, `tracking`, `change_log`, `pubsub`, `statistics`,
 //!    `script_cache`, `script_source`,
-//!    `sweep_guard`, `scan_progress`, `cluster_cursor`, `blocked`, `watch`, `lost_watches`, `slowlog`, `cost`, `topology`, `glob`,
+//!    `sweep_guard`, `scan_progress`, `cluster_cursor`, `blocked`, `relayed_reads`, `watch`, `lost_watches`, `slowlog`, `cost`, `topology`, `glob`,
 //!    `resends`, `hot_keys`, `slot_traffic`, `score` and `long_double`: state and algorithms that know of no command.
 //! 6. `meter`: the time and memory of the running request.
 //! 7. `unsupported`, `arg`, `failure`, `host`, `settings`, `category`, `client_id`, `gateway_link`, `slot` and
@@ -54,6 +54,7 @@ mod meter;
 mod observers;
 mod pubsub;
 mod random;
+mod relayed_reads;
 mod request;
 mod resends;
 mod route;
@@ -99,6 +100,7 @@ pub use pubsub::{
     InterestChange, KEYEVENT_PREFIX, Message, MessageOrigin, PubSubAction, Subscriptions,
     TopicKind, TopicMatch, TopicName, TopicTable,
 };
+pub use relayed_reads::RelayedRead;
 pub use resends::{AbandonedWrites, AppliedWrites, MIN_PATIENCE};
 pub use route::{Route, route};
 pub use screening::ScreeningResult;

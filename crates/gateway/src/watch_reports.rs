@@ -62,7 +62,6 @@ impl Receipts {
 pub async fn report_presence(socket: Arc<ClientSocket>, link: Rc<Link>) {
     // Nearly every watch has ended by then.
     sleep(HEARTBEAT_INTERVAL).await;
-    socket.start_keepalives();
     loop {
         link.ask(&["STRIPEWELL", "GATEWAY", "HEARD"]).await;
         let answered_at = Instant::now();

@@ -220,6 +220,7 @@ impl MessagingClient {
     fn publish(&mut self, index: usize, words: &[&str], channel: &'static str) {
         let (conn, number) = (&mut self.conns[index], self.messages.len());
         let counter = self.counter;
+        tracing::debug!("publishes message {number} to {channel} at {:?}", conn.node);
         let event = words.contains(&SCRIPT_WITH_EVENT).then_some(EVENT_CHANNEL);
         for channel in [channel].into_iter().chain(event) {
             self.messages.push(SentMessage {
@@ -265,9 +266,11 @@ impl MessagingClient {
             }
             match (conn.pending.pop_front().ok_or("a reply to no request")?, reply) {
                 (Pending::Publish(numbers), RespReply::Integer(_)) => {
+                    tracing::debug!("message {} is answered", numbers.start);
                     self.messages[numbers].iter_mut().for_each(|it| it.is_answered = true);
                 }
                 (Pending::Subscribe(topic), RespReply::Push(_)) => {
+                    tracing::debug!("has subscribed to {topic} at {:?}", conn.node);
                     let owed_from = self.messages.len();
                     let subscription = Subscription { owed_from, ..Subscription::default() };
                     conn.subscriptions.entry(topic).or_insert(subscription);
