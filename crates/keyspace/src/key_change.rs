@@ -1,7 +1,5 @@
 //! The log of which keys have changed, in a lane that is being copied.
 
-use std::ops::Range;
-
 use crate::memory::{KeyChange, TxnMemory};
 
 /// The changes of a lane's transactions, in order.
@@ -30,29 +28,6 @@ impl ChangeLog {
     /// Takes the entries of the transactions that have committed.
     pub fn take(&mut self) -> Vec<KeyChange> {
         std::mem::take(&mut self.committed)
-    }
-}
-
-/// What an edit has done to a list or a stream. Any edit may also have changed its state and its expiry.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum SequenceChange {
-    /// Nothing else has changed.
-    State,
-    /// One after another, the elements with these ranks were replaced by so many others.
-    Splices(Vec<(Range<usize>, usize)>),
-    /// These keys of the side table may have changed.
-    SideKeys(Vec<Vec<u8>>),
-}
-
-impl SequenceChange {
-    /// A copy that differs in more places than this begins again, since each edit takes time for each place.
-    pub(crate) const MAX_PLACES: usize = 2048;
-
-    pub(crate) fn splices(
-        splices: impl IntoIterator<Item = (Range<usize>, usize)>,
-    ) -> Option<Self> {
-        let splices = Vec::from_iter(splices.into_iter().take(Self::MAX_PLACES + 1));
-        (splices.len() <= Self::MAX_PLACES).then_some(Self::Splices(splices))
     }
 }
 

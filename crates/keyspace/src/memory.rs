@@ -1,7 +1,8 @@
 //! The interface to the transactional memory that a keyspace is stored in.
 
+use std::ops::Range;
+
 use crate::free_map::FreeMap;
-use crate::key_change::SequenceChange;
 
 /// Why a transaction cannot go on. Pass it up with `?`, and the memory's owner will roll back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,6 +102,29 @@ pub enum KeyChange {
     All,
 }
 
+/// What an edit has done to a list or a stream. Any edit may also have changed its state and its expiry.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SequenceChange {
+    /// Nothing else has changed.
+    State,
+    /// One after another, the elements with these ranks were replaced by so many others.
+    Splices(Vec<(Range<usize>, usize)>),
+    /// These keys of the side table may have changed.
+    SideKeys(Vec<Vec<u8>>),
+}
+
+impl SequenceChange {
+    /// A copy that differs in more places than this begins again, since each edit takes time for each place.
+    pub(crate) const MAX_PLACES: usize = 2048;
+
+    pub(crate) fn splices(
+        splices: impl IntoIterator<Item = (Range<usize>, usize)>,
+    ) -> Option<Self> {
+        let splices = Vec::from_iter(splices.into_iter().take(Self::MAX_PLACES + 1));
+        (splices.len() <= Self::MAX_PLACES).then_some(Self::Splices(splices))
+    }
+}
+
 /// One transaction on a flat range of bytes, which starts out empty.
 ///
 /// Every changed byte is sent over the network, and every page that is accessed may have to be
@@ -152,7 +176,7 @@ pub trait TxnMemory {
     fn record_access(&mut self, access: KeyAccess);
 
     /// Where to list the keys that change, while the lane is being copied. Entries must be rolled back with
-    /// their transaction, as a [`ChangeLog`](crate::ChangeLog) does.
+    /// their transaction, as a `ChangeLog` does.
     fn change_log(&mut self) -> Option<&mut Vec<KeyChange>> {
         None
     }

@@ -1,8 +1,7 @@
 //! Logging what an edit has done to a large sequence, so that a copy of it need not begin again.
 
 use super::Sequence;
-use crate::key_change::SequenceChange;
-use crate::memory::KeyChange;
+use crate::memory::{KeyChange, SequenceChange};
 use crate::meter::WorkMeter;
 
 impl<M: WorkMeter> Sequence<'_, '_, M> {

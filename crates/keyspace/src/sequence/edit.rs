@@ -12,9 +12,9 @@ use crate::elements::{
 use crate::entry::{MAX_ELEMENT_BYTES, ValueKind};
 use crate::heap::Heap;
 use crate::index::KeyHash;
-use crate::key_change::SequenceChange;
 use crate::large::Anchor;
 use crate::member::Direction;
+use crate::memory::SequenceChange;
 use crate::meter::{ValueError, WorkMeter};
 
 /// A push at the front rewrites a whole packed sequence, so this bounds its delta. From this size on, a

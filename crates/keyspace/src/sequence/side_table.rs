@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::edit::charge_step;
 use super::{LEAF_NS, Sequence};
-use crate::key_change::SequenceChange;
+use crate::memory::SequenceChange;
 use crate::meter::WorkMeter;
 use crate::pairs::Pair;
 use crate::tree::{PlainKeys, Tree, TreeEdits};

@@ -7,8 +7,8 @@ use serde_bytes::ByteBuf;
 
 use super::patch::{SequencePatch, Splice};
 use crate::entry::{PIECE_BYTES, PIECE_MEMBERS, is_full_piece};
-use crate::key_change::SequenceChange;
 use crate::member::Direction;
+use crate::memory::SequenceChange;
 use crate::meter::{Unmetered, ValueError};
 use crate::sequence::Sequence;
 
