@@ -179,8 +179,10 @@ impl LaneHandle<'_> {
             memory.change_log = Some(log.uncommitted());
         }
         if let Err(abort) = memory.run(data.superblock, unix_ms, work) {
-            if let TxnAbort::Panicked | TxnAbort::DamagedValue = abort {
-                data.progress.audit.repeat();
+            match abort {
+                TxnAbort::Panicked | TxnAbort::DamagedValue => data.progress.audit.repeat(),
+                TxnAbort::Unchecked => data.progress.audit.handle_suspicion(),
+                _ => {}
             }
             return Err(memory.deny(abort));
         }
