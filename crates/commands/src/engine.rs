@@ -105,6 +105,7 @@ impl CommandEngine {
         let observers = &mut self.shared.observers;
         observers.long.locks.release(client, &mut observers.watches);
         observers.long.forget_request(client);
+        observers.long.suspended.remove(&client);
         self.shared.observers.tracker.disable(client);
         self.shared.end_wait(client);
         self.shared.observers.pubsub.subscriptions.remove_client(client);
@@ -163,6 +164,25 @@ impl CommandEngine {
     /// Whether a client's first request is a scan over many keys that has begun and not ended.
     pub fn is_scanning(&self, client: ClientId) -> bool {
         self.shared.sessions.get(&client).is_some_and(|session| session.scan.is_some())
+    }
+
+    /// Has the next attempt at a client's first request fail, if that is a read that has begun.
+    pub fn refuse_long_read(&mut self, client: ClientId) {
+        if let Some(scan) = self.shared.sessions.get_mut(&client).and_then(|it| it.scan.as_mut()) {
+            scan.may_be_unwanted = true;
+        }
+    }
+
+    /// How much of [`Self::held_bytes`] is long requests' copies of their own input, up to what one request may hold.
+    #[cold]
+    pub fn copied_input_bytes(&self) -> usize {
+        let copied_by = |client: &ClientId| {
+            let session = &self.shared.sessions[client];
+            let held_bytes = session.scan.as_ref().map_or(0, |scan| scan.long_request_bytes);
+            held_bytes.min(session.request_bytes as usize)
+        };
+        let copied_bytes: usize = self.shared.observers.long.suspended.iter().map(copied_by).sum();
+        copied_bytes.min(self.shared.settings.limits.long_bytes)
     }
 
     /// The length of a client's first request, if that is a scan. If it is incomplete, the least that it will take.

@@ -1,6 +1,6 @@
 //! What a command asks for when it has too much to do in one turn. `long_request` carries it out.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use cluster::HashSlot;
@@ -34,6 +34,8 @@ pub struct LongRequestState {
     pub locked_at_us: Option<u64>,
     /// How often each unanswered request has had to start again, if at all.
     pub restarts: BTreeMap<ClientId, u8>,
+    /// The clients whose requests are between two slices.
+    pub suspended: BTreeSet<ClientId>,
 }
 
 impl LongRequestState {

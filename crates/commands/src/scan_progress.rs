@@ -30,6 +30,8 @@ pub struct ScanProgress {
     /// A request that runs in slices, whose type only a higher layer knows, and the memory that it holds.
     pub long_request: Option<Box<dyn Any + Send>>,
     pub long_request_bytes: usize,
+    /// Whether the client may have gone, so that a read is no longer worth its time.
+    pub may_be_unwanted: bool,
     pub cluster_scan: ClusterScanProgress,
     /// The slots whose keys `CLUSTER SLOT-STATS` is counting, in order.
     pub slot_counts: Vec<SlotKeyCount>,

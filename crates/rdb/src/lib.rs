@@ -39,6 +39,7 @@ pub use file::{FileKey, FileReader, FileWriter};
 pub use format::Dialect;
 pub use keyspace::{HashField, StreamEntry, StreamValue, Value};
 pub use payload::{
-    PayloadCheck, PayloadReader, PayloadWriter, SuspendedReader, dump, dump_for, dump_in_layout,
+    PayloadCheck, PayloadReader, PayloadWriter, SuspendedReader, dump, dump_for, dump_for_client,
+    dump_in_layout,
 };
 pub use stream_encode::{DISPUTED_TEXT_BYTES, StreamLayout, StreamWriter};

@@ -22,7 +22,16 @@ pub fn dump(value: &Value) -> Vec<u8> {
     dump_for(value, Dialect::Valkey)
 }
 
-/// The same, but fields that expire are written in `dialect`. In [`Dialect::Common`] they lose their expiries.
+/// What `DUMP` gives a client, who may take it to Redis 7.0. That is [`dump`], except that a stream's consumers count
+/// as active when they were last seen.
+pub fn dump_for_client(value: &Value) -> Vec<u8> {
+    match value {
+        Value::Stream(_) => dump_in_layout(value, Dialect::Common, StreamLayout::New),
+        _ => dump(value),
+    }
+}
+
+/// Like [`dump`], but fields that expire are written in `dialect`. In [`Dialect::Common`] they lose their expiries.
 pub fn dump_for(value: &Value, dialect: Dialect) -> Vec<u8> {
     dump_in_layout(value, dialect, StreamLayout::usual_in(dialect))
 }

@@ -72,7 +72,7 @@ pub fn write_stream(
     write_tail(out, stream, (stream.entries.len(), first_id), revision_for(stream, dialect))
 }
 
-/// Writes the payload of a stream, a piece at a time.
+/// Writes what [`dump_for_client`](crate::dump_for_client) gives for a stream, a piece at a time.
 #[derive(Default)]
 pub struct StreamWriter {
     /// All of the stream but its entries.
@@ -95,7 +95,7 @@ impl StreamWriter {
 
     /// Appends what follows the nodes, and returns the writer of the payload's header and trailer.
     pub fn finish(&self, out: &mut Vec<u8>) -> PayloadWriter {
-        let revision = revision_with(&self.rest, self.entry_count, Dialect::Valkey);
+        let revision = revision_with(&self.rest, self.entry_count, Dialect::Common);
         write_tail(out, &self.rest, (self.entry_count, self.first_id), revision)
             .expect("writing to a vector cannot fail");
         PayloadWriter::of_stream(revision)

@@ -421,6 +421,14 @@ impl World {
 }
 
 #[test]
+#[should_panic(expected = "an outranked lane is called current")]
+fn known_bug_status_misses_a_rivals_checkpoints_until_the_next_listing() {
+    let mut world = backed_up_cluster(6);
+    world.add_rival_checkpoints();
+    assert!(world.backup_status().uncopied_lanes > 0, "an outranked lane is called current");
+}
+
+#[test]
 fn status_says_how_old_its_knowledge_is_until_it_notices_a_rival_or_a_swapped_store() {
     for calm_ms in (5000..6000).step_by(250) {
         let mut world = backed_up_cluster(7);

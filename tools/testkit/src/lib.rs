@@ -40,6 +40,7 @@ mod source_servers;
 pub mod spoil;
 mod status;
 mod supervised;
+mod turn_watch;
 pub mod up;
 
 use std::os::unix::fs::MetadataExt;
@@ -64,6 +65,7 @@ pub use slot::{Slot, SlotSet};
 pub use source_servers::SourceServers;
 pub use status::{LaneJson, NodeJson, StatusJson, StripeJson};
 pub use supervised::{ProcessId, ProcessState, SupervisedProcess};
+pub use turn_watch::TurnWatch;
 
 /// The timeout for steps that should take moments, on a machine that may be very busy.
 pub const TEST_TIMEOUT: Duration = Duration::from_secs(60);

@@ -20,8 +20,8 @@ use crate::settings::{MAX_PAYLOAD_BYTES, MAX_REQUEST_BYTES};
 pub const COMMANDS: &[CommandSpec] = &[
     data("dump", 2, &[Read], dump, "Returns a value in Redis's format.").with_difference(
         "The bytes differ from Redis's, but every Redis since 5.0 restores them. A hash with fields \
-         that expire takes Valkey 9. A stream that has groups or has lost entries takes Redis 7.0, and 7.2 once a \
-         consumer has read and got nothing. It gives only what `RESTORE` takes: 16 MiB, or [more on a large node](../limits.md#large-values).",
+         that expire takes Valkey 9. A stream that has groups or has lost entries takes Redis 7.0, whose format gives each \
+         consumer an `inactive` time equal to its `idle` time. It gives only what `RESTORE` takes: 16 MiB, or [more on a large node](../limits.md#large-values).",
     ),
     data("restore", -4, &[Write, Grows], restore, "Makes a key from what `DUMP` returned.")
         .dangerous()
@@ -49,7 +49,7 @@ fn dump(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
         cursor = piece.next_cursor;
         Ok(Some(piece.value))
     })?;
-    let payload = value.as_ref().map(rdb::dump);
+    let payload = value.as_ref().map(rdb::dump_for_client);
     if payload.as_ref().is_some_and(|payload| payload.len() > MAX_PAYLOAD_BYTES) {
         return exceed(PAYLOAD_TOO_LARGE);
     }

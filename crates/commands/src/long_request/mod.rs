@@ -39,11 +39,13 @@ use crate::host::RequestNote;
 use crate::key_locks::LOCK_RETRY_INTERVAL;
 use crate::long_plan::{Finding, LongPlan, StagedString};
 use crate::observers::TxnObservers;
-use crate::request::{CommandSpec, RequestContext};
+use crate::request::{CommandFlag, CommandSpec, RequestContext};
 use crate::scan_progress::ScanProgress;
 
 const STOPPING: &str = "TRYAGAIN this node is stopping; nothing was changed";
 const TOO_MANY_RESTARTS: &str = "TRYAGAIN the request's keys kept expiring, moving or being flushed while it ran; nothing was changed";
+const UNWANTED_READ: &str = "ERR this read went on for over 3 s after its connection was half-closed, or had a long \
+                             pipeline behind it; send it alone on an open connection";
 
 const MAX_RESTARTS: u8 = 8;
 /// How often a request puts off the expiry of its drafts, whether or not it has anything to add to them.
@@ -130,6 +132,12 @@ pub fn resume(
     args: RequestArgs,
     run: OrdinaryRun,
 ) -> Option<CommandResult> {
+    // A write runs to its end, since a client may write and close without reading.
+    if context.session().scan.as_ref().is_some_and(|scan| scan.may_be_unwanted)
+        && command.has_flag(CommandFlag::Read)
+    {
+        return Some(fail(UNWANTED_READ));
+    }
     context.meter.allow_slices();
     // A read may have left a plan as it looked back, and then have been answered in the present.
     context.shared.observers.long.plan = None;
@@ -140,6 +148,7 @@ pub fn resume(
 fn take_request(context: &mut RequestContext) -> Option<Box<LongRequest>> {
     let scan = context.session().scan.take_if(|scan| scan.long_request.is_some())?;
     context.shared.session_bytes -= scan.held_bytes();
+    context.shared.observers.long.suspended.remove(&context.client);
     Some(scan.long_request?.downcast().expect("only this module keeps one"))
 }
 
@@ -208,6 +217,7 @@ impl LongRequest {
             ..ScanProgress::default()
         };
         context.shared.session_bytes += scan.held_bytes();
+        context.shared.observers.long.suspended.insert(context.client);
         context.session().scan = Some(scan.into());
     }
 

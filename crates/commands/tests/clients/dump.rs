@@ -1,9 +1,12 @@
 //! Payloads that `RESTORE` must refuse. Those of real servers are in `differential`.
 
+use std::process::Command;
+
 use keyspace::{HashField, MAX_STRING_BYTES, Value};
 use stripewell_commands::{CommandSettings, RequestLimits};
 
 use crate::clocks;
+use crate::differential::{RedisServer, parse};
 use crate::fixture::{TestClients, assert_contains};
 use crate::host::{HostFault, SETTINGS};
 
@@ -155,4 +158,71 @@ fn object_says_what_it_knows() {
     assert_eq!(clients.ask("object refcount h"), "1");
     assert_eq!(clients.ask("object idletime missing"), "nil");
     assert_contains(clients.ask("object idletime s"), "does not track");
+}
+
+#[test]
+fn a_value_that_its_lane_takes_for_expired_is_restored_as_gone() {
+    let names = |count: usize| (0..count).map(|it| format!("{it:024}").into_bytes());
+    let field = |name| HashField { name, value: Vec::new(), expires_at_ms: Some(u64::MAX >> 17) };
+    let mut clients = TestClients::new();
+    let mut payloads = Vec::new();
+    for count in [3, 1500, 60_000] {
+        let values = [
+            Value::String(vec![7; 24 * count]),
+            Value::List(names(count).collect()),
+            Value::Set(names(count).collect()),
+            Value::Hash(names(count).map(field).collect()),
+            scores(count),
+        ];
+        payloads.extend(values.iter().map(rdb::dump));
+        payloads.push(dump_of_polled_queue(&mut clients, count));
+    }
+    clients.host.floor_lead_ms = 1000;
+    for payload in payloads {
+        clients.ask("set k old");
+        assert_eq!(clients.send(&[b"restore", &b"k"[..], b"1", &payload, b"replace"]), "OK");
+        assert_eq!(clients.ask("exists k"), "0");
+    }
+    clients.check_lanes();
+}
+
+/// Only a transaction's first few long strings are written in slices.
+#[test]
+fn a_transaction_may_restore_many_long_strings_that_expire_at_once() {
+    let mut clients = TestClients::new();
+    clients.host.floor_lead_ms = 1000;
+    clients.ask("multi");
+    for byte in 0..20 {
+        // In LZF, each run repeats the byte 264 times. Plain strings would be too long for a transaction.
+        let packed = [vec![0, byte], [0xe0, 255, 0].repeat(4000)].concat();
+        let [packed_bytes, bytes] = [packed.len() as u32, 1 + 264 * 4000].map(u32::to_be_bytes);
+        let payload =
+            sealed(&[&[0, 0xc3, 0x80][..], &packed_bytes, &[0x80], &bytes, &packed].concat(), 9);
+        clients.send(&[b"restore", &b"k"[..], b"1", &payload, b"replace"]);
+    }
+    assert_eq!(clients.ask("exec"), format!("[{}]", ["OK"; 20].join(" ")));
+    assert_eq!(clients.ask("exists k"), "0");
+    clients.check_lanes();
+}
+
+/// The payload of a stream whose consumer has polled and found nothing.
+fn dump_of_polled_queue(clients: &mut TestClients, length: usize) -> Vec<u8> {
+    clients.ask("del queue");
+    (0..length).for_each(|_| _ = clients.ask("xadd queue * f v"));
+    clients.ask("xgroup create queue g $; xgroup createconsumer queue g c");
+    clients.ask("xreadgroup group g c streams queue >");
+    let reply = clients.exchange(0, b"dump queue\r\n");
+    parse(&reply).as_bytes().unwrap().to_vec()
+}
+
+#[test]
+fn redis_7_restores_a_queue_whose_consumer_has_found_nothing() {
+    let (mut clients, mut redis) =
+        (TestClients::new(), RedisServer::of(Command::new("redis-server")));
+    for length in [3, 60_000] {
+        let (payload, mut request) = (dump_of_polled_queue(&mut clients, length), Vec::new());
+        resp::encode_request(&mut request, &[b"restore", &b"k"[..], b"0", &payload, b"replace"]);
+        assert_eq!(String::from_utf8_lossy(&redis.exchange(0, &request)), "+OK\r\n");
+        assert_eq!(redis.exchange(0, b"xlen k\r\n"), format!(":{length}\r\n").as_bytes());
+    }
 }

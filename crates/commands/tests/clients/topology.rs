@@ -408,3 +408,21 @@ fn clusterscan_misses_no_key_for_a_client_that_connects_long_after_a_move() {
     note_move(&mut clients, SWEEP_WARNING_PERIOD, false);
     assert_eq!(scan_cluster(&mut clients, "").len(), 100);
 }
+
+#[test]
+#[should_panic(expected = "expected \"slots have moved\" in OK")]
+fn known_bug_a_client_that_connects_after_its_twin_has_closed_is_told_of_a_move() {
+    let mut clients = filled(100);
+    note_move(&mut clients, SWEEP_BLACKOUT, false);
+    assert_contains(clients.ask("flushall"), "UNCERTAIN");
+    reconnect(&mut clients, "10.1.1.1:51");
+    assert_contains(clients.ask("flushall"), "slots have moved");
+}
+
+#[test]
+#[should_panic(expected = "expected \"slots have moved\" in OK")]
+fn known_bug_a_client_that_connects_long_after_a_move_is_told_of_it() {
+    let mut clients = filled(100);
+    note_move(&mut clients, SWEEP_WARNING_PERIOD, false);
+    assert_contains(clients.ask("flushall"), "slots have moved");
+}

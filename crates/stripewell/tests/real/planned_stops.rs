@@ -276,8 +276,8 @@ fn nodes_that_stop_together_leave_together() -> Result<()> {
 
     let signalled_at = Instant::now();
     send_sigterm(&cluster, ProcessId::Node(busy))?;
-    // The node has seen the signal once it answers or closes.
-    _ = watcher.call(&["PING"]);
+    // The first reply may come from the turn that the signal has interrupted. By the second, or a close, it is seen.
+    (0..2).for_each(|_| _ = watcher.call(&["PING"]));
     cluster.terminate(ProcessId::Node(busy ^ 1))?;
     let waited = signalled_at.elapsed();
     ensure!(waited >= OPEN_WATCH_TIMEOUT, "the idle node ended after only {waited:?}");
@@ -287,7 +287,9 @@ fn nodes_that_stop_together_leave_together() -> Result<()> {
 /// If it read the pipeline only after it had left, it would then wait for a pause, and be back too late.
 #[test]
 fn a_stopping_node_reads_a_long_pipeline_before_it_leaves() -> Result<()> {
-    let mut cluster = TestCluster::start(ClusterPlan { keeps_lanes: true, ..small_plan() })?;
+    // With a spare host, the node would hand its lanes over and redirect requests long before it left.
+    let plan = ClusterPlan { nodes: 3, keeps_lanes: true, ..small_plan() };
+    let mut cluster = TestCluster::start(plan)?;
     let mut client = RawClient::connect(cluster.address(0))?;
     let pipeline = format!("SET {} {}\r\n", client.own_key()?, "x".repeat(30_000)).repeat(100);
     rustix::net::sockopt::set_socket_send_buffer_size(&client.stream, 64 << 10)?;
@@ -301,7 +303,7 @@ fn a_stopping_node_reads_a_long_pipeline_before_it_leaves() -> Result<()> {
     client.stream.write_all(pipeline.as_bytes())?;
     let mut replies = vec![0; rustix::io::ioctl_fionread(&client.stream)? as usize];
     client.stream.read_exact(&mut replies)?;
-    ensure!(!String::from_utf8(replies)?.contains("MOVED"), "the node has left already");
+    ensure!(!String::from_utf8(replies)?.lines().any(is_refusal), "the node has left already");
     drop(client);
     cluster.terminate(NODE)
 }

@@ -7,7 +7,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use cluster::timeouts::{HEARTBEAT_INTERVAL, MAX_TURN, NODE_ROLL_CALL_WAIT, REPLACEMENT_TIMEOUT};
 use testkit::raw_client::{RawClient, read_until_closed};
-use testkit::{ClusterPlan, CoreWaitWatch, ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
+use testkit::{
+    ClusterPlan, CoreWaitWatch, ProcessId, TEST_TIMEOUT, TestCluster, TurnWatch, wait_for,
+};
 
 use crate::fixture::with_cluster;
 use crate::key_oracle::{KeyOracle, WrongAnswer};
@@ -15,6 +17,9 @@ use crate::program::{BINARY, small_plan};
 
 /// Tens of milliseconds, and well within a script's budget.
 const SLOW_SCRIPT: &str = "for i = 1, 2000000 do end";
+/// How much of the silence that gets a node replaced is beyond what a sound node takes.
+const EXCESS_SILENCE: Duration =
+    REPLACEMENT_TIMEOUT.saturating_sub(HEARTBEAT_INTERVAL).saturating_sub(MAX_TURN);
 
 /// Plays a scene in which no node may be found silent.
 ///
@@ -24,7 +29,6 @@ const SLOW_SCRIPT: &str = "for i = 1, 2000000 do end";
 /// answer a roll call. A wrong answer is never void, and a void round is no pass.
 fn unless_starved(plan: ClusterPlan, scene: impl Fn(&mut TestCluster) -> Result<()>) -> Result<()> {
     const ROUNDS: usize = 8;
-    let excess = REPLACEMENT_TIMEOUT - HEARTBEAT_INTERVAL - MAX_TURN;
     for _ in 0..ROUNDS {
         let mut cluster = TestCluster::start(plan.clone())?;
         let log =
@@ -39,7 +43,7 @@ fn unless_starved(plan: ClusterPlan, scene: impl Fn(&mut TestCluster) -> Result<
             |&node: &usize| log.contains(&format!("{} is silent", cluster.address(node)));
         let silent = Vec::from_iter(cluster.nodes().filter(was_silent));
         let was_starved = |&node: &usize| {
-            waits[node].reached(excess, REPLACEMENT_TIMEOUT)
+            waits[node].reached(EXCESS_SILENCE, REPLACEMENT_TIMEOUT)
                 || waits[node].reached(NODE_ROLL_CALL_WAIT - MAX_TURN, NODE_ROLL_CALL_WAIT)
         };
         if error.is::<WrongAnswer>() || silent.is_empty() || !silent.iter().all(was_starved) {
@@ -57,7 +61,12 @@ fn replaces_nobody(hog: impl Fn(&mut RawClient, &str) -> Result<()>) -> Result<(
         let mut oracle = KeyOracle::fill(cluster)?;
         let version = cluster.status()?["version"].take();
         let (mut client, key) = connect(cluster)?;
-        oracle.during(|| hog(&mut client, &key))?;
+        let turns = TurnWatch::start(cluster, 0)?;
+        let outcome = oracle.during(|| hog(&mut client, &key));
+        // No lack of a core makes a turn take more CPU time, so this voids no round.
+        let longest = turns.finish()?;
+        assert!(longest < EXCESS_SILENCE, "the node ran for {longest:?} while a PING waited");
+        outcome?;
         ensure!(cluster.status()?["version"] == version, "the map has changed");
         Ok(())
     })

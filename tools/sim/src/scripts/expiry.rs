@@ -5,7 +5,6 @@ use crate::actor::{ActorId, NodeAddress};
 use crate::direct_client::DirectClient;
 use crate::faults::Fault;
 use crate::network::MachineState;
-use crate::stand_ins::stop_stalling;
 use crate::time::millis;
 use crate::world::World;
 
@@ -110,7 +109,6 @@ fn a_floor_is_released_only_once_the_last_key_that_it_hides_is_deleted() {
         it.keys = 1;
     });
     world.stop_clients().unwrap();
-    stop_stalling(&mut world);
     let ask = |world: &mut World, request: &str| {
         DirectClient::connect(world, "s").ask(world, &Vec::from_iter(request.split(' ')))
     };

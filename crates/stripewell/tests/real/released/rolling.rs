@@ -4,13 +4,14 @@ use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
 use cluster::ProtocolVersion;
-use testkit::{ClusterPlan, ProcessId, TestCluster};
+use redis::{Value, cmd};
+use testkit::{ClusterPlan, ProcessId, StoreKind, TestCluster};
 use torture::RunningLoad;
 
-use super::{CONTROLLER, await_rest, kill_all, plan_of, start_with};
-use crate::backup_load::{RecordedLoad, TypedKeys};
+use super::{await_rest, kill_all, plan_of, start_with};
+use crate::backup_load::{RecordedLoad, TypedKeys, ask, client_of};
 use crate::backups::{self, backup_dir, findings};
-use crate::fixture::with_cluster;
+use crate::fixture::{noise, with_cluster};
 use crate::loaded::{await_writes, under_load};
 use crate::program::BINARY;
 
@@ -32,9 +33,11 @@ fn roll(
     Ok(())
 }
 
-fn restart_controller(cluster: &mut TestCluster) -> Result<()> {
-    cluster.restart(CONTROLLER)?;
-    await_rest(cluster).map(drop)
+fn restart_controllers(cluster: &mut TestCluster) -> Result<()> {
+    (0..cluster.plan().controllers()).try_for_each(|controller| {
+        cluster.restart(ProcessId::Controller(controller))?;
+        await_rest(cluster).map(drop)
+    })
 }
 
 fn raise_version(cluster: &TestCluster) -> Result<()> {
@@ -43,11 +46,20 @@ fn raise_version(cluster: &TestCluster) -> Result<()> {
 
 #[test]
 fn the_upgrade_from_the_last_release_rolls_under_load_through_a_death() {
+    roll_through_a_death(StoreKind::File);
+}
+
+#[test]
+fn the_upgrade_from_the_last_release_in_etcd_rolls_under_load_through_a_death() {
+    roll_through_a_death(StoreKind::Etcd { controllers: 2 });
+}
+
+fn roll_through_a_death(store: StoreKind) {
     let Some(plan) = plan_of(RELEASE) else { return };
-    under_load(plan, |cluster, load| {
+    under_load(ClusterPlan { store, ..plan }, |cluster, load| {
         await_rest(cluster)?;
         cluster.set_binary(BINARY);
-        restart_controller(cluster)?;
+        restart_controllers(cluster)?;
         roll(cluster, 0..4, load)?;
 
         // Nodes of both releases rebuild the lanes of an old one.
@@ -68,12 +80,36 @@ fn an_upgrade_from_the_last_release_is_rolled_back_under_load() {
     under_load(plan, |cluster, load| {
         await_rest(cluster)?;
         cluster.set_binary(BINARY);
-        restart_controller(cluster)?;
+        restart_controllers(cluster)?;
         roll(cluster, 0..3, load)?;
         cluster.set_binary(released);
         roll(cluster, 0..3, load)?;
-        restart_controller(cluster)
+        restart_controllers(cluster)
     });
+}
+
+/// Writes the kinds of value that [`TypedKeys`] lacks, since 0.1.0 had none of them.
+fn write_newer_kinds(cluster: &TestCluster) -> Result<()> {
+    const SCRIPT: &str = "for _, n in ipairs{3, 400} do local list, stream = '{n}list' .. n, '{n}stream' .. n \
+        redis.call('DEL', list, stream) \
+        for i = 1, n do redis.call('RPUSH', list, string.rep(i, 20)) redis.call('XADD', stream, i, 'f', string.rep(i, 20)) end \
+        redis.call('XGROUP', 'CREATE', stream, 'g', 0) \
+        redis.call('XREADGROUP', 'GROUP', 'g', 'c', 'COUNT', n - 1, 'STREAMS', stream, '>') \
+        redis.call('XDEL', stream, 1) end";
+    let mut client = client_of(cluster);
+    ask::<()>(&mut client, "n", cmd("EVAL").arg(SCRIPT).arg(1).arg("n"))?;
+    ask(&mut client, "n", cmd("SET").arg("{n}long").arg(noise(1, 2 << 20)))
+}
+
+fn read_newer_kinds(cluster: &TestCluster) -> Result<Vec<Value>> {
+    let mut reads = vec![cmd("GET").arg("{n}long").clone()];
+    for length in [3, 400] {
+        let (list, stream) = (format!("{{n}}list{length}"), format!("{{n}}stream{length}"));
+        reads.push(cmd("LRANGE").arg(&[&list, "0", "-1"]).clone());
+        reads.push(cmd("XINFO").arg(&["STREAM", &stream, "FULL", "COUNT", "0"]).clone());
+    }
+    let mut client = client_of(cluster);
+    reads.iter().map(|read| ask(&mut client, "n", read)).collect()
 }
 
 #[test]
@@ -83,6 +119,12 @@ fn the_directories_the_map_and_the_backup_of_the_last_release_open_whole() {
     plan.controller_flags.extend(["--backup".to_owned(), url.clone()]);
     with_cluster(ClusterPlan { nodes: 4, k: 2, m: 1, ..plan }, |cluster, oracle| {
         let typed_keys = TypedKeys::write(cluster)?;
+        write_newer_kinds(cluster)?;
+        let newer_kinds = read_newer_kinds(cluster)?;
+        let check_kinds = |cluster: &TestCluster| {
+            ensure!(read_newer_kinds(cluster)? == newer_kinds, "a list, stream or string differs");
+            typed_keys.check(cluster)
+        };
         cluster.run(&["backup"])?;
         let load = RecordedLoad::start(cluster);
         load.await_writes()?;
@@ -98,7 +140,7 @@ fn the_directories_the_map_and_the_backup_of_the_last_release_open_whole() {
             ensure!(cluster.lanes_taken_back() > taken_back);
             oracle.disconnect();
             oracle.check()?;
-            typed_keys.check(cluster)?;
+            check_kinds(cluster)?;
             if raises_version {
                 raise_version(cluster)?;
             }
@@ -109,6 +151,6 @@ fn the_directories_the_map_and_the_backup_of_the_last_release_open_whole() {
         let until = humantime::format_rfc3339_micros(moment).to_string();
         restored.run(&["restore", "--from", &url, "--until", &until])?;
         record.check(&restored, moment, moment)?;
-        typed_keys.check(&restored)
+        check_kinds(&restored)
     });
 }
