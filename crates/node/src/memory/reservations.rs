@@ -1,7 +1,7 @@
 //! The memory that lanes have set aside to grow into. A write runs only in room that its lane and
 //! every follower have reserved, so no follower has to refuse a delta.
 
-use cluster::{ClusterMap, LaneId, LaneSet};
+use cluster::{ClusterMap, LaneId, LaneSet, RestoreRoom, StripeId};
 
 use crate::memory::limits::GrowthLimits;
 
@@ -13,6 +13,8 @@ pub struct MemoryReservations {
     limits: GrowthLimits,
     /// The lanes that are being restored, with their parities, and the limits for those.
     restoring: (LaneSet, GrowthLimits),
+    /// See [`ClusterMap::unlimited_targets`]. They are in order.
+    unlimited: Vec<StripeId>,
     /// An upper bound on what all lanes have reserved. It is made exact at each tick and each map.
     total_bytes: u64,
     /// The first parity place of each stripe.
@@ -21,6 +23,8 @@ pub struct MemoryReservations {
     parity_bytes: u64,
     /// The part of the total that will soon be freed. It counts against no limit but the node's room.
     transient_bytes: u64,
+    /// The part of the total that the state directory's files take beyond their lanes, and will not free soon.
+    file_overhead_bytes: u64,
     /// How far the total may grow in the state directory's file system.
     file_limit_bytes: u64,
     /// All the room that the node has for lanes. The limits keep a part of it for those that it may inherit.
@@ -32,10 +36,12 @@ impl MemoryReservations {
         Self {
             limits: GrowthLimits::UNBOUNDED,
             restoring: (LaneSet::default(), GrowthLimits::UNBOUNDED),
+            unlimited: Vec::new(),
             total_bytes: 0,
             first_parities: Vec::new(),
             parity_bytes: 0,
             transient_bytes: 0,
+            file_overhead_bytes: 0,
             file_limit_bytes: u64::MAX,
             room_bytes: u64::MAX,
         }
@@ -45,9 +51,14 @@ impl MemoryReservations {
         self.limits = limits;
     }
 
-    /// Learns which lanes are parities. Call [`Self::recount`] afterwards.
+    /// Learns which lanes are parities, and which have no limits. Call [`Self::recount`] afterwards.
     pub fn find_parities(&mut self, map: &ClusterMap) {
         self.first_parities = map.stripes.iter().map(|stripe| stripe.code.k).collect();
+        self.unlimited = map.unlimited_targets().collect();
+    }
+
+    fn is_unlimited(&self, lane: LaneId) -> bool {
+        self.unlimited.binary_search(&lane.stripe).is_ok()
     }
 
     fn is_parity(&self, lane: LaneId) -> bool {
@@ -83,6 +94,14 @@ impl MemoryReservations {
         self.restoring.1
     }
 
+    /// How long the lanes could be if all of them were restored.
+    pub fn restore_room(&self) -> RestoreRoom {
+        let GrowthLimits { total_bytes, lane_bytes, parity_bytes } = self.restore_limits();
+        let total_bytes =
+            total_bytes.min(self.file_limit_bytes).saturating_sub(self.file_overhead_bytes);
+        RestoreRoom { total_bytes, parity_bytes, lane_bytes }
+    }
+
     /// How long one lane may grow, if memory is bounded.
     pub fn lane_limit_bytes(&self) -> Option<u64> {
         Some(self.limits.lane_bytes).filter(|&it| it != GrowthLimits::UNBOUNDED.lane_bytes)
@@ -113,6 +132,12 @@ impl MemoryReservations {
     /// Raises the reservation of a lane from `held` bytes towards `wanted`, as far as
     /// the limits allow. Returns the new reservation.
     pub fn reserve(&mut self, lane: LaneId, held: u32, wanted: u32) -> u32 {
+        if self.is_unlimited(lane) {
+            let wanted = self.limits.lane_bytes.min(wanted.into()).saturating_sub(held.into());
+            let granted = self.room_bytes.saturating_sub(self.total_bytes).min(wanted);
+            self.add(lane, granted);
+            return held + granted as u32;
+        }
         let limits = if self.restoring.0.contains(lane) { self.restoring.1 } else { self.limits };
         let wanted = limits.lane_bytes.min(wanted.into()).saturating_sub(held.into());
         let limit_bytes = limits.total_bytes.min(self.file_limit_bytes);
@@ -130,6 +155,7 @@ impl MemoryReservations {
     pub fn recount(&mut self, lanes: impl Iterator<Item = (LaneId, u64)>) {
         (self.total_bytes, self.transient_bytes) = (0, 0);
         self.parity_bytes = 0;
+        self.file_overhead_bytes = 0;
         lanes.for_each(|(lane, bytes)| self.add(lane, bytes));
     }
 
@@ -147,10 +173,14 @@ impl MemoryReservations {
         let uncounted_bytes = file_bytes.saturating_sub(self.total_bytes);
         self.total_bytes += uncounted_bytes;
         self.transient_bytes += transient_bytes.min(uncounted_bytes);
+        self.file_overhead_bytes += uncounted_bytes.saturating_sub(transient_bytes);
     }
 
     fn add(&mut self, lane: LaneId, bytes: u64) {
-        if self.is_parity(lane) {
+        // Either the target or its sources will soon be freed.
+        if self.is_unlimited(lane) {
+            self.transient_bytes += bytes;
+        } else if self.is_parity(lane) {
             self.parity_bytes += bytes;
         }
         self.total_bytes += bytes;
