@@ -189,7 +189,7 @@ fn a_value_that_its_lane_takes_for_expired_is_restored_as_gone() {
 /// Only a transaction's first few long strings are written in slices.
 #[test]
 fn a_transaction_may_restore_many_long_strings_that_expire_at_once() {
-    let mut clients = TestClients::new();
+    let mut clients = TestClients::with(CommandSettings { limits: RequestLimits::MAX, ..SETTINGS });
     clients.host.floor_lead_ms = 1000;
     clients.ask("multi");
     for byte in 0..20 {

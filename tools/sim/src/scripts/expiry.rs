@@ -109,8 +109,11 @@ fn a_floor_is_released_only_once_the_last_key_that_it_hides_is_deleted() {
         it.keys = 1;
     });
     world.stop_clients().unwrap();
+    // A request that meets one of the simulator's stalls is rolled back, and shows nothing.
     let ask = |world: &mut World, request: &str| {
-        DirectClient::connect(world, "s").ask(world, &Vec::from_iter(request.split(' ')))
+        let words = Vec::from_iter(request.split(' '));
+        let mut replies = (0..10).map(|_| DirectClient::connect(world, "s").ask(world, &words));
+        replies.find(|it| !it.contains("was rolled back")).expect("every try has met a stall")
     };
     assert_eq!(ask(&mut world, "SET {s}:0 x"), "+OK\r\n");
     let hidden = Vec::from_iter((0..10).map(|it| format!("{{s}}{it}")));
