@@ -12,7 +12,7 @@ use crate::request::{CommandSpec, CommandTxn, KeySpec, data};
 pub const COMMANDS: &[CommandSpec] = &[
     data("getbit", 3, &[Read, Fast], getbit, "Returns one bit."),
     data("setbit", 4, &[Write, Grows, Fast], setbit, "Sets one bit, and returns its old value.")
-        .with_difference("A string has at most 8,388,608 bits."),
+        .with_difference("A string has at most 67,108,864 bits."),
     data("bitcount", -2, &[Read], bitcount, "Counts the bits that are set."),
     data("bitpos", -3, &[Read], bitpos, "Finds the first bit that is set, or that is clear."),
     data("bitop", -4, &[Write, Grows], bitop, "Stores the AND, OR, XOR or NOT of strings.")
