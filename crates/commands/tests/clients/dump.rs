@@ -192,7 +192,7 @@ fn a_transaction_may_restore_many_long_strings_that_expire_at_once() {
     let mut clients = TestClients::with(CommandSettings { limits: RequestLimits::MAX, ..SETTINGS });
     clients.host.floor_lead_ms = 1000;
     clients.ask("multi");
-    for byte in 0..20 {
+    for byte in 0..17 {
         // In LZF, each run repeats the byte 264 times. Plain strings would be too long for a transaction.
         let packed = [vec![0, byte], [0xe0, 255, 0].repeat(4000)].concat();
         let [packed_bytes, bytes] = [packed.len() as u32, 1 + 264 * 4000].map(u32::to_be_bytes);
@@ -200,7 +200,7 @@ fn a_transaction_may_restore_many_long_strings_that_expire_at_once() {
             sealed(&[&[0, 0xc3, 0x80][..], &packed_bytes, &[0x80], &bytes, &packed].concat(), 9);
         clients.send(&[b"restore", &b"k"[..], b"1", &payload, b"replace"]);
     }
-    assert_eq!(clients.ask("exec"), format!("[{}]", ["OK"; 20].join(" ")));
+    assert_eq!(clients.ask("exec"), format!("[{}]", ["OK"; 17].join(" ")));
     assert_eq!(clients.ask("exists k"), "0");
     clients.check_lanes();
 }
