@@ -2,16 +2,12 @@
 
 Subject: code. State: current.
 
-A long string gets its expiry after its bytes, so an expiry that has passed no longer makes the write panic.
+`RESTORE` was suspected of a panic if its value has expired by its lane's time, but no path that was tried has one.
 
-**Who found it.** A reader of the code (a model) suspected that `RESTORE` with a very short time to live could panic where a floor puts the lane's time ahead of the clock.
+**Who raised it.** A reader of the code (a model). A floor can put a lane's time of day ahead of the clock by which a very short time to live is counted.
 
-**How it showed.** Only in a test with stopped clocks. A lone `RESTORE` is sound for every type, small or large. But a transaction's first 16 long strings are written in slices, and the next is written in place, which panicked if it had expired by the lane's time. On real processes, four such transactions on a loaded machine were rolled back for their 25 ms.
+**What was tried.** Every type was restored at three sizes, with 1 ms to live, into a lane that was a second ahead. Each got `OK`, the key was gone, and the lane was sound. That was in the commands' tests, and not on real processes.
 
-**Cause.** `put_long_string` created the key with its expiry, and then looked it up again to add the bytes. That look-up removed it.
+**A wrong guess.** A transaction's seventeenth long string is written in place. It is created with its expiry and then looked up again, which seemed bound to remove it. A change that set the expiry last was made, but its test passed without it too: `grow_large` looks a key up whether or not it has expired. The change was taken back.
 
-**The fix.** The expiry is set last, as it already was for collections.
-
-**Tests.** `a_transaction_may_restore_many_long_strings_that_expire_at_once`. `a_value_that_its_lane_takes_for_expired_is_restored_as_gone` covers the paths that were sound.
-
-**Cost.** One more look-up for such a string.
+**Tests.** `a_value_that_its_lane_takes_for_expired_is_restored_as_gone`, `a_transaction_may_restore_many_long_strings_that_expire_at_once`.

@@ -51,14 +51,9 @@ impl Keyspace<'_> {
         expires_at_ms: Option<u64>,
     ) -> Result<(), TxnAbort> {
         let key = key.into();
-        self.create_large(key, ValueKind::String, None)?;
+        self.create_large(key, ValueKind::String, expires_at_ms)?;
         self.require_format_of(RecordKind::LongString)?;
-        self.write_long_string(key, 0, value)?;
-        // The expiry comes last. If it has passed, the next look-up removes the key.
-        if expires_at_ms.is_some() {
-            self.set_expiry(key, expires_at_ms)?;
-        }
-        Ok(())
+        self.write_long_string(key, 0, value)
     }
 
     /// Writes `bytes` into the long string in `key`, at an `offset` that is within it or at its end.
