@@ -256,6 +256,8 @@ What was decided.
 - [1452 A death beside a stopping node crashed the controller](1452-a-death-beside-a-stopping-node-crashed-the-controller.md). A plan that replaced the heir which it had just chosen made a malformed map, and the controller ended on its own assertion.
 - [1453 A host remembers an accepted loss](1453-a-host-remembers-an-accepted-loss.md). The nodes that take the place of lost state directories now record that on their hosts, so those directories cannot undo the loss when they come back there. *Open.*
 - [1454 Protected once the nodes know it](1454-protected-once-the-nodes-know-it.md). `status` calls a rebuild or a drain finished only once most voters have the version that ends it, so m further failures then always leave a quorum.
+- [1580 A reshape follows a queue](1580-a-reshape-follows-a-queue.md). The copy of a list or a stream follows its edits, so a long queue in use no longer keeps its slots closed while it is copied.
+- [1581 Every setback lengthened a closure](1581-every-setback-lengthened-a-closure.md). Only a batch that stayed closed for too long now gives later batches more time.
 
 ## Memory
 
@@ -299,6 +301,7 @@ What was decided.
 - [1212 A removal keeps a set packed](1212-a-removal-keeps-a-set-packed.md). Removing members never turns a packed collection into trees.
 - [1404 Where a small node's memory goes](1404-where-a-small-nodes-memory-goes.md). A small node passes its bound because its program, its heap's waste and its files take about 32 MiB, where the ledger allows them 24. *Open.*
 - [1405 A reshape passes dictionaries on](1405-a-reshape-passes-dictionaries-on.md). A source lane sends its dictionary ahead of its keys, so that targets compress what they are sent.
+- [1551 A large value counted twice](1551-a-large-value-counted-twice.md). A value that is being stored counts once among the clients' buffers, so a small node takes the strings that its limits state.
 
 ## Speed
 
@@ -496,6 +499,7 @@ What was decided.
 - [1377 A hidden timeout dropped a subscriber](1377-a-hidden-timeout-dropped-a-subscriber.md). The guide's dialer for go-redis leaves the errors of a subscriber's connection as they are.
 - [1457 A reply waited for TCP after an outage](1457-a-reply-waited-for-tcp-after-an-outage.md). The blocked clients that heard nothing after a cut were waiting for TCP's next resend, which a node now bounds to 2 s.
 - [1500 Logins took turns at a busy gateway](1500-logins-took-turns-at-a-busy-gateway.md). All clients that wait for a login or for the map are now woken together, and share the outcome.
+- [1550 A long write of a half-closed client](1550-a-long-write-of-a-half-closed-client.md). A long write now runs to its end whatever its client's connection looks like, and a long read ends with an error in place of a close.
 
 ## Credentials and hostile input
 
@@ -596,9 +600,6 @@ What was decided.
 - [1184 A given log retention was cut in silence](1184-a-given-log-retention-was-cut-in-silence.md). `--backup-log-retention` was capped by a stored retention, and `--backup off` forgot both, so history was deleted early.
 - [1186 A flush promised an undo that the backup could not give](1186-a-flush-promised-an-undo-that-the-backup-could-not-give.md). `flush` said that `restore --until` could undo it, though the backup's store had been down while the keys were written.
 - [1188 Two more inputs were restored in part](1188-two-more-inputs-were-restored-in-part.md). `restore --from` loaded a stale `dump.rdb` beside an append-only directory, and an export that lacked a file, and exited with 0.
-- [1191 A backup that just passed its trial did not fit](1191-a-backup-that-just-passed-its-trial-did-not-fit.md). A backup that was up to 4% too large passed [the trial](1180-a-restore-is-tried-before-it-replaces-any-key.md), and the restore then failed with the old keys replaced.
-- [1192 A restore skipped its trial beside an unfinished one](1192-a-restore-skipped-its-trial-beside-an-unfinished-one.md). After a failed `restore --lost`, `--replace` made no trial, and destroyed the keys that had survived.
-- [1193 A refused restore erased the record of a finished one](1193-a-refused-restore-erased-the-record-of-a-finished-one.md). A restore that its trial refused had taken the place of a finished job, whose command then repeated it over later writes.
 - [1202 Sets that were saved out of order](1202-sets-that-were-saved-out-of-order.md). A collection that release 0.2.0 saved with members twice is found by an audit, refused by name, reported by `backup verify`, and repaired by a restore.
 - [1219 A repair keeps what clients read](1219-a-repair-keeps-what-clients-read.md). Of a member's two entries in a damaged collection, a restore keeps the one that a search finds.
 - [1221 A restore names what it repairs](1221-a-restore-names-what-it-repairs.md). `restore` and `export` print the name of each damaged collection that they repair.
@@ -638,10 +639,11 @@ What was decided.
 - [1174 The documented way back to 0.1.0 did not work](1174-the-documented-way-back-to-0-1-0-did-not-work.md). The way back to 0.1.0 goes by an export, since that release cannot read lanes that have newer records.
 - [1203 A list counts its elements](1203-a-list-counts-its-elements.md). A packed list's length is counted from its elements, and no longer worked out from a statistic that a far expiry drops.
 - [1210 Far expiries of fields are capped for Redis](1210-far-expiries-of-fields-are-capped-for-redis.md). A field that expires after the year 10889 is given to Redis with the latest time that Redis takes.
-- [1215 The version of a stream's payload](1215-the-version-of-a-streams-payload.md). `DUMP` of a stream still takes the oldest version that loses nothing, and the reference now says which that is.
+- [1215 The version of a stream's payload](1215-the-version-of-a-streams-payload.md). `DUMP` of a stream still takes the oldest version that loses nothing, and the reference now says which that is. *Replaced by [1553](1553-dump-of-a-queue-suits-redis-7-0.md).*
 - [1220 A suspect lane is checked before use](1220-a-suspect-lane-is-checked-before-use.md). A lane's header shows whether an earlier release has made a large collection in it, and no collection of such a lane is used or freed until it has been checked.
 - [1269 The way back asks for the layout of streams](1269-the-way-back-asks-for-the-layout-of-streams.md). A stream with a value of 16,378 bytes crashed a Redis 8 source on the way back, so the sender now has the master show its own layout.
 - [1408 The last map of the first release had no vote](1408-the-last-map-of-the-first-release.md). A map of 0.1.0 gets no successor while more than m whole places of some stripe are missing.
+- [1553 The payload of a queue suits Redis 7.0](1553-dump-of-a-queue-suits-redis-7-0.md). `DUMP` writes a stream in the format of Redis 7.0 at the newest, which reverses [1215](1215-the-version-of-a-streams-payload.md).
 
 ## Operating
 
@@ -755,6 +757,9 @@ What was decided.
 - [1270 Faults at every step of a switch](1270-faults-at-every-step-of-a-switch.md). Seeded tests strike a real source at each request of both switches, and a model of its servers checks who is taken for the master.
 - [1370 A test of quick failover passed by chance](1370-a-test-of-quick-failover-passed-by-chance.md). `a_host_of_data_nodes_is_missed_by_their_parities` now has clients keep the leases renewed before the stop, and tries eight moments in place of one.
 - [1410 Two seeds that nobody had read](1410-two-seeds-that-nobody-had-read.md). One failing seed was a pipeline that lost its deadline, and the other is a controller that cannot tell a partition from deaths. *Open.*
+- [1554 Nine more places where the documents disagreed](1554-nine-more-contradictions.md). Two of nine contradictions between the documents were bugs, six were mistakes of wording, and one is an open bug.
+- [1555 Five flaky tests](1555-five-flaky-tests.md). Three of five flaky tests failed again on starved cores, each because it measured something other than what it meant to.
+- [1556 Seven tests that had become looser](1556-seven-looser-tests.md). Of seven loosenings since 0.1.0, five are undone, one cost no strictness, and one stays as the price of two designs.
 
 ## Runs on separate machines
 
@@ -780,3 +785,4 @@ What was decided.
 - [770 Every language is linted and type-checked](770-every-language-is-linted.md). `cargo xtask lint` finds Python, JavaScript, Go and Java files by their extensions, and checks them with pinned tools.
 - [860 Walls around the lanes](860-walls-around-the-lanes.md). The lanes keep their fields private, and meet the rest of the node only in an admission, their events and a table that is lent to jobs.
 - [875 The HTTP server is hyper's](875-hyper.md). `hyper` parses requests and writes responses, inside the same bounds on connections.
+- [1552 A long string that had expired before it was written](1552-a-long-string-that-had-expired.md). A long string gets its expiry after its bytes, so an expiry that has passed no longer makes the write panic.

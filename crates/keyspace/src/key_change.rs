@@ -2,6 +2,35 @@
 
 use crate::memory::{KeyChange, TxnMemory};
 
+/// The changes of a lane's transactions, in order.
+#[derive(Clone, Debug, Default)]
+pub struct ChangeLog {
+    committed: Vec<KeyChange>,
+    uncommitted: Vec<KeyChange>,
+}
+
+impl ChangeLog {
+    /// Where the present transaction lists its changes.
+    pub fn uncommitted(&mut self) -> &mut Vec<KeyChange> {
+        &mut self.uncommitted
+    }
+
+    /// Keeps the present transaction's entries.
+    pub fn commit(&mut self) {
+        self.committed.append(&mut self.uncommitted);
+    }
+
+    /// Drops the entries of a transaction that has not committed.
+    pub fn roll_back(&mut self) {
+        self.uncommitted.clear();
+    }
+
+    /// Takes the entries of the transactions that have committed.
+    pub fn take(&mut self) -> Vec<KeyChange> {
+        std::mem::take(&mut self.committed)
+    }
+}
+
 /// A change to some members of a large collection that is about to be made.
 ///
 /// Every change is logged as [`KeyChange::Whole`], so code that knows nothing of the log is only slower for it. This
