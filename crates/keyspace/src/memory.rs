@@ -1,5 +1,7 @@
 //! The interface to the transactional memory that a keyspace is stored in.
 
+use std::ops::Range;
+
 use crate::free_map::FreeMap;
 
 /// Why a transaction cannot go on. Pass it up with `?`, and the memory's owner will roll back.
@@ -95,8 +97,34 @@ pub enum KeyChange {
     /// This key holds a large collection. Its expiry and the members with these names may have changed, and
     /// fields may have expired.
     Members(Vec<u8>, Vec<Vec<u8>>),
+    /// This key held a large list or stream, which has been edited so. Unlike the others, such an entry is right
+    /// only if its transaction commits.
+    Sequence(Vec<u8>, SequenceChange),
     /// Every key may have been removed.
     All,
+}
+
+/// What an edit has done to a list or a stream. Any edit may also have changed its state and its expiry.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SequenceChange {
+    /// Nothing else has changed.
+    State,
+    /// One after another, the elements with these ranks were replaced by so many others.
+    Splices(Vec<(Range<usize>, usize)>),
+    /// These keys of the side table may have changed.
+    SideKeys(Vec<Vec<u8>>),
+}
+
+impl SequenceChange {
+    /// A copy that differs in more places than this begins again, since each edit takes time for each place.
+    pub(crate) const MAX_PLACES: usize = 2048;
+
+    pub(crate) fn splices(
+        splices: impl IntoIterator<Item = (Range<usize>, usize)>,
+    ) -> Option<Self> {
+        let splices = Vec::from_iter(splices.into_iter().take(Self::MAX_PLACES + 1));
+        (splices.len() <= Self::MAX_PLACES).then_some(Self::Splices(splices))
+    }
 }
 
 /// One transaction on a flat range of bytes, which starts out empty.
@@ -149,7 +177,8 @@ pub trait TxnMemory {
     /// wait for.
     fn record_access(&mut self, access: KeyAccess);
 
-    /// Where to list the keys that change, while the lane is being copied. Entries need not be rolled back.
+    /// Where to list the keys that change, while the lane is being copied. Entries must be rolled back with
+    /// their transaction, as a `ChangeLog` does.
     fn change_log(&mut self) -> Option<&mut Vec<KeyChange>> {
         None
     }
