@@ -500,6 +500,11 @@ What was decided.
 - [1457 A reply waited for TCP after an outage](1457-a-reply-waited-for-tcp-after-an-outage.md). The blocked clients that heard nothing after a cut were waiting for TCP's next resend, which a node now bounds to 2 s.
 - [1500 Logins took turns at a busy gateway](1500-logins-took-turns-at-a-busy-gateway.md). All clients that wait for a login or for the map are now woken together, and share the outcome.
 - [1502 A message to all members left a newcomer out](1502-a-message-to-all-members-left-a-newcomer-out.md). A node that has lately sent a message to every member tells each new member of a gap.
+- [1503 A dead client's watch refused transactions for an hour](1503-a-dead-clients-watch-refused-transactions-for-an-hour.md). A watch whose client is not heard of counts for two minutes, or for 10 s against a transaction with its own watch.
+- [1504 A flush did not break a watch that was left behind](1504-a-flush-did-not-break-a-watch-that-was-left-behind.md). A transaction now compares the keys of the watches that it may have left, just as it does its own.
+- [1505 Clients that waited for the cluster were displaced](1505-clients-that-waited-for-the-cluster-were-displaced.md). A gateway displaces no client while it is finding out whether that needs a password.
+- [1506 A divided transaction sorted its messages by slot](1506-a-divided-transaction-sorted-its-messages-by-slot.md). If dividing a transaction would reorder its messages, they follow all its writes.
+- [1507 Stopping drained hosts closed every subscriber](1507-stopping-drained-hosts-closed-every-subscriber.md). Drained nodes are no witnesses, and so count as one host between them.
 - [1550 A long write of a half-closed client](1550-a-long-write-of-a-half-closed-client.md). A long write now runs to its end whatever its client's connection looks like, and a long read ends with an error in place of a close.
 
 ## Credentials and hostile input

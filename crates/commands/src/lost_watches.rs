@@ -25,6 +25,9 @@ use crate::client_id::ClientId;
 /// For this long after a lane has arrived, a client may still be given a map that leaves this node out. ioredis
 /// then closes its connection, and tells the program nothing.
 const STALE_MAP_TIME: Duration = Duration::from_secs(3);
+/// For this long after a gateway has fallen silent about a watch's client, that client may still come to another
+/// gateway. A load balancer's health checks can take over a minute.
+pub const SILENT_WATCH_MEMORY: Duration = Duration::from_secs(120);
 /// The most transactions of one gateway's link that await receipts. Beyond that the oldest counts as received.
 const MAX_RELAYED_ANSWERS: usize = 1024;
 /// This `EXEC` runs nothing. But it may be the library's second try at one that has run, and whose reply was lost.
@@ -113,6 +116,10 @@ impl SessionMarks {
         if let Some(client) = &mut self.relayed_client {
             client.present_at = std::mem::replace(&mut client.reported_at, now);
         }
+    }
+
+    pub fn was_reported_within(&self, time: Duration, now: MonoTime) -> bool {
+        self.relayed_client.is_some_and(|client| now - client.reported_at <= time)
     }
 
     /// Whether these may be the marks of a gateway's client that has connected anew by `connected_at`.

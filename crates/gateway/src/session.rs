@@ -12,6 +12,7 @@ use auth::ClientStream;
 use bytes::Bytes;
 use commands::{MAX_REQUEST_BYTES, Route};
 use resp::{OwnedArgs, ParseLimits, ParseProgress, ParsedRequest, RequestArgs, RequestParser};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
 use crate::budget::{Account, Holding};
@@ -104,10 +105,19 @@ impl Session {
         }
     }
 
-    /// Serves the client until it has logged in, and returns whether it did within `time` of its first byte.
-    pub async fn await_login(&mut self, time: Duration) -> bool {
-        if self.io.transfer(Reading::ForRequest).await.is_err() {
-            return false;
+    /// Serves the client until it has logged in, and returns whether it did within `time` of its first byte. It can be
+    /// `displaced` only while it waits for its client, or is known to need a password.
+    pub async fn await_login(
+        &mut self,
+        time: Duration,
+        mut displaced: oneshot::Receiver<()>,
+    ) -> bool {
+        tokio::select! {
+            biased;
+            outcome = self.io.transfer(Reading::ForRequest) => if outcome.is_err() {
+                return false;
+            },
+            _ = &mut displaced => return false,
         }
         // If no password is needed, the first request may be as long as any. An error is met again by that request.
         let without_password = self.commands.connection.log_in_anonymously();
@@ -120,7 +130,12 @@ impl Session {
             }
             if self.is_closing { self.io.close().await } else { Ok(()) }
         };
-        matches!(tokio::time::timeout(time, log_in).await, Ok(Ok(()))) && !self.is_closing
+        let outcome = tokio::select! {
+            biased;
+            outcome = tokio::time::timeout(time, log_in) => outcome,
+            _ = displaced => return false,
+        };
+        matches!(outcome, Ok(Ok(()))) && !self.is_closing
     }
 
     /// Serves the client to the end. Whatever has been forwarded is answered, unless the client has given up on it.

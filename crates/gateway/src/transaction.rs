@@ -27,7 +27,7 @@ use crate::client_io::ClientIo;
 use crate::frames;
 use crate::link::Link;
 use crate::nodes::Address;
-use crate::part::{Part, PartKind, Publishing};
+use crate::part::{NextTry, Part, PartKind, Publishing};
 use crate::retries::RETRY_TIME;
 use crate::split::{Dividing, Effect, Joining, first_error, split};
 use crate::watch_reports::{LeftWatches, Receipts, report_presence};
@@ -37,6 +37,8 @@ const CROSS_SLOT: &str = "CROSSSLOT a transaction is all or nothing only within 
 const WATCHED_CROSS_SLOT: &str =
     "CROSSSLOT a transaction that uses WATCH must keep to one slot: give its keys one hash tag";
 const ABORTED: &str = "EXECABORT Transaction discarded because of previous errors.";
+const NOT_SENT: &str =
+    "TRYAGAIN an earlier share of this transaction has failed; nothing was changed";
 /// About what a queued command takes, besides its bytes.
 const COMMAND_OVERHEAD_BYTES: usize = 160;
 
@@ -229,7 +231,15 @@ impl Queue {
         if self.is_dirty {
             return frames::error(ABORTED);
         }
-        let groups = self.group_by_slot();
+        let mut groups = self.group_by_slot();
+        if !self.keeps_order_of_messages(&groups) {
+            let is_message = |&index: &usize| self.parts[index].is_message;
+            groups.iter_mut().for_each(|(_, indexes)| indexes.retain(|index| !is_message(index)));
+            groups.push((None, (0..self.parts.len()).filter(is_message).collect()));
+            if !self.keeps_order_of_messages(&groups) {
+                return frames::error(CROSS_SLOT);
+            }
+        }
         let transaction_of = |(slot, indexes): &(Option<HashSlot>, Vec<usize>)| {
             let commands = Vec::from_iter(indexes.iter().map(|&index| &self.parts[index]));
             Part { marked_since, ..Part::transaction(*slot, &commands) }
@@ -253,14 +263,17 @@ impl Queue {
             None if !self.may_be_divided(caller.nodes.gateway.args.divide) => {
                 return frames::error(CROSS_SLOT);
             }
-            None if transactions
-                .iter()
-                .filter(|it| it.publishing == Publishing::Likely)
-                .count()
-                > 1 =>
-            {
+            None if transactions.iter().any(|it| it.publishing == Publishing::Likely) => {
+                // No later message may tell of a write that has failed.
+                let mut has_failed = false;
                 for transaction in transactions.chunks_mut(1) {
-                    caller.call_all(transaction, Via::Shared).await;
+                    if has_failed {
+                        transaction[0].reply = frames::error(NOT_SENT);
+                        transaction[0].next = NextTry::GivenUp;
+                    } else {
+                        caller.call_all(transaction, Via::Shared).await;
+                        has_failed = frames::is_error(&transaction[0].reply);
+                    }
                 }
             }
             None => caller.call_all(&mut transactions, Via::Shared).await,
@@ -294,6 +307,12 @@ impl Queue {
                 caller.nodes.gateway.scripts.remember_eval(&part.request);
             }
         }
+    }
+
+    /// Whether the messages come in their order if `groups` run one after another.
+    fn keeps_order_of_messages(&self, groups: &[(Option<HashSlot>, Vec<usize>)]) -> bool {
+        let indexes = groups.iter().flat_map(|(_, indexes)| indexes);
+        indexes.filter(|&&index| self.parts[index].publishing == Publishing::Likely).is_sorted()
     }
 
     fn may_be_divided(&self, dividing: Dividing) -> bool {

@@ -73,20 +73,22 @@ pub fn run(gateway: Arc<Gateway>, mut arrivals: mpsc::Receiver<TcpStream>) -> an
 async fn serve(
     socket: TcpStream,
     nodes: Rc<Nodes>,
-    displaced: oneshot::Receiver<()>,
+    mut displaced: oneshot::Receiver<()>,
 ) -> Option<()> {
     let admit = async {
         socket.set_nodelay(true).ok()?;
         let credentials = nodes.gateway.credentials.borrow().clone();
         let accept =
             auth::accept_client(tokio::net::TcpStream::from_std(socket).ok()?, &credentials);
-        let mut session = Session::new(timeout(LOGIN_TIMEOUT, accept).await.ok()?.ok()?, nodes);
-        session.await_login(LOGIN_TIMEOUT).await.then_some(session)
+        Some(Session::new(timeout(LOGIN_TIMEOUT, accept).await.ok()?.ok()?, nodes))
     };
-    let session = tokio::select! {
+    let mut session = tokio::select! {
+        biased;
         session = admit => session?,
-        _ = displaced => return None,
+        _ = &mut displaced => return None,
     };
-    session.run().await;
+    if session.await_login(LOGIN_TIMEOUT, displaced).await {
+        session.run().await;
+    }
     Some(())
 }

@@ -13,6 +13,9 @@ use super::peers::Peers;
 use super::questions::Questioner;
 use super::witnesses::needed_hosts;
 
+/// The one name by which all drained hosts are counted.
+const DRAINED_HOSTS: &str = "";
+
 #[derive(Default)]
 pub struct EndedHosts {
     /// The host and the state of each other member, in the last map.
@@ -37,10 +40,11 @@ impl EndedHosts {
         // Nobody has waited for a member while it was called dead, though it may have served as a home.
         let mut has_revival = false;
         for (&node, member) in peers.map.members.iter().filter(|(node, _)| **node != peers.local) {
-            let (host, state) = self
-                .members
-                .entry(node)
-                .or_insert_with(|| (member.profile.host.clone(), member.state));
+            let (host, state) =
+                self.members.entry(node).or_insert_with(|| (String::new(), member.state));
+            // A drained node is no witness. So only one of them can matter, as the sender.
+            let name = if member.draining { DRAINED_HOSTS } else { &member.profile.host };
+            name.clone_into(host);
             match (std::mem::replace(state, member.state), member.state) {
                 (MemberState::Dead, now) => has_revival |= now == MemberState::Up,
                 (_, MemberState::Dead) => ended.push(host.clone()),

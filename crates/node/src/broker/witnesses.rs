@@ -33,13 +33,13 @@ pub struct Witnesses {
 impl Witnesses {
     /// Tells further nodes of the backlog for `to`, unless enough that can be reached have been told.
     pub fn appoint(&mut self, to: NodeId, latest_question: &mut u64, peers: &mut Peers<'_>) {
-        let present = self.told.keys().copied().filter(|&node| peers.is_responsive(node));
+        let present = self.told.keys().copied().filter(|&node| can_witness(node, peers));
         let mut hosts = hosts_with_own(present, peers);
         if hosts.len() > WITNESS_COUNT {
             return;
         }
         let mut candidates = peers.others();
-        candidates.retain(|&node| node != to && peers.is_responsive(node));
+        candidates.retain(|&node| node != to && can_witness(node, peers));
         // The ids are random, so this spreads the work over the cluster.
         candidates.sort_by_key(|node| node.0 ^ peers.local.0);
         for node in candidates {
@@ -78,6 +78,11 @@ impl Witnesses {
             }
         }
     }
+}
+
+/// Drained nodes are often stopped together, and so nothing must depend on them.
+fn can_witness(node: NodeId, peers: &Peers<'_>) -> bool {
+    peers.is_responsive(node) && !peers.map.members[&node].draining
 }
 
 /// The hosts of some members, and that of this node.

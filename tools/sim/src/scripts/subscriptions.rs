@@ -266,3 +266,18 @@ fn subscribers_are_closed_if_a_member_that_was_called_dead_comes_back() {
     world.wait(4000);
     assert_eq!(subscriber.take_replies_if_open(&mut world), None);
 }
+
+#[test]
+fn drained_hosts_that_stop_together_close_no_subscriber() {
+    let mut world = quiet_cluster();
+    let (channel, spares) = (world.key_at(0), world.spares());
+    let subscriber = DirectClient::connect(&mut world, &channel);
+    assert!(subscriber.ask(&mut world, &["SUBSCRIBE", &channel]).contains("subscribe"));
+    for &spare in &spares {
+        world.begin_drain(spare);
+        world.wait(1000);
+    }
+    world.end_all(&spares, MachineState::Stopped);
+    world.wait(8000);
+    assert!(subscriber.take_replies_if_open(&mut world).is_some());
+}

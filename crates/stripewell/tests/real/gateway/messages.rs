@@ -151,12 +151,14 @@ fn the_messages_of_scripts_and_transactions_in_many_slots_keep_their_pipeline_s_
     let (mut publisher, mut subscriber) = (gateway.stock_client()?, gateway.stock_client()?);
     let mut subscription = subscriber.as_pubsub();
     subscription.subscribe("news")?;
-    let (mut scripts, mut transaction) = (redis::pipe(), redis::pipe());
+    let (mut scripts, mut transaction, mut interleaved) =
+        (redis::pipe(), redis::pipe(), redis::pipe());
     for number in 0..200 {
         scripts.cmd("EVAL").arg("redis.call('PUBLISH', 'news', KEYS[1])").arg(1).arg(number);
         transaction.atomic().set(number, 1).publish("news", number);
+        interleaved.atomic().set(number % 3, 1).publish("news", number);
     }
-    for requests in [scripts, transaction] {
+    for requests in [scripts, transaction, interleaved] {
         requests.exec(&mut publisher)?;
         for number in 0..200 {
             assert_eq!(subscription.get_message()?.get_payload::<usize>()?, number);

@@ -3,6 +3,8 @@
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
+use testkit::ProcessId;
+
 use super::*;
 
 #[test]
@@ -132,4 +134,21 @@ fn a_worker_that_waits_for_several_slots_gets_no_refusal_in_an_overload() -> Res
     let reply = worker.exchange(b"")?;
     ensure!(reply.ends_with(b"job\r\n"), "{}", reply.escape_ascii());
     Ok(())
+}
+
+#[test]
+fn clients_that_wait_for_a_slow_cluster_are_not_displaced_as_strangers() -> Result<()> {
+    let mut cluster = TestCluster::start(small_plan())?;
+    // The gateway gives each of these a second.
+    let gateway = TestGateway::at(&vec![cluster.address(0); 60].join(","), cluster.dir(), "")?;
+    let paused = [ProcessId::Controller(0), ProcessId::Node(0)];
+    paused.into_iter().for_each(|process| cluster.pause(process));
+    (0..8400).try_for_each(|_| gateway.client()?.send(&["INCR", "count"], 1))?;
+    cluster.resume(ProcessId::Node(0));
+    // A thread would displace 2,048 at once. On a starved machine, a few clients close too late for their writes to run.
+    wait_for("the writes to run", TEST_TIMEOUT, || {
+        let count: u64 = gateway.client()?.call(&["GET", "count"])?.parse()?;
+        ensure!(count > 8400 - 2048, "{count} have run");
+        Ok(())
+    })
 }

@@ -129,3 +129,29 @@ fn the_watches_of_connected_clients_cost_no_new_connection_its_transaction() -> 
     }
     Ok(())
 }
+
+#[test]
+fn a_flush_breaks_a_watch_that_a_client_has_left_at_a_gateway() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let mut client = gateway.client()?;
+    pipeline(&mut client, "set coins 100, watch coins")?;
+    lose_all_input(&client.stream)?;
+    let replies = pipeline(&mut gateway.client()?, "flushall, multi, set coins 101, exec")?;
+    ensure!(replies[3].contains("-UNCERTAIN"), "{replies:?}");
+    Ok(())
+}
+
+#[test]
+fn a_dead_client_s_watch_stops_no_watched_transaction_for_long() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let dead = break_watch(&gateway, "coins")?;
+    lose_all_input(&dead.stream)?;
+    wait_for("a new connection's transaction to run", TEST_TIMEOUT, || {
+        let replies =
+            pipeline(&mut gateway.client()?, "watch coins, multi, set coins fresh, exec")?;
+        ensure!(replies[3].contains("+OK"), "{replies:?}");
+        Ok(())
+    })
+}
