@@ -600,6 +600,9 @@ What was decided.
 - [1184 A given log retention was cut in silence](1184-a-given-log-retention-was-cut-in-silence.md). `--backup-log-retention` was capped by a stored retention, and `--backup off` forgot both, so history was deleted early.
 - [1186 A flush promised an undo that the backup could not give](1186-a-flush-promised-an-undo-that-the-backup-could-not-give.md). `flush` said that `restore --until` could undo it, though the backup's store had been down while the keys were written.
 - [1188 Two more inputs were restored in part](1188-two-more-inputs-were-restored-in-part.md). `restore --from` loaded a stale `dump.rdb` beside an append-only directory, and an export that lacked a file, and exited with 0.
+- [1191 A backup that just passed its trial did not fit](1191-a-backup-that-just-passed-its-trial-did-not-fit.md). A backup that was up to 4% too large passed [the trial](1180-a-restore-is-tried-before-it-replaces-any-key.md), and the restore then failed with the old keys replaced.
+- [1192 A restore skipped its trial beside an unfinished one](1192-a-restore-skipped-its-trial-beside-an-unfinished-one.md). After a failed `restore --lost`, `--replace` made no trial, and destroyed the keys that had survived.
+- [1193 A refused restore erased the record of a finished one](1193-a-refused-restore-erased-the-record-of-a-finished-one.md). A restore that its trial refused had taken the place of a finished job, whose command then repeated it over later writes.
 - [1202 Sets that were saved out of order](1202-sets-that-were-saved-out-of-order.md). A collection that release 0.2.0 saved with members twice is found by an audit, refused by name, reported by `backup verify`, and repaired by a restore.
 - [1219 A repair keeps what clients read](1219-a-repair-keeps-what-clients-read.md). Of a member's two entries in a damaged collection, a restore keeps the one that a search finds.
 - [1221 A restore names what it repairs](1221-a-restore-names-what-it-repairs.md). `restore` and `export` print the name of each damaged collection that they repair.
@@ -785,4 +788,4 @@ What was decided.
 - [770 Every language is linted and type-checked](770-every-language-is-linted.md). `cargo xtask lint` finds Python, JavaScript, Go and Java files by their extensions, and checks them with pinned tools.
 - [860 Walls around the lanes](860-walls-around-the-lanes.md). The lanes keep their fields private, and meet the rest of the node only in an admission, their events and a table that is lent to jobs.
 - [875 The HTTP server is hyper's](875-hyper.md). `hyper` parses requests and writes responses, inside the same bounds on connections.
-- [1552 A long string that had expired before it was written](1552-a-long-string-that-had-expired.md). A long string gets its expiry after its bytes, so an expiry that has passed no longer makes the write panic.
+- [1552 A long string that had expired before it was written](1552-a-long-string-that-had-expired.md). `RESTORE` was suspected of a panic if its value has expired by its lane's time, but no path that was tried has one.
