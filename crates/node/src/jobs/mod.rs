@@ -271,7 +271,9 @@ impl Job for Repairs {
     }
 
     fn step(&mut self, table: &mut JobTable<'_>, budget: TurnBudget) {
-        self.rebuilds.run(table, &mut self.scrub, budget.load.core_wait);
+        // To a repair, a wait for its node's clients is like a wait for a core.
+        let core_wait = budget.load.core_wait.max(budget.load.request_turn);
+        self.rebuilds.run(table, &mut self.scrub, core_wait);
     }
 
     fn deadline(&self, table: &LaneTable, _: NodeLoad, now: MonoTime) -> Option<MonoTime> {

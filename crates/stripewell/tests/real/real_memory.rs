@@ -2,6 +2,7 @@
 //! nodes' own accounts.
 
 use anyhow::{Result, ensure};
+use procfs::process::{MMPermissions, MMapPath};
 use redis::{Cmd, cmd};
 use testkit::{ClusterClient, ClusterPlan, ProcessId, Slot, TEST_TIMEOUT, TestCluster, wait_for};
 
@@ -50,6 +51,22 @@ impl Measured {
             Ok(())
         })
     }
+}
+
+/// Linux may map a whole folio of the page cache at each fault, as far as the faulting mapping reaches.
+#[test]
+fn one_fault_maps_only_a_little_of_the_program() -> Result<()> {
+    let cluster = TestCluster::start(ClusterPlan::new(BINARY))?;
+    let pid = cluster.supervised(ProcessId::Node(0)).process().id();
+    let node = procfs::process::Process::new(pid.cast_signed())?;
+    wait_for("the code to be divided", TEST_TIMEOUT, || {
+        let program = MMapPath::Path(node.exe()?);
+        let of_program = node.maps()?.into_iter().filter(|it| it.pathname == program);
+        let code = of_program.filter(|it| it.perms.contains(MMPermissions::EXECUTE));
+        let longest = code.map(|it| it.address.1 - it.address.0).max();
+        ensure!(longest.is_some_and(|bytes| bytes <= 128 << 10), "a mapping has {longest:?} bytes");
+        Ok(())
+    })
 }
 
 #[test]

@@ -15,6 +15,7 @@
 //! rate limit (`rate_limiter.rs`). Both yield to clients, down to a floor (`floor.rs`).
 
 mod floor;
+mod floor_window;
 mod hurry;
 mod index_first;
 mod pacer;

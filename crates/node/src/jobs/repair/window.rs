@@ -8,14 +8,14 @@
 //!
 //! Nodes that share a link, as those of one host do, see the same queue. So they share it with no
 //! message, as flows do under LEDBAT (RFC 6817). All of them yield to clients, whose pages need no window.
-//! But a repair that falls under its floor (`floor.rs`) keeps as large a window as it needs to reach that.
+//! But a repair that falls under its floor (`floor.rs`) keeps as large a window as it needs (`floor_window.rs`).
 
 use std::time::Duration;
 
 use cluster::MonoTime;
-use cluster::timeouts::HEARTBEAT_INTERVAL;
 use stripe::{Geometry, SpanAllowance};
 
+use super::floor_window::FloorWindow;
 use super::pacer::SpanPacer;
 use super::rest_audit::RestAudit;
 use crate::transport::PathDelay;
@@ -61,11 +61,6 @@ const CORE_WAITS_PER_ANSWER: u32 = 2;
 /// A node whose waits for a core are this long is *crowded*, and never rests. Its clients already wait longer for
 /// cores than for one span, so a rest would only put off protection (`journal/1060`).
 const CROWDED_CORE_WAIT: Duration = Duration::from_millis(4);
-/// What a tick under the floor multiplies the least window by.
-const FLOOR_STEP: f32 = 1.1;
-/// The floor enlarges the window only while the paths' delay is under this, beyond a round trip. If a link cannot
-/// carry the floor at all, a longer queue would gain nothing, and living nodes would be taken for silent.
-const MAX_FLOOR_DELAY: Duration = Duration::from_millis(50);
 
 pub struct BackgroundWindow {
     full_span_pages: u32,
@@ -74,13 +69,9 @@ pub struct BackgroundWindow {
     unit_pages: f32,
     pacer: SpanPacer,
     rest_audit: RestAudit,
-    /// The pages that the repair's floor asks for in each tick, and those that have been asked for in this one.
-    floor_pages_per_tick: u32,
+    floor: FloorWindow,
+    /// The pages that have been asked for in this tick.
     tick_pages: u32,
-    /// The window that it takes to reach the floor. A node with under one span of this may still rest.
-    floor_pages: f32,
-    /// How far the last round's longest delay was over a calm round trip.
-    excess_delay: Duration,
     /// What a round trip to the median peer takes in calm.
     round_trip: Duration,
     /// The highest target of the paths that answered in the last round.
@@ -106,10 +97,11 @@ impl BackgroundWindow {
             unit_pages: full_span_pages.div_ceil(UNIT_DIVISOR) as f32,
             pacer: SpanPacer::resting(full_span_pages.div_ceil(MIN_SPAN_DIVISOR)),
             rest_audit: RestAudit::default(),
-            floor_pages_per_tick: 0,
+            floor: FloorWindow::new(
+                full_span_pages.div_ceil(MIN_SPAN_DIVISOR) as f32,
+                WAITING_SPANS * full_span_pages as f32,
+            ),
             tick_pages: 0,
-            floor_pages: 0.0,
-            excess_delay: Duration::ZERO,
             round_trip: Duration::ZERO,
             highest_target: Duration::ZERO,
             core_wait: Duration::ZERO,
@@ -127,7 +119,7 @@ impl BackgroundWindow {
     }
 
     pub fn set_floor(&mut self, pages_per_s: u64) {
-        self.floor_pages_per_tick = (pages_per_s as f32 * HEARTBEAT_INTERVAL.as_secs_f32()) as u32;
+        self.floor.set_rate(pages_per_s);
     }
 
     pub fn begin_turn(&mut self, in_flight: u32, core_wait: Duration, now: MonoTime) {
@@ -181,10 +173,10 @@ impl BackgroundWindow {
     ) {
         let core_waits = CORE_WAITS_PER_ANSWER * self.core_wait;
         let delays = delays.map(|it| PathDelay { target: it.target + core_waits, ..it });
-        let ratios = delays.map(|it| (it.standing.div_duration_f32(it.target), it.target));
-        let Some((ratio, target)) = ratios.reduce(|a, b| (a.0.max(b.0), a.1.max(b.1))) else {
-            return;
-        };
+        let ratios =
+            delays.map(|it| (it.standing.div_duration_f32(it.target), it.target, it.standing));
+        let worst = ratios.reduce(|a, b| (a.0.max(b.0), a.1.max(b.1), a.2.max(b.2)));
+        let Some((ratio, target, standing)) = worst else { return };
         let tolerance = if is_urgent { URGENT_TOLERANCE } else { 1.0 };
         let is_waiting = now - self.round_began > (MAX_ROUND_TARGETS * target).mul_f32(tolerance);
         let most_spans = if is_waiting { WAITING_SPANS } else { MAX_SPANS };
@@ -207,8 +199,8 @@ impl BackgroundWindow {
         } else {
             self.pages + gain * (self.pages * (step - 1.0) + fair_pages)
         };
-        self.pages = pages.clamp(least_pages, most_pages).max(self.floor_pages);
-        self.excess_delay = target.mul_f32(ratio).saturating_sub(self.round_trip);
+        self.pages = pages.clamp(least_pages, most_pages).max(self.floor.pages());
+        self.floor.handle_delay(standing.saturating_sub(self.round_trip));
         self.is_urgent = is_urgent;
         self.highest_target = target;
         let share = if self.tight_since.is_some() {
@@ -231,18 +223,21 @@ impl BackgroundWindow {
         let spans = 1.0 + round_trip.div_duration_f32(UNIT_INTERVAL).floor();
         self.unit_pages =
             self.full_span_pages.div_ceil(UNIT_DIVISOR) as f32 * spans.min(MAX_UNIT_SPANS);
-        if std::mem::replace(&mut self.is_stuck, true)
-            && self.pages < WAITING_SPANS * self.full_span_pages as f32
-        {
+        let was_stuck = std::mem::replace(&mut self.is_stuck, true);
+        if was_stuck && self.pages < WAITING_SPANS * self.full_span_pages as f32 {
             self.pages += self.min_span_pages() as f32;
             self.pacer = SpanPacer::at_full_speed(self.min_span_pages());
         }
         let pages = std::mem::take(&mut self.tick_pages);
         self.rest_audit.tick(pages, &mut self.pacer);
-        self.follow_floor(pages);
+        // A repair that has room and asks for nothing waits for something other than its window.
+        if was_stuck || (pages > 0) {
+            self.floor.tick(pages);
+            self.pages = self.pages.max(self.floor.pages());
+        }
         if !is_in_use {
             self.rest_audit = RestAudit::default();
-            self.floor_pages = 0.0;
+            self.floor.reset();
             self.pages = (self.unit_pages * INITIAL_UNITS).max(self.min_span_pages() as f32);
             self.pacer = if self.holds_one_span() {
                 SpanPacer::resting(self.min_span_pages())
@@ -254,27 +249,10 @@ impl BackgroundWindow {
         }
     }
 
-    /// Steers the least window by the `pages` that the last tick asked for.
-    fn follow_floor(&mut self, pages: u32) {
-        let span_pages = self.min_span_pages() as f32;
-        if self.excess_delay > MAX_FLOOR_DELAY {
-            self.floor_pages /= MAX_STEP;
-        } else if pages >= self.floor_pages_per_tick {
-            // It falls more slowly than it rises, so that most ticks are above the floor.
-            self.floor_pages /= FLOOR_STEP.sqrt();
-        } else if pages > 0 {
-            // A repair that asks for nothing waits for something other than its window.
-            let most_pages = WAITING_SPANS * self.full_span_pages as f32;
-            self.floor_pages = (self.floor_pages * FLOOR_STEP).clamp(span_pages, most_pages);
-        }
-        self.pages = self.pages.max(self.floor_pages);
-    }
-
     fn may_rest(&self) -> bool {
-        let is_held_up_by_floor = self.floor_pages >= self.min_span_pages() as f32;
         (self.core_wait < CROWDED_CORE_WAIT)
             && !self.rest_audit.is_in_trial()
-            && !is_held_up_by_floor
+            && !self.floor.binds()
     }
 
     fn holds_one_span(&self) -> bool {

@@ -27,6 +27,12 @@ struct SharedLink {
     is_bursty: bool,
     /// How long one source holds up three spans in ten, which find it in the middle of a pipeline.
     busy_turn: Duration,
+    /// The turns of a source that always has requests to run. Every answer waits for one to two of them.
+    long_turn: Duration,
+    /// How many pages' worth clients keep in the link's queue.
+    client_pages: u32,
+    /// When each of the clients' pages will have been sent.
+    client_queue: VecDeque<MonoTime>,
     is_urgent: bool,
     clients_need_room: bool,
     nodes: Vec<Heir>,
@@ -54,6 +60,9 @@ impl SharedLink {
             source_wait: Duration::ZERO,
             is_bursty: false,
             busy_turn: Duration::ZERO,
+            long_turn: Duration::ZERO,
+            client_pages: 0,
+            client_queue: VecDeque::new(),
             is_urgent: false,
             clients_need_room: false,
             nodes: Vec::new(),
@@ -77,6 +86,7 @@ impl SharedLink {
         let (mut busy, mut longest) = (Duration::ZERO, Duration::ZERO);
         while self.now < end {
             self.now = self.now + STEP;
+            self.queue_client_pages();
             for node in 0..self.nodes.len() {
                 let round_trip = self.delay + (self.free_at - self.now);
                 let sending = self.take_turn(node, round_trip);
@@ -98,11 +108,20 @@ impl SharedLink {
         (busy.div_duration_f32(time), longest)
     }
 
+    fn queue_client_pages(&mut self) {
+        while self.client_queue.pop_front_if(|sent_at| *sent_at <= self.now).is_some() {}
+        while self.client_queue.len() < self.client_pages as usize {
+            self.free_at = self.free_at.max(self.now) + MS.div_f32(self.pages_per_ms);
+            self.client_queue.push_back(self.free_at);
+        }
+    }
+
     /// Returns how long the link takes for the pages that the node asks for.
     fn take_turn(&mut self, node: usize, round_trip: Duration) -> Duration {
         let (Heir { window, rtt, requests, ping }, now) = (&mut self.nodes[node], self.now);
         if let Some((_, wait)) = ping.take_if(|(answered_at, _)| *answered_at <= now) {
             rtt.record(wait);
+            rtt.handle_long_turns(self.long_turn);
         }
         requests.retain(|&(arrives_at, _)| now < arrives_at);
         let in_flight = requests.iter().map(|&(_, pages)| pages).sum();
@@ -113,8 +132,10 @@ impl SharedLink {
         let lot = |source: u8| {
             BuildHasherDefault::<DefaultHasher>::new().hash_one((now.0, node, source)) % 200
         };
-        let source_wait =
-            |source: u8| self.source_wait * (lot(source) as u32).saturating_sub(100) / 100;
+        let turn_wait = self.long_turn * (200 + lot(7) as u32) / 200;
+        let source_wait = |source: u8| {
+            turn_wait + self.source_wait * (lot(source) as u32).saturating_sub(100) / 100
+        };
         for _ in 0..allowance.spans() {
             let saved_since = MonoTime(now.0.saturating_sub(self.burst.as_micros() as u64));
             self.free_at = self.free_at.max(saved_since) + sending / allowance.spans() as u32;
@@ -238,7 +259,44 @@ fn a_floor_that_the_link_cannot_carry_builds_no_long_queue() {
     let mut link = SharedLink::new(3.5, MS / 3, 2);
     link.nodes.iter_mut().for_each(|heir| heir.window.set_floor(50_000));
     let (used, longest) = link.run(60_000 * MS);
-    assert!(used > 0.99 && longest < 3 * MAX_FLOOR_DELAY, "{used}, {longest:?}");
+    assert!(used > 0.99 && longest < 150 * MS, "{used}, {longest:?}");
+}
+
+#[test]
+fn heirs_that_start_one_by_one_do_not_take_each_others_floors_for_clients() {
+    let mut link = SharedLink::new(3.5, MS / 3, 0);
+    for _ in 0..4 {
+        link.add_node();
+        link.nodes.last_mut().unwrap().window.set_floor(50_000);
+        link.run(5000 * MS);
+    }
+    let (used, longest) = link.run(120_000 * MS);
+    assert!(used > 0.99 && longest < 200 * MS, "{used}, {longest:?}");
+}
+
+#[test]
+fn a_repair_keeps_its_floor_however_long_clients_make_the_links_queue() {
+    for (queue_ms, heirs) in [80, 200, 500].into_iter().flat_map(|it| [(it, 1), (it, 4)]) {
+        let mut link = SharedLink::new(20.0, MS, heirs);
+        link.clients_need_room = true;
+        link.client_pages = 20 * queue_ms;
+        link.nodes.iter_mut().for_each(|heir| heir.window.set_floor(1000));
+        link.run(15_000 * MS);
+        let (used, longest) = link.run(60_000 * MS);
+        let share_of_floor = used * 20.0 / heirs as f32;
+        println!("{queue_ms} ms, {heirs} heirs: {share_of_floor}, {longest:?}");
+        assert!((0.95..1.5).contains(&share_of_floor) && (longest < 2 * queue_ms * MS));
+    }
+}
+
+#[test]
+fn a_source_whose_turns_are_all_long_is_not_taken_for_a_full_link() {
+    for long_turn in [MS, 2 * MS, 4 * MS, 8 * MS] {
+        let mut link = SharedLink { long_turn, ..SharedLink::new(100.0, MS / 3, 2) };
+        let (used, _) = link.run(4000 * MS);
+        println!("{long_turn:?}: {used}");
+        assert!(used > 0.5);
+    }
 }
 
 #[test]
