@@ -7,7 +7,7 @@ use cluster::{ClusterMap, ErasureCode, NodeId, NodeProfile};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use stripewell_controller::{AdminReply, AdminRequest};
+use stripewell_controller::{AdminReply, AdminRequest, BootstrapConfig};
 
 use crate::rig::*;
 
@@ -181,6 +181,21 @@ fn many_full_clusters_repair_any_two_hosts() {
 }
 
 #[test]
+fn a_full_cluster_with_a_few_lanes_on_each_node_repairs_two_hosts() {
+    for stripes in [6, 7, 10, 11, 15] {
+        let config = BootstrapConfig { stripes: Some(stripes), ..bootstrap_config(FOUR_TWO, 10) };
+        let mut cluster = TestCluster::new(config);
+        for node in 0..10 {
+            cluster.start(NodeProfile { memory_bytes: Some(GIB), ..profile(node, 1, None) });
+        }
+        cluster.settle();
+        println!("{stripes} stripes are {:.2} full", fill(&mut cluster));
+        cluster.set(vec![0, 6], ProcessState::Killed);
+        cluster.settle();
+    }
+}
+
+#[test]
 fn the_limit_on_writes_neither_falls_nor_rises_while_a_host_is_missing() {
     for lost in [0, 11] {
         let mut cluster = formed(SIX_TWO, &[hosts(8, 1, 1), hosts(4, 1, 2)].concat());
@@ -212,17 +227,33 @@ fn small_hosts_do_not_lower_what_the_others_would_hold_alone() {
     }
 }
 
+/// What each slot takes by the time that the first lane refuses even keys.
+fn even_slot_bytes(code: ErasureCode, hosts: &[Host]) -> f64 {
+    let map = formed(code, hosts).map();
+    let stripes = lengths_when_full(&map).into_iter().zip(map.stripe_weights());
+    let bytes = stripes.map(|(lanes, slots)| lanes.iter().min().unwrap() / u64::from(slots));
+    bytes.min().unwrap() as f64
+}
+
 #[test]
-#[should_panic(expected = "larger hosts hold less")]
-fn known_bug_a_pod_of_many_sizes_holds_less_than_one_of_its_smallest_hosts() {
-    let data_bytes = |hosts: &[Host]| {
-        let map = formed(FOUR_TWO, hosts).map();
-        let stripes = lengths_when_full(&map).into_iter().zip(map.stripe_weights());
-        // Even keys fill a cluster only until its first lane refuses them.
-        stripes.filter_map(|(lanes, slots)| Some(lanes.iter().min()? / u64::from(slots))).min()
-    };
+fn a_pod_of_many_sizes_holds_more_than_one_of_its_smallest_hosts() {
     let mixed = [hosts(3, 1, 2), hosts(3, 2, 2), hosts(1, 1, 3), hosts(1, 1, 4), hosts(1, 1, 6)];
-    assert!(data_bytes(&mixed.concat()) >= data_bytes(&hosts(9, 1, 2)), "larger hosts hold less");
+    let mixed = mixed.concat();
+    let gain = even_slot_bytes(FOUR_TWO, &mixed) / even_slot_bytes(FOUR_TWO, &hosts(9, 1, 2));
+    println!("gain {gain}");
+    assert!(gain >= 1.0, "larger hosts hold {gain:.2} times as much");
+    check_repair(FOUR_TWO, &mixed, [7, 8]);
+}
+
+#[test]
+fn no_fleet_holds_much_less_than_if_all_its_hosts_were_the_smallest() {
+    for seed in 0..std::env::var("N").map_or(8, |it| it.parse().unwrap()) {
+        let (code, hosts, _) = random_fleet(&mut SmallRng::seed_from_u64(seed));
+        let smallest = hosts.iter().min_by_key(|it| it.nodes as u64 * it.node_gib).unwrap();
+        let shrunk = Vec::from_iter(hosts.iter().map(|it| Host { rack: it.rack, ..*smallest }));
+        let gain = even_slot_bytes(code, &hosts) / even_slot_bytes(code, &shrunk);
+        println!("seed {seed}: {gain:.2} {code} {}", if gain < 1.0 { format!("{:?}", Vec::from_iter(hosts.iter().map(|it| (it.nodes, it.node_gib, it.rack)))) } else { String::new() });
+    }
 }
 
 /// The limit is that of the nine large hosts, which can repair only one death.

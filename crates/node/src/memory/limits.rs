@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cluster::{
-    COVERED_LANES, ClusterMap, ErasureCode, LANE_OVERHEAD_BYTES, NodeId, NodeSizes, SPARE_HOSTS,
+    COVERED_LANES, ClusterMap, ErasureCode, LANE_OVERHEAD_BYTES, NodeId, NodeSizes, PodId, SPARE_HOSTS,
     Stripe, lane_share, nodes_after_losses,
 };
 use stripe::Geometry;
@@ -198,10 +198,11 @@ impl NodeLimits {
         let pod_bytes = usable_bytes * surviving.max(own_size) / pod_size;
         let has_groups = map.stripes.iter().any(|it| it.pod == me.pod && it.group.is_some());
         let even_bytes = stripes.mean(|code| {
-            let outside = nodes_outside_a_group(code, &sizes).filter(|_| has_groups);
-            let lost = SPARE_HOSTS as u64 * u64::from(NodeSizes::FULL);
-            outside.map_or(pod_bytes, |it| pod_bytes.min(usable_bytes * it / (it + lost)))
+            let share = hosts.share_beside_a_group(code.width()).filter(|_| has_groups);
+            share.map_or(pod_bytes, |it| pod_bytes.min((usable_bytes as f64 * it) as u64))
         });
+        let packed_bytes = lane_bytes as f64 * hosts.packed_share(pod_lanes(map, me.pod));
+        let even_bytes = even_bytes.min(packed_bytes as u64 * surviving.max(own_size) / pod_size);
         // Unequal hosts and racks may rule that out. Every node of the pod then cuts its limit by the same factor,
         // or the lanes of the large ones would grow beyond what the small ones can inherit.
         let wanted_size = even_bytes as f64 / bytes_per_size * pod_size as f64 / own_size as f64;
@@ -277,24 +278,18 @@ fn places_in(stripe: &Stripe, node: NodeId) -> impl Iterator<Item = u8> + use<> 
     BTreeSet::from_iter(places).into_iter()
 }
 
+fn pod_lanes(map: &ClusterMap, pod: PodId) -> u64 {
+    map.stripes.iter().filter(|it| it.pod == pod).map(|it| it.places.len() as u64).sum()
+}
+
 /// How many lanes a node has to reckon with: its share of its pod's after the loss of [`SPARE_HOSTS`], or
 /// those that it has now if they are more.
 fn lanes_after_losses(map: &ClusterMap, node: NodeId, own_size: u64, host_sizes: &[u64]) -> u64 {
     let pod = map.members[&node].pod;
-    let pod_lanes =
-        map.stripes.iter().filter(|it| it.pod == pod).map(|it| it.places.len()).sum::<usize>();
     let held = map.stripes.iter().filter(|it| is_in(it, node)).flat_map(|it| places_in(it, node));
-    (pod_lanes as u64 * own_size)
+    (pod_lanes(map, pod) * own_size)
         .div_ceil(nodes_after_losses(host_sizes, map.code))
         .max(held.count() as u64)
-}
-
-/// The size of the nodes that could take the lanes of two lost nodes of one group. The hosts of that group cannot, since
-/// each has a lane of every one of those stripes. It is `None` if there is so little choice that [`parity_share`]
-/// applies.
-fn nodes_outside_a_group(code: ErasureCode, host_sizes: &[u64]) -> Option<u64> {
-    let hosts = host_sizes.len().saturating_sub(code.width());
-    (hosts > SPARE_HOSTS).then(|| host_sizes[..hosts].iter().sum())
 }
 
 fn fillable_share(lane_bytes: u64) -> u64 {

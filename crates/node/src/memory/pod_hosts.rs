@@ -32,6 +32,7 @@ pub struct PodHosts<'a> {
 struct Host<'a> {
     name: &'a str,
     size: u64,
+    nodes: u32,
     largest_node: u64,
     /// `None` if the rack has too few hosts to matter, or if other pods have hosts that could take lanes.
     rack: Option<usize>,
@@ -58,9 +59,10 @@ impl<'a> PodHosts<'a> {
 
         let mut by_name = BTreeMap::new();
         for (name, rack, size) in up.chain(departed) {
-            let empty = Host { name, size: 0, largest_node: 0, rack: None };
+            let empty = Host { name, size: 0, nodes: 0, largest_node: 0, rack: None };
             let (host, _) = by_name.entry(name).or_insert((empty, rack));
             host.size += u64::from(size);
+            host.nodes += 1;
             host.largest_node = host.largest_node.max(size.into());
         }
 
@@ -120,6 +122,26 @@ impl<'a> PodHosts<'a> {
     /// The size of each host, the smallest first.
     pub fn sizes(&self) -> Vec<u64> {
         self.hosts.iter().map(|host| host.size).collect()
+    }
+
+    /// How full nodes may be, if those outside a group are to take the lanes of two of its nodes at once. The group's
+    /// own hosts cannot, since each has a lane of every one of those stripes. It is `None` if there is so little choice
+    /// that the bound on parities applies.
+    ///
+    /// It reckons with mean hosts and nodes. If large ones fail and only small ones are outside, other lanes make
+    /// way (`journal/1415`).
+    pub fn share_beside_a_group(&self, width: usize) -> Option<f64> {
+        let hosts_outside = self.hosts.len().saturating_sub(width);
+        let nodes: u32 = self.hosts.iter().map(|host| host.nodes).sum();
+        let outside = f64::from(nodes) * hosts_outside as f64 / self.hosts.len() as f64;
+        (hosts_outside > SPARE_HOSTS).then(|| outside / (outside + SPARE_HOSTS as f64))
+    }
+
+    /// How much of the survivors' room so many `lanes` may fill. A node holds only whole lanes, so nearly a lane's
+    /// room may be of no use on each (`journal/1416`).
+    pub fn packed_share(&self, lanes: u64) -> f64 {
+        let nodes: u32 = self.hosts.iter().rev().skip(SPARE_HOSTS).map(|host| host.nodes).sum();
+        if lanes == 0 { 1.0 } else { lanes as f64 / (lanes + u64::from(nodes)) as f64 }
     }
 
     /// The size of the nodes among which this host's nodes share one place of every stripe, at the least.
