@@ -134,6 +134,9 @@ pub trait TxnMemory {
     /// Grows by zeros, or shrinks. Shrinking costs as much as writing the bytes that go.
     fn resize(&mut self, length: u32) -> Result<(), TxnAbort>;
 
+    /// Says whether the writes that follow lead to memory being freed, and so may take a little beyond its limit.
+    fn allow_overdraft(&mut self, _is_allowed: bool) {}
+
     /// Fails if a page that the transaction has accessed is corrupt, and has that page repaired.
     fn verify(&mut self) -> Result<(), TxnAbort> {
         Ok(())

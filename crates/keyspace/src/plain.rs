@@ -15,6 +15,9 @@ pub struct PlainMemory {
     pub limit: Option<u32>,
     /// Whether growth beyond the limit is left pending, as when a claim has yet to be answered.
     pub is_room_pending: bool,
+    /// How far an overdraft may go beyond the limit.
+    pub overdraft_bytes: u32,
+    may_overdraw: bool,
     bytes: Vec<u8>,
     greatest_length: u32,
     free_map: FreeMap,
@@ -134,9 +137,14 @@ impl TxnMemory for PlainMemory {
         Ok(())
     }
 
+    fn allow_overdraft(&mut self, is_allowed: bool) {
+        self.may_overdraw = is_allowed;
+    }
+
     fn resize(&mut self, length: u32) -> Result<(), TxnAbort> {
         let former = self.length();
-        if length > former && self.limit.is_some_and(|limit| length > limit) {
+        let excess = if self.may_overdraw { self.overdraft_bytes } else { 0 };
+        if length > former && self.limit.is_some_and(|limit| length > limit + excess) {
             return Err(if self.is_room_pending { TxnAbort::Absent } else { TxnAbort::Full });
         }
         if length < former {

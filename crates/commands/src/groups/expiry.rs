@@ -171,7 +171,7 @@ fn expire(txn: &mut CommandTxn, args: RequestArgs, format: TimeFormat) -> Comman
     match allowed {
         false => Ok(()),
         true if deadline <= txn.now_ms() => txn.keys.remove(key).map(drop),
-        true => txn.keys.set_expiry(key, Some(deadline as u64)),
+        true => txn.with_overdraft(|txn| txn.keys.set_expiry(key, Some(deadline as u64))),
     }
 }
 

@@ -176,7 +176,7 @@ fn getex(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let Some(old_expiry) = entry.map(|entry| entry.expires_at_ms) else { return Ok(()) };
     match options.deadline(txn.now_ms(), "getex")? {
         Some(deadline) if deadline <= txn.now_ms() as u64 => txn.keys.remove(key).map(drop),
-        Some(deadline) => txn.keys.set_expiry(key, Some(deadline)),
+        Some(deadline) => txn.with_overdraft(|txn| txn.keys.set_expiry(key, Some(deadline))),
         None if options.lifetime.is_some() && old_expiry.is_some() => {
             txn.keys.set_expiry(key, None)
         }

@@ -119,6 +119,7 @@ fn a_small_node_returns_the_longest_string_that_it_takes() {
 fn clients_with_a_full_queue() -> TestClients {
     let mut clients = TestClients::new();
     clients.ask("setrange {t}cart 999 v; xgroup create {t}jobs workers 0 mkstream");
+    clients.ask(&format!("hset {{t}}bag item {}", "v".repeat(600)));
     (1..=2000).for_each(|id| _ = clients.ask(&format!("xadd {{t}}jobs {id}-1 job {id:0100}")));
     clients.use_up_room();
     clients
@@ -139,9 +140,34 @@ fn a_worker_drains_a_queue_in_a_lane_that_has_no_room_for_its_whole_batch() {
 }
 
 #[test]
-#[should_panic(expected = "both were refused")]
-fn known_bug_a_lane_with_no_byte_free_gives_no_job_to_a_worker_and_no_expiry_to_a_key() {
+fn a_lane_with_no_byte_free_gives_jobs_to_workers_and_expiries_to_keys() {
+    let script =
+        "return redis.call('xreadgroup', 'group', 'workers', 'w', 'streams', KEYS[1], '>')";
+    let requests = [
+        TAKE_JOBS,
+        "xclaim {t}jobs workers worker 0 1-1 2-1 force",
+        "expire {t}cart 900",
+        "getex {t}cart ex 900",
+        "hexpire {t}bag 900 fields 1 item",
+        "hgetex {t}bag ex 900 fields 1 item",
+    ];
+    let requests = requests.map(|it| Vec::from_iter(it.split(' ')));
+    for request in requests.into_iter().chain([vec!["eval", script, "1", "{t}jobs"]]) {
+        let mut clients = clients_with_a_full_queue();
+        assert!(clients.send(&request).starts_with("OOM"), "{request:?} needs no room");
+        clients.host.lanes.values_mut().for_each(|lane| lane.overdraft_bytes = 1 << 20);
+        assert!(clients.ask("setrange {t}new 999 v").starts_with("OOM"));
+        assert!(!clients.send(&request).starts_with("OOM"), "{request:?} is refused");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the overdraft is used up")]
+fn known_bug_a_full_lane_gives_no_job_once_its_overdraft_is_used_up() {
     let mut clients = clients_with_a_full_queue();
-    let replies = [TAKE_JOBS, "expire {t}cart 900"].map(|request| clients.ask(request));
-    assert!(!replies.iter().all(|reply| reply.starts_with("OOM")), "both were refused");
+    clients.host.lanes.values_mut().for_each(|lane| lane.overdraft_bytes = 4000);
+    assert!(
+        (0..100).all(|_| !clients.ask(TAKE_JOBS).starts_with("OOM")),
+        "the overdraft is used up"
+    );
 }

@@ -247,12 +247,12 @@ fn a_pod_of_many_sizes_holds_more_than_one_of_its_smallest_hosts() {
 
 #[test]
 fn no_fleet_holds_much_less_than_if_all_its_hosts_were_the_smallest() {
-    for seed in 0..std::env::var("N").map_or(8, |it| it.parse().unwrap()) {
+    for seed in 0..8 {
         let (code, hosts, _) = random_fleet(&mut SmallRng::seed_from_u64(seed));
         let smallest = hosts.iter().min_by_key(|it| it.nodes as u64 * it.node_gib).unwrap();
         let shrunk = Vec::from_iter(hosts.iter().map(|it| Host { rack: it.rack, ..*smallest }));
         let gain = even_slot_bytes(code, &hosts) / even_slot_bytes(code, &shrunk);
-        println!("seed {seed}: {gain:.2} {code} {}", if gain < 1.0 { format!("{:?}", Vec::from_iter(hosts.iter().map(|it| (it.nodes, it.node_gib, it.rack)))) } else { String::new() });
+        assert!(gain > 0.97, "seed {seed}: larger hosts hold {gain:.2} times as much");
     }
 }
 

@@ -12,6 +12,7 @@ use super::copying::LaneService;
 use super::data::DataLane;
 use super::io::NodeLaneIo;
 use super::memory::{LaneMemory, ReadLane, to_abort};
+use super::overdraft::used_bytes;
 use super::txn::{LookBack, ReplyGate, TxnBuffers, TxnDenial, TxnOptions, TxnOutcome};
 
 /// A look back undoes and redoes all of a lane's unsaved writes, so a token bucket limits each lane
@@ -173,8 +174,11 @@ impl LaneHandle<'_> {
     ) -> Result<TxnOutcome, TxnDenial> {
         let Self { data, io, buffers } = self;
         let (room, floor_ahead_ms) = (data.write_room(io), data.floor_ahead(io).unwrap_or(0));
+        let is_overdrawn = data.owner.is_overdrawn();
         let mut memory = LaneMemory::begin(&mut data.owner, &mut data.free_map, buffers, io);
         memory.change_log = data.change_log.as_mut();
+        let overdrawn_bytes =
+            is_overdrawn.then(|| used_bytes(&memory.transaction, memory.free_map));
         if let Err(abort) = memory.run(data.superblock, unix_ms, work) {
             if let TxnAbort::Panicked | TxnAbort::DamagedValue = abort {
                 data.progress.audit.repeat();
@@ -201,11 +205,16 @@ impl LaneHandle<'_> {
         }
 
         // The braces move all of it, so that its loan of `io` ends with the transaction.
-        let LaneMemory { transaction, free_map, accesses, .. } = { memory };
+        let LaneMemory { mut transaction, free_map, accesses, exempt, .. } = { memory };
         let wrote =
             accesses.iter().any(|it| matches!(it, KeyAccess::Changed(_) | KeyAccess::ChangedAll));
         if wrote {
             data.admission.check_write(&transaction, room, may_be_late)?;
+            if transaction.is_overdrawn() {
+                data.overdraft_ceiling
+                    .check_write(&mut transaction, free_map, overdrawn_bytes, exempt)
+                    .map_err(|error| TxnDenial::Aborted(to_abort(error)))?;
+            }
         } else {
             data.admission.check_upkeep(&transaction, room)?;
         }

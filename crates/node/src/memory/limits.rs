@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cluster::{
-    COVERED_LANES, ClusterMap, ErasureCode, LANE_OVERHEAD_BYTES, NodeId, NodeSizes, PodId, SPARE_HOSTS,
-    Stripe, lane_share, nodes_after_losses,
+    COVERED_LANES, ClusterMap, ErasureCode, LANE_OVERHEAD_BYTES, NodeId, NodeSizes, PodId,
+    SPARE_HOSTS, Stripe, lane_share, nodes_after_losses,
 };
 use stripe::Geometry;
 
@@ -80,6 +80,16 @@ impl GrowthLimits {
     /// The limits of a node whose memory has no bound.
     pub const UNBOUNDED: Self =
         Self { total_bytes: u64::MAX, lane_bytes: u64::MAX, parity_bytes: u64::MAX };
+
+    /// These limits and one part in `divisor` more, within the `room_bytes` that the node has for all lanes.
+    pub(crate) fn raised(self, divisor: u64, room_bytes: u64) -> Self {
+        let raise = |bytes: u64| bytes.saturating_add(bytes / divisor);
+        Self {
+            total_bytes: raise(self.total_bytes).min(room_bytes),
+            lane_bytes: raise(self.lane_bytes),
+            parity_bytes: raise(self.parity_bytes),
+        }
+    }
 }
 
 impl NodeLimits {

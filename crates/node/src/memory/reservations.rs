@@ -8,6 +8,8 @@ use crate::memory::limits::GrowthLimits;
 /// A restore may go beyond the limits by one part in this many. A lane that is built anew can be a little
 /// longer than it was, and a backup must fit into the cluster that made it, however full that was.
 const RESTORE_ALLOWANCE_DIVISOR: u64 = 16;
+/// The same for an overdraft. That is under a third of the twentieth that is left free even after two losses.
+const OVERDRAFT_DIVISOR: u64 = 64;
 
 pub struct MemoryReservations {
     limits: GrowthLimits,
@@ -70,12 +72,7 @@ impl MemoryReservations {
             let code = map.stripe(it.stripe).code;
             (code.k..code.width() as u8).chain([it.place]).map(move |place| LaneId { place, ..it })
         };
-        let raise = |bytes: u64| bytes.saturating_add(bytes / RESTORE_ALLOWANCE_DIVISOR);
-        let limits = GrowthLimits {
-            total_bytes: raise(self.limits.total_bytes).min(room_bytes.unwrap_or(u64::MAX)),
-            lane_bytes: raise(self.limits.lane_bytes),
-            parity_bytes: raise(self.limits.parity_bytes),
-        };
+        let limits = self.limits.raised(RESTORE_ALLOWANCE_DIVISOR, room_bytes.unwrap_or(u64::MAX));
         self.restoring = (closed.flat_map(with_parities).collect(), limits);
     }
 
@@ -114,6 +111,22 @@ impl MemoryReservations {
     /// the limits allow. Returns the new reservation.
     pub fn reserve(&mut self, lane: LaneId, held: u32, wanted: u32) -> u32 {
         let limits = if self.restoring.0.contains(lane) { self.restoring.1 } else { self.limits };
+        self.reserve_within(limits, lane, held, wanted)
+    }
+
+    /// The same for a write that leads to memory being freed.
+    pub fn overdraw(&mut self, lane: LaneId, held: u32, wanted: u32) -> u32 {
+        let limits = self.limits.raised(OVERDRAFT_DIVISOR, self.room_bytes);
+        self.reserve_within(limits, lane, held, wanted)
+    }
+
+    fn reserve_within(
+        &mut self,
+        limits: GrowthLimits,
+        lane: LaneId,
+        held: u32,
+        wanted: u32,
+    ) -> u32 {
         let wanted = limits.lane_bytes.min(wanted.into()).saturating_sub(held.into());
         let limit_bytes = limits.total_bytes.min(self.file_limit_bytes);
         let spare_bytes = self.room_bytes.saturating_sub(limit_bytes);

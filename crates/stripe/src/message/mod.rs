@@ -8,7 +8,7 @@ pub use self::routine::{RoutineMessage, StreamDelta};
 use crate::geometry::PageSpan;
 use crate::pages::PageSlice;
 use crate::tail::StreamTail;
-use crate::{Epoch, Incarnation, Position};
+use crate::{Epoch, GrowthLimit, Incarnation, Position};
 
 /// A message between two holders of one stripe.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -104,7 +104,11 @@ pub enum ToFollower<'a> {
         pages: PageSlice<'a>,
     },
     /// Reserve memory for this lane to be `bytes` long, and release any more than that.
-    Claim { bytes: u32 },
+    Claim {
+        bytes: u32,
+        #[serde(with = "wire::AddedField::<3>")]
+        limit: GrowthLimit,
+    },
     /// To the successor in a planned move or a return: all my writes are saved, and I answer no more reads.
     Handover,
     /// Your pages lack a write that another holder knows to be saved.

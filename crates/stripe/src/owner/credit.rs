@@ -3,13 +3,16 @@
 //! A follower cannot refuse a delta, so a lane may grow only as far as its own node and every
 //! follower have reserved memory for it. The owner claims some headroom in advance, so that writes
 //! seldom wait for a grant, and releases it again after the lane shrinks.
+//!
+//! Some writes lead to memory being freed, but first take a little: a worker reads a job before it deletes it. If
+//! such a write is refused room, it claims an *overdraft*. Other writes may not grow into that (`journal/1417`).
 
 use probes::{RarePath, reach};
 
 use super::{Owner, OwnerPhase, TxnError};
 use crate::message::ToFollower;
 use crate::region::Need;
-use crate::{HolderId, LaneIo, LaneMessage};
+use crate::{GrowthLimit, HolderId, LaneIo, LaneMessage};
 
 /// The memory that one follower has reserved for this lane.
 pub struct SpaceCredit {
@@ -17,19 +20,21 @@ pub struct SpaceCredit {
     /// The claim that the follower has yet to answer. Only one is outstanding, so no grant is ever
     /// stale.
     claimed_bytes: Option<u32>,
+    claimed_limit: GrowthLimit,
 }
 
 impl SpaceCredit {
     /// The initial credit. A follower must accept the lane's present length without being asked.
     pub fn for_length(length: u32) -> Self {
-        Self { granted_bytes: length, claimed_bytes: None }
+        Self { granted_bytes: length, claimed_bytes: None, claimed_limit: GrowthLimit::Usual }
     }
 
-    fn claim(&mut self, follower: HolderId, bytes: u32, io: &mut dyn LaneIo) {
+    fn claim(&mut self, follower: HolderId, bytes: u32, limit: GrowthLimit, io: &mut dyn LaneIo) {
         if self.claimed_bytes.is_none() {
             self.claimed_bytes = Some(bytes);
+            self.claimed_limit = limit;
             self.granted_bytes = self.granted_bytes.min(bytes);
-            io.send(follower, &LaneMessage::ToFollower(ToFollower::Claim { bytes }));
+            io.send(follower, &LaneMessage::ToFollower(ToFollower::Claim { bytes, limit }));
         }
     }
 }
@@ -50,13 +55,59 @@ impl Owner {
         }
     }
 
-    /// Checks that the lane may grow to `length`, and claims more once half of its headroom is
-    /// used.
+    /// Checks that the lane may grow to `length`.
     pub(super) fn reserve_space(
         &mut self,
         length: u32,
+        limit: GrowthLimit,
         io: &mut dyn LaneIo,
     ) -> Result<(), TxnError> {
+        let may_overdraw = limit == GrowthLimit::Overdraft;
+        let usual = match self.overdraft_at(length) {
+            None => self.reserve_usual_space(length, io),
+            Some(_) if may_overdraw && (length <= self.granted_length()) => Ok(()),
+            // Holders grant more than the overdraft only once they are within their usual limits again.
+            Some(end) => self
+                .reserve_usual_space(length.max(end + 1), io)
+                .inspect(|()| self.overdraft = None),
+        };
+        match usual {
+            Err(TxnError::Full) if may_overdraw => self.overdraw(length, io),
+            _ => usual,
+        }
+    }
+
+    /// Whether the lane is longer than the usual limits have allowed.
+    #[inline]
+    pub fn is_overdrawn(&self) -> bool {
+        self.overdraft_at(self.length).is_some()
+    }
+
+    /// Where the overdraft ends, if a lane of this `length` reaches into it.
+    #[inline]
+    pub(super) fn overdraft_at(&self, length: u32) -> Option<u32> {
+        self.overdraft.as_ref().filter(|it| length >= *it.start()).map(|it| *it.end())
+    }
+
+    /// An overdraft has little headroom, since all of a node's lanes share one small allowance.
+    #[cold]
+    fn overdraw(&mut self, length: u32, io: &mut dyn LaneIo) -> Result<(), TxnError> {
+        let geometry = *self.pages.geometry();
+        if length > geometry.capacity_bytes {
+            return Err(TxnError::Full);
+        }
+        if !self.overdraft_refused {
+            let headroom = length.saturating_sub(self.length).max(geometry.page_bytes() as u32);
+            let wanted = length.saturating_add(headroom).min(geometry.capacity_bytes);
+            let so_far = self.overdraft.take().unwrap_or(self.granted_length() + 1..=wanted);
+            self.overdraft = Some(*so_far.start()..=wanted.max(*so_far.end()));
+            self.claim_space(wanted, GrowthLimit::Overdraft, io);
+        }
+        self.check_grants(length, self.overdraft_refused)
+    }
+
+    /// Claims more once half of the lane's headroom is used.
+    fn reserve_usual_space(&mut self, length: u32, io: &mut dyn LaneIo) -> Result<(), TxnError> {
         let (headroom, wanted) = self.headroom_and_claim(length, io);
         if length > wanted {
             return Err(TxnError::Full);
@@ -67,11 +118,19 @@ impl Owner {
             // A transaction is run again after each claim. Doubling its growth each time keeps the
             // number of runs logarithmic.
             let doubled = wanted.saturating_add(length.saturating_sub(self.length));
-            self.claim_space(doubled.min(self.pages.geometry().capacity_bytes), io);
+            self.claim_space(
+                doubled.min(self.pages.geometry().capacity_bytes),
+                GrowthLimit::Usual,
+                io,
+            );
         }
+        self.check_grants(length, self.space_refused)
+    }
+
+    fn check_grants(&mut self, length: u32, was_refused: bool) -> Result<(), TxnError> {
         if length <= self.granted_length() {
             Ok(())
-        } else if self.space_refused && !self.may_yet_be_granted(length) {
+        } else if was_refused && !self.may_yet_be_granted(length) {
             reach(RarePath::SpaceRefused);
             Err(TxnError::Full)
         } else {
@@ -84,17 +143,28 @@ impl Owner {
         let Some(follower) = self.follower(from) else { return };
         let claimed = follower.credit.claimed_bytes.take().expect("a grant answers a claim");
         follower.credit.granted_bytes = bytes;
-        self.space_refused |= bytes < claimed;
+        if bytes < claimed {
+            let limit = follower.credit.claimed_limit;
+            self.handle_refusal(limit);
+        }
+    }
+
+    fn handle_refusal(&mut self, limit: GrowthLimit) {
+        self.space_refused = true;
+        self.overdraft_refused |= limit == GrowthLimit::Overdraft;
     }
 
     /// Releases the reservations that the lane no longer needs because it has shrunk, or cannot use
     /// because another holder refused to match them. So no lane keeps more than its parities do.
     pub(super) fn release_space(&mut self, io: &mut dyn LaneIo) {
+        self.overdraft_refused = false;
         let was_awaited = std::mem::take(&mut self.awaited_space);
-        let (headroom, wanted) = match std::mem::take(&mut self.space_refused) {
-            true => (0, self.granted_length()),
-            false if was_awaited => return,
-            false => self.headroom_and_claim(self.length, io),
+        let (headroom, wanted) = match (std::mem::take(&mut self.space_refused), &self.overdraft) {
+            // Other lanes may need what this one has not used of its overdraft.
+            (_, Some(overdraft)) if !was_awaited => (0, self.length.max(overdraft.start() - 1)),
+            (true, _) => (0, self.granted_length()),
+            (false, _) if was_awaited => return,
+            (false, _) => self.headroom_and_claim(self.length, io),
         };
         let excessive = |bytes| bytes > wanted.saturating_add(headroom);
         if excessive(self.reserved_bytes) {
@@ -102,19 +172,27 @@ impl Owner {
         }
         for follower in self.followers.iter_mut().filter(|f| excessive(f.credit.granted_bytes)) {
             reach(RarePath::SpaceReleased);
-            follower.credit.claim(follower.id, wanted, io);
+            follower.credit.claim(follower.id, wanted, GrowthLimit::Usual, io);
+        }
+        if let Some(overdraft) = self.overdraft.take() {
+            let awaited = self.followers.iter().filter_map(|it| it.credit.claimed_bytes);
+            let kept = awaited.fold(self.granted_length(), u32::max);
+            self.overdraft =
+                Some(*overdraft.start()..=kept.min(*overdraft.end())).filter(|it| !it.is_empty());
         }
     }
 
-    fn claim_space(&mut self, bytes: u32, io: &mut dyn LaneIo) {
+    fn claim_space(&mut self, bytes: u32, limit: GrowthLimit, io: &mut dyn LaneIo) {
         let reserved = self.reserved_bytes();
-        let granted = io.reserve(reserved, bytes.max(reserved));
+        let granted = io.reserve(reserved, bytes.max(reserved), limit);
         self.reserved_bytes =
             if self.pages.reserve(self.length, granted, Need::Growth) { granted } else { reserved };
-        self.space_refused = self.reserved_bytes < bytes;
+        if self.reserved_bytes < bytes {
+            self.handle_refusal(limit);
+        }
         let bytes = bytes.min(self.reserved_bytes);
         for follower in self.followers.iter_mut().filter(|f| f.credit.granted_bytes < bytes) {
-            follower.credit.claim(follower.id, bytes, io);
+            follower.credit.claim(follower.id, bytes, limit, io);
         }
     }
 

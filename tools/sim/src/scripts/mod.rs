@@ -15,6 +15,7 @@ mod damage;
 mod expiry;
 mod fewest_holders;
 mod forgetful_store;
+mod full_queue;
 mod halts;
 mod handovers;
 mod import;

@@ -123,16 +123,18 @@ fn update_each(
 fn expire(txn: &mut CommandTxn, args: RequestArgs, format: TimeFormat) -> CommandResult {
     let (conditions, fields) = split_fields(args.skip(3), 1, ExpireConditions::parse)?;
     let (deadline, now_ms) = (parse_deadline(txn, args, format, &args[2])?, txn.now_ms());
-    update_each(txn, &args[1], fields, |reply, field| {
-        let allowed = field.filter(|field| conditions.allow(field.expires_at_ms, deadline));
-        let update =
-            allowed.map_or(MemberUpdate::Keep, |it| with_expiry(it, Some(deadline), now_ms));
-        reply.integer(match update {
-            MemberUpdate::Keep => field.map_or(NO_FIELD, |_| REFUSED),
-            MemberUpdate::Remove => DELETED,
-            MemberUpdate::Set { .. } => CHANGED,
-        });
-        Ok(update)
+    txn.with_overdraft(|txn| {
+        update_each(txn, &args[1], fields, |reply, field| {
+            let allowed = field.filter(|field| conditions.allow(field.expires_at_ms, deadline));
+            let update =
+                allowed.map_or(MemberUpdate::Keep, |it| with_expiry(it, Some(deadline), now_ms));
+            reply.integer(match update {
+                MemberUpdate::Keep => field.map_or(NO_FIELD, |_| REFUSED),
+                MemberUpdate::Remove => DELETED,
+                MemberUpdate::Set { .. } => CHANGED,
+            });
+            Ok(update)
+        })
     })
 }
 
@@ -164,10 +166,12 @@ fn hgetex(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     // Valkey reports a wrong type before a wrong time.
     txn.keys.collection(&args[1], Hash)?;
     let (deadline, now_ms) = (options.deadline(txn, args)?, txn.now_ms());
-    update_each(txn, &args[1], fields, |reply, field| {
-        write_value(reply, field)?;
-        let changed = field.filter(|_| deadline.is_some() || options.has_keyword);
-        Ok(changed.map_or(MemberUpdate::Keep, |field| with_expiry(field, deadline, now_ms)))
+    txn.with_overdraft(|txn| {
+        update_each(txn, &args[1], fields, |reply, field| {
+            write_value(reply, field)?;
+            let changed = field.filter(|_| deadline.is_some() || options.has_keyword);
+            Ok(changed.map_or(MemberUpdate::Keep, |field| with_expiry(field, deadline, now_ms)))
+        })
     })
 }
 

@@ -17,13 +17,19 @@ use crate::request::{CommandSpec, CommandTxn, data};
 use crate::typed_keyspace::Stream;
 
 pub const COMMANDS: &[CommandSpec] = &[
-    data("xclaim", -6, &[Write, Fast], xclaim, "Gives pending entries to another consumer.")
-        .with_difference(RIGHTS_NOTE),
+    data(
+        "xclaim",
+        -6,
+        &[Write, Fast],
+        |txn, args| txn.with_overdraft(|txn| xclaim(txn, args)),
+        "Gives pending entries to another consumer.",
+    )
+    .with_difference(RIGHTS_NOTE),
     data(
         "xautoclaim",
         -6,
         &[Write, Fast],
-        xautoclaim,
+        |txn, args| txn.with_overdraft(|txn| xautoclaim(txn, args)),
         "Finds entries that have been pending for long, and claims them.",
     )
     .with_difference(RIGHTS_NOTE),

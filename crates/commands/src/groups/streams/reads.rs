@@ -208,7 +208,7 @@ fn xreadgroup(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     }
     let attempt = txn.keys.observers.blocked.attempt.as_ref();
     request.count = attempt.and_then(|it| it.most_entries).unwrap_or(request.count);
-    let outcome = read_for_group(txn, &request);
+    let outcome = txn.with_overdraft(|txn| read_for_group(txn, &request));
     // Workers delete only what they have read. So in a full lane they get as many entries as it has room for.
     if let Err(CommandFailure::Abort(TxnAbort::Full)) = outcome
         && let Some(attempt) = &mut txn.keys.observers.blocked.attempt

@@ -28,7 +28,7 @@ use super::Owner;
 use crate::delta::{self, DeltaBuilder, Plane};
 use crate::pages::checksum_range;
 use crate::region::Need;
-use crate::{LaneIo, PacedPrefetches, PageHints, Position};
+use crate::{GrowthLimit, LaneIo, PacedPrefetches, PageHints, Position};
 
 /// A lane keeps pages once it has had this many transactions since its last tick, so the quiet lanes of a node
 /// take no memory for them.
@@ -317,11 +317,29 @@ impl<'t> LaneTxn<'t> {
     /// Grows the lane with zeros, within the memory that every follower has granted, or shrinks it.
     /// Truncated bytes are zeroed first, so that the delta removes them from the parities too.
     pub fn resize(&mut self, length: u32) -> Result<(), TxnError> {
+        self.resize_within(length, GrowthLimit::Usual)
+    }
+
+    /// Whether the lane is longer than the usual limits have allowed.
+    #[inline]
+    pub fn is_overdrawn(&self) -> bool {
+        self.with_lane(|lane| lane.owner.overdraft_at(self.length).is_some())
+    }
+
+    /// Ends an overdraft, if the usual limits now leave room for it.
+    pub fn repay_overdraft(&mut self) -> Result<(), TxnError> {
+        let length = self.length;
+        let TxnLane { owner, io, .. } = self.lane_mut();
+        owner.reserve_space(length, GrowthLimit::Usual, *io)
+    }
+
+    /// Like [`Self::resize`], with a choice of `limit`.
+    pub fn resize_within(&mut self, length: u32, limit: GrowthLimit) -> Result<(), TxnError> {
         const ZEROS: [u8; 4096] = [0; 4096];
         let before = self.length;
         if length > before {
             let TxnLane { owner, io, .. } = self.lane_mut();
-            owner.reserve_space(length, *io)?;
+            owner.reserve_space(length, limit, *io)?;
             // Room that was claimed may have been freed when the lane shrank.
             if !owner.pages.reserve(before, length, Need::Growth) {
                 return Err(TxnError::Full);

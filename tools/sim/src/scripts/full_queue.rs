@@ -1,0 +1,105 @@
+//! A worker drains a queue in a cluster that is full, while a producer takes every byte that it can.
+
+use cluster::CompressionMode;
+
+use crate::clients::LoadLevel;
+use crate::direct_client::DirectClient;
+use crate::scripts::cluster;
+use crate::time::millis;
+use crate::world::World;
+
+const JOBS: usize = 2000;
+const BATCH: usize = 20;
+
+struct FullQueue {
+    world: World,
+    client: DirectClient,
+}
+
+impl FullQueue {
+    fn new() -> Self {
+        let mut world = cluster("3+2", 7, |it| {
+            it.memory_bytes = Some(1 << 20);
+            it.layout.stripes = 14;
+            it.keys = 1;
+            it.network.latency = millis(1);
+            it.network.buffer_bytes = 1 << 20;
+            it.compression = CompressionMode::None;
+        });
+        world.set_load_level(LoadLevel::Idle);
+        let client = DirectClient::connect(&mut world, "jobs");
+        let mut queue = Self { world, client };
+        queue.ask("XGROUP CREATE jobs workers 0 MKSTREAM");
+        let jobs = (1..=JOBS).map(|id| words(&format!("XADD jobs {id}-1 job {id}")));
+        client.exchange(&mut queue.world, jobs, "-1\r\n", JOBS);
+        queue.world.fill_with_ballast().unwrap();
+        queue
+    }
+
+    fn ask(&mut self, request: &str) -> String {
+        self.client.ask(&mut self.world, &Vec::from_iter(request.split(' ')))
+    }
+
+    /// Writes short keys to the queue's lane until they are refused. Returns how many were taken.
+    fn produce(&mut self, round: usize) -> usize {
+        let mut taken = 0;
+        for batch in 0..100 {
+            let sets = (0..20).map(|it| words(&format!("SET {{jobs}}{round}.{batch}.{it} v")));
+            self.client.send_pipeline(&mut self.world, sets);
+            self.world.wait(200);
+            match self.client.take_replies(&mut self.world).matches("+OK").count() {
+                0 => break,
+                count => taken += count,
+            }
+        }
+        taken
+    }
+
+    /// Takes a batch and acknowledges it. That frees no job, so nothing but the overdraft makes room.
+    fn work(&mut self) {
+        let jobs =
+            self.ask(&format!("XREADGROUP GROUP workers worker COUNT {BATCH} STREAMS jobs >"));
+        let ids = Vec::from_iter(jobs.lines().filter(|line| line.ends_with("-1")));
+        assert_eq!(ids.len(), BATCH, "{jobs}");
+        assert_eq!(
+            self.ask(&format!("XACK jobs workers {}", ids.join(" "))),
+            format!(":{BATCH}\r\n")
+        );
+    }
+}
+
+fn words(request: &str) -> Vec<String> {
+    request.split(' ').map(String::from).collect()
+}
+
+#[test]
+fn a_producer_cannot_take_the_room_that_a_full_cluster_lends_to_a_worker() {
+    let mut queue = FullQueue::new();
+    for round in 0..JOBS / BATCH {
+        queue.produce(round);
+        queue.work();
+    }
+    queue.world.audit().unwrap();
+}
+
+#[test]
+fn a_lane_with_an_overdraft_grows_again_once_other_lanes_have_shrunk() {
+    let mut queue = FullQueue::new();
+    queue.produce(0);
+    queue.work();
+    assert!(queue.produce(1) < 10);
+    for tag in (0..200).map(|number| format!("{{ballast{number}}}")) {
+        let lane_of = |key: &str| queue.world.map().lane_of(commands::slot_of(key.as_bytes()));
+        if lane_of(&tag) != lane_of("jobs") {
+            let deletes = (0..100).map(|it| words(&format!("DEL {tag}{it}")));
+            DirectClient::connect(&mut queue.world, &tag).exchange(
+                &mut queue.world,
+                deletes,
+                ":",
+                100,
+            );
+        }
+    }
+    queue.world.wait(5000);
+    assert!(queue.produce(2) > 100);
+}
