@@ -176,6 +176,7 @@ impl LossList {
 
 /// Which lanes a restore fills, besides those that an unfinished one has left closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub enum RestoreScope {
     /// All, unless one turns out to have a key.
     EverythingIfEmpty,
@@ -188,7 +189,11 @@ pub enum RestoreScope {
     Unfinished,
     /// Those that the job in the map had restored, and whose loss has been accepted since.
     GivenUp,
+    /// All, whatever they hold, once a trial has shown that all can be loaded and will fit.
+    EverythingAfterTrial,
 }
+
+wire::added_unit_variants!(RestoreScope, 3, Self::EverythingAfterTrial);
 
 /// What came of an [`AdminRequest`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
