@@ -1,6 +1,6 @@
 # 1404 Where a small node's memory goes
 
-Subject: memory. State: open.
+Subject: memory. State: replaced by 1412.
 
 A small node passes its bound because its program, its heap's waste and its files take about 32 MiB, where the ledger allows them 24.
 

@@ -10,6 +10,11 @@ pub fn lane_share(memory_bytes: u64) -> u64 {
     (memory_bytes / 8 * 7).saturating_sub(16 << 20) / 256 * 255
 }
 
+/// How much of some room for lanes may be filled after losses. The rest is kept since lanes will not be spread evenly.
+pub fn fillable_share(lane_bytes: u64) -> u64 {
+    lane_bytes / 20 * 19
+}
+
 /// Measures the members of one map against the largest.
 #[derive(Clone, Copy, Debug)]
 pub struct NodeSizes {

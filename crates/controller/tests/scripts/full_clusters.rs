@@ -268,6 +268,20 @@ fn known_bug_a_full_pod_whose_spare_host_is_small_cannot_repair_two_deaths() {
 }
 
 #[test]
+fn a_drain_is_refused_if_it_would_take_the_room_for_rebuilds() {
+    let mut cluster = formed(SIX_TWO, &hosts(12, 1, 1));
+    fill(&mut cluster);
+    let address = cluster.nodes[0].profile.client_address.clone();
+    let request = || AdminRequest::Drain { address: address.clone() };
+    let reply = cluster.admin_request(request());
+    assert!(matches!(reply, AdminReply::Refused(why) if why.contains("to rebuild two hosts")));
+
+    cluster.start(NodeProfile { memory_bytes: Some(GIB), ..profile(12, 1, None) });
+    cluster.settle();
+    assert!(matches!(cluster.admin_request(request()), AdminReply::Draining { .. }));
+}
+
+#[test]
 fn a_change_of_the_code_can_be_turned_back_in_a_full_cluster() {
     let mut cluster = formed(FOUR_TWO, &hosts(10, 1, 1));
     let request = |code| AdminRequest::Reshape { code: Some(code), stripes: None };

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cluster::{
     COVERED_LANES, ClusterMap, ErasureCode, LANE_OVERHEAD_BYTES, NodeId, NodeSizes, PodId,
-    SPARE_HOSTS, Stripe, lane_share, nodes_after_losses,
+    SPARE_HOSTS, Stripe, fillable_share, lane_share, nodes_after_losses,
 };
 use stripe::Geometry;
 
@@ -300,10 +300,6 @@ fn lanes_after_losses(map: &ClusterMap, node: NodeId, own_size: u64, host_sizes:
     (pod_lanes(map, pod) * own_size)
         .div_ceil(nodes_after_losses(host_sizes, map.code))
         .max(held.count() as u64)
-}
-
-fn fillable_share(lane_bytes: u64) -> u64 {
-    lane_bytes / 20 * 19
 }
 
 /// How far writes may fill the lanes of a host that has this much memory, in a pod of such hosts.

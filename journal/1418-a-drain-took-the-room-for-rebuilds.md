@@ -1,0 +1,18 @@
+# 1418 A drain took the room for rebuilds
+
+Subject: operating. State: current.
+
+A drain is refused if the other nodes would then be over their limit on writes.
+
+**Found by** a tester of racks (a model), as racks-4. Two of twelve hosts were drained from a cluster that was 96% full, with no warning. After two deaths, 87 of 160 stripes were never repaired.
+
+**Cause.** A drain only checked that each lane had a node to go to. It counted all of that node's room, with the part that is kept for two lost hosts.
+
+**Fix.** The controller adds up the lanes, and compares them with what the staying hosts may fill. A node that is away can still be drained, since that takes no further room.
+The tester suggested scaling the fullest node's percentage. That would refuse a drain just after a new node has joined, which is the way to replace a host.
+
+**What is left.** The sum knows nothing of racks, or of hosts too large to be filled. There a drain can still pass, and `status` then warns.
+
+**Cost.** In a nearly full cluster, add the new host before you drain the old one.
+
+**Test.** `a_drain_is_refused_if_it_would_take_the_room_for_rebuilds`.
