@@ -2,20 +2,23 @@
 
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsRawFd, BorrowedFd};
-use std::time::Duration;
 
 use auth::KEEPALIVE_TIME;
 use node::{Probe, ProbeOutcome};
+use runtime::tcp_info::{shortest_round_trip, tcp_info};
 use socket2::{SockRef, TcpKeepalive};
 
 /// The state in which the other end has acknowledged all that was sent, and the end of it.
 const TCP_FIN_WAIT2: u8 = 5;
 /// Socket options of Linux 6.15, which `libc` does not name yet.
+const TCP_RTO_MAX_MS: libc::c_int = 44;
 const TCP_RTO_MIN_US: libc::c_int = 45;
 const TCP_DELACK_MAX_US: libc::c_int = 46;
 /// The floors to try for a peer's retransmission timeout, best first. The kernel takes no less than two of
 /// its ticks, which is 20 ms if it was built with `HZ=100`.
 const PEER_TIMEOUT_FLOORS_US: [libc::c_int; 2] = [8_000, 20_000];
+/// The longest that TCP waits before it sends a client's reply again. It is far above any round trip.
+const MAX_RESEND_WAIT_MS: libc::c_int = 2_000;
 /// Many networks lose some packets all the time. A full link that starves a connection loses far more.
 const PACKETS_PER_HARMLESS_LOSS: u32 = 100;
 
@@ -32,6 +35,14 @@ pub fn shorten_timeouts(socket: &impl AsRawFd) {
             return;
         }
     }
+}
+
+/// Has a reply reach its client soon after an outage. TCP would otherwise wait for up to as long again as the outage
+/// has lasted (journal/1457). A kernel before 6.15 refuses the option.
+///
+/// The socket must have a user timeout, or the quicker resends would also make TCP give it up sooner.
+pub fn bound_resend_wait(socket: &impl AsRawFd) {
+    let _ = set_option(socket, TCP_RTO_MAX_MS, MAX_RESEND_WAIT_MS);
 }
 
 #[allow(unsafe_code)]
@@ -62,8 +73,7 @@ pub fn send_probe(socket: BorrowedFd<'_>, probe: Probe) -> io::Result<ProbeOutco
     }
     let info = tcp_info(&socket)?;
     Ok(ProbeOutcome {
-        // The average includes the other end's delayed acknowledgements, and the minimum may have no sample.
-        round_trip: Duration::from_micros(info.tcpi_min_rtt.min(info.tcpi_rtt).into()),
+        round_trip: shortest_round_trip(&info),
         // This counts the timeouts since the last acknowledgement of anything new.
         is_reply_lost: info.tcpi_retransmits > 0,
     })
@@ -114,20 +124,6 @@ impl StrainMeter {
 /// Whether the other end has all that a socket had sent when its sending side was shut down.
 pub fn is_delivered(socket: &impl AsRawFd) -> bool {
     tcp_info(socket).is_ok_and(|it| it.tcpi_state == TCP_FIN_WAIT2)
-}
-
-#[allow(unsafe_code)]
-pub fn tcp_info(socket: &impl AsRawFd) -> io::Result<libc::tcp_info> {
-    let mut info = std::mem::MaybeUninit::<libc::tcp_info>::zeroed();
-    let (file, mut bytes) = (socket.as_raw_fd(), size_of_val(&info) as libc::socklen_t);
-    let start = info.as_mut_ptr().cast();
-    // SAFETY: the kernel writes at most `bytes`, and any bytes are valid for a struct of integers.
-    unsafe {
-        match libc::getsockopt(file, libc::IPPROTO_TCP, libc::TCP_INFO, start, &raw mut bytes) {
-            0 => Ok(info.assume_init()),
-            _ => Err(io::Error::last_os_error()),
-        }
-    }
 }
 
 #[cfg(test)]

@@ -39,8 +39,7 @@ fn first_stripes_holders_first(cluster: &TestCluster) -> Vec<usize> {
 }
 
 #[test]
-#[should_panic(expected = "more than was listed")]
-fn known_bug_a_controller_that_a_listing_did_not_reach_agrees_to_a_longer_list() {
+fn a_controller_that_a_listing_did_not_reach_agrees_to_no_longer_list() {
     let mut cluster = TestCluster::of(12);
     let victims = first_stripes_holders_first(&cluster);
     cluster.set(victims[..3].iter().copied(), Killed);
@@ -98,6 +97,22 @@ fn lost_lanes_are_not_given_up_for_a_restore_until_there_are_hosts_to_write_them
     assert_eq!((&cluster.map().stripes, &cluster.map().settings.restore), (&before.stripes, &None));
 
     cluster.join();
+    cluster.run(ms(5000));
+    assert_eq!(restore_obstacle(&mut cluster), None);
+    let [_, restore] = requests(&cluster.list_loss());
+    assert!(matches!(cluster.admin_request(restore), AdminReply::LossAccepted(_)));
+}
+
+/// The first death finds no spare host, and the stripes are halted by the time that one joins.
+#[test]
+fn lost_lanes_that_had_stand_ins_are_restored_on_the_hosts_that_have_joined_since() {
+    let mut cluster = TestCluster::of(6);
+    cluster.hold_rebuilds(true);
+    for victims in [0..1, 1..3] {
+        cluster.set(victims, Killed);
+        cluster.run(ms(5000));
+    }
+    (0..3).for_each(|node| _ = cluster.restart(node));
     cluster.run(ms(5000));
     assert_eq!(restore_obstacle(&mut cluster), None);
     let [_, restore] = requests(&cluster.list_loss());

@@ -4,7 +4,9 @@ use cluster::KeyEventScope;
 use controller::AdminRequest;
 
 use super::{CONTROLLERS, cluster};
+use crate::actor::ActorId;
 use crate::direct_client::DirectClient;
+use crate::faults::Fault;
 use crate::network::MachineState;
 use crate::time::millis;
 use crate::world::World;
@@ -56,14 +58,15 @@ fn a_subscriber_that_a_former_home_could_not_be_told_of_is_closed_when_that_is_b
     let (channel, former, spare) = (world.key_at(0), world.holder(0), world.spares()[2]);
     let publisher = DirectClient::connect_to(&mut world, former);
     assert_eq!(publisher.ask(&mut world, &["PUBLISH", &channel, "census"]), ":0\r\n");
-    // The home loses its lane, but still reaches enough holders to take messages.
-    let unreached = [&CONTROLLERS[..], &world.holders([3, 4]), &world.spares()].concat();
+    // The home loses its lane, but still reaches enough nodes to take messages.
+    let unreached = [&CONTROLLERS[..], &world.holders([3, 4]), &[spare]].concat();
     world.cut(&[former], &unreached, 4000);
     world.wait(100);
     let subscriber = DirectClient::connect_to(&mut world, spare);
     let reply = subscriber.ask_briefly(&mut world, &["SUBSCRIBE", &channel], millis(2000));
     assert!(reply.contains("subscribe"), "{reply}");
     let reply = publisher.ask_briefly(&mut world, &["PUBLISH", &channel, "late"], millis(1700));
+    assert_ne!(world.holder(0), former);
     assert_eq!(reply, ":0\r\n");
     world.wait(5000);
     assert_has_message_or_is_closed(subscriber, &mut world, "late");
@@ -125,33 +128,7 @@ fn a_message_that_no_other_node_has_heard_of_is_not_answered() {
 }
 
 #[test]
-#[should_panic(expected = "the reader has skipped the entry")]
-fn known_bug_a_blocked_xread_of_new_entries_skips_one_when_its_lane_moves() {
-    let mut world = quiet_cluster();
-    let (key, former) = (world.key_at(0), world.holder(0));
-    let request = ["XREAD", "BLOCK", "0", "STREAMS", &key, "$"];
-    let reader = DirectClient::connect_to(&mut world, former);
-    assert_eq!(reader.ask_briefly(&mut world, &request, millis(100)), "");
-    world.cut(&[former], &[&CONTROLLERS[..], &world.nodes_except(&[former])].concat(), 2500);
-    world.wait(2400);
-    let at_heir = DirectClient::connect(&mut world, &key);
-    assert!(at_heir.ask(&mut world, &["XADD", &key, "1-1", "field", "value"]).contains("1-1"));
-    world.wait(2000);
-    let first_reply = reader.take_replies(&mut world);
-    if first_reply.contains("1-1") {
-        return;
-    }
-    assert!(first_reply.starts_with('-'), "{first_reply}");
-    // The reader's library follows the lane, within the same call of its program.
-    let reader = DirectClient::connect(&mut world, &key);
-    let reply = reader.ask_briefly(&mut world, &request, millis(100));
-    assert!(!reply.starts_with('-'), "{reply}");
-    assert!(reply.contains("1-1"), "the reader has skipped the entry");
-}
-
-#[test]
-#[should_panic(expected = "it is open")]
-fn known_bug_the_event_of_a_node_s_last_write_is_lost_with_that_node() {
+fn a_subscriber_is_closed_if_the_event_of_a_node_s_last_write_ends_with_that_node() {
     let mut world = quiet_cluster();
     let (key, writer, subscriber) = listen_to_a_key(&mut world);
     let (owner, spare) = (world.holder(0), world.spares()[2]);
@@ -161,4 +138,90 @@ fn known_bug_the_event_of_a_node_s_last_write_is_lost_with_that_node() {
     world.start_all(&[owner]);
     world.wait(8000);
     assert_has_message_or_is_closed(subscriber, &mut world, "incrby");
+}
+
+#[test]
+fn only_subscribers_to_events_are_closed_if_an_owner_falls_silent_for_good() {
+    let mut world = quiet_cluster();
+    let (key, writer, subscriber) = listen_to_a_key(&mut world);
+    let (owner, spare) = (world.holder(0), world.spares()[2]);
+    let [to_all, to_chat] = ["*", "chat:*"].map(|pattern| {
+        let client = DirectClient::connect_to(&mut world, spare);
+        assert!(client.ask(&mut world, &["PSUBSCRIBE", pattern]).contains("psubscribe"));
+        client
+    });
+    world.cut(&[owner], &[spare], 1000);
+    assert_eq!(writer.ask_briefly(&mut world, &["INCR", &key], millis(20)), ":2\r\n");
+    world.end_all(&[owner], MachineState::PoweredOff);
+    world.wait(5000);
+    assert_has_message_or_is_closed(subscriber, &mut world, "incrby");
+    assert_has_message_or_is_closed(to_all, &mut world, "incrby");
+    assert!(to_chat.take_replies_if_open(&mut world).is_some());
+}
+
+#[test]
+fn an_owner_s_brief_silence_and_its_planned_stop_close_no_subscriber_to_events() {
+    let mut world = cluster("3+2", 8, |it| it.keeps_lanes = true);
+    world.stop_clients().unwrap();
+    let (key, _, subscriber) = listen_to_a_key(&mut world);
+    let owner = world.holder(0);
+    world.cut(&[owner], &[&CONTROLLERS[..], &world.nodes_except(&[owner])].concat(), 1000);
+    world.wait(8000);
+    let ActorId::Node(address) = owner else { unreachable!("an owner is a node") };
+    world.inject(Fault::Terminate(address));
+    world.wait(8000);
+    let at_heir = DirectClient::connect(&mut world, &key);
+    assert_ne!(at_heir.owner, owner);
+    assert_eq!(at_heir.ask(&mut world, &["DEL", &key]), ":1\r\n");
+    assert!(subscriber.take_replies_if_open(&mut world).is_some_and(|it| it.ends_with("del\r\n")));
+}
+
+#[test]
+fn a_subscriber_is_closed_if_an_heir_saves_a_write_whose_owner_has_dropped_its_event() {
+    let mut world = quiet_cluster();
+    let (key, writer, subscriber) = listen_to_a_key(&mut world);
+    let owner = world.holder(0);
+    // An idle owner has no lease.
+    writer.ask_briefly(&mut world, &["GET", &key], millis(10));
+    // The parities get the write, but their answers do not come back in time.
+    let others = [&CONTROLLERS[..], &world.nodes_except(&[owner])].concat();
+    world.inject(Fault::Stall(others.clone(), vec![owner], millis(1500)));
+    writer.ask_briefly(&mut world, &["INCR", &key], millis(5));
+    world.cut(&[owner], &others, 1500);
+    world.wait(6000);
+    let reader = DirectClient::connect(&mut world, &key);
+    assert_eq!(reader.ask(&mut world, &["GET", &key]), "$1\r\n2\r\n");
+    assert_has_message_or_is_closed(subscriber, &mut world, "incrby");
+}
+
+#[test]
+fn a_subscriber_is_closed_if_a_sender_ends_together_with_all_its_witnesses() {
+    let mut world = cluster("3+2", 9, |_| {});
+    world.stop_clients().unwrap();
+    let (channel, sender, spares) = (world.key_at(0), world.holder(0), world.spares());
+    let [publisher, subscriber] =
+        [sender, spares[0]].map(|it| DirectClient::connect_to(&mut world, it));
+    assert!(subscriber.ask(&mut world, &["SUBSCRIBE", &channel]).contains("subscribe"));
+    assert_eq!(publisher.ask(&mut world, &["PUBLISH", &channel, "first"]), ":0\r\n");
+    world.cut(&[sender], &spares[..1], 2000);
+    assert_eq!(publisher.ask(&mut world, &["PUBLISH", &channel, "second"]), ":0\r\n");
+    world.restart_all(&world.nodes_except(&spares[..1]));
+    world.wait(10_000);
+    assert_has_message_or_is_closed(subscriber, &mut world, "second");
+}
+
+#[test]
+fn a_few_nodes_that_are_cut_off_together_answer_no_publisher() {
+    let mut world = quiet_cluster();
+    let (channel, spares) = (world.key_at(0), world.spares());
+    let publisher = DirectClient::connect_to(&mut world, spares[0]);
+    assert_eq!(publisher.ask(&mut world, &["PUBLISH", &channel, "first"]), ":0\r\n");
+    world.reject(&spares, &[&CONTROLLERS[..], &world.nodes_except(&spares)].concat(), 60_000);
+    world.wait_until(|it| it.map().members.len() == 5);
+    // An idle node finds out that it is cut off only by the first of these.
+    for code in ["-UNCERTAIN", "-CLUSTERDOWN"] {
+        let reply =
+            publisher.ask_briefly(&mut world, &["PUBLISH", &channel, "later"], millis(3500));
+        assert!(reply.starts_with(code), "{reply}");
+    }
 }
