@@ -84,6 +84,9 @@ pub struct RestoreJob {
     /// Why the job is [`RestorePhase::Impossible`].
     #[serde(with = "wire::AddedField::<3>")]
     pub obstacle: Option<String>,
+    /// Whether a trial has found that the lanes will fit.
+    #[serde(with = "wire::AddedField::<3>")]
+    pub was_tried: bool,
 }
 
 impl RestoreSource {
@@ -119,6 +122,7 @@ impl RestoreJob {
             orphaned,
             suspended,
             obstacle: None,
+            was_tried: false,
         }
     }
 
@@ -291,6 +295,9 @@ pub struct RestoreStats {
     pub errors: Vec<String>,
     /// Why some slots have been left empty.
     pub skipped: Vec<String>,
+    /// The first of the keys that were damaged in the backup, and have been repaired.
+    #[serde(default, with = "wire::AddedField::<3>")]
+    pub repaired_keys: Vec<Vec<u8>>,
     /// How far the restore may fill this node.
     #[serde(default, with = "wire::AddedField::<3>")]
     pub room: RestoreRoom,

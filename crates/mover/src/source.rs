@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, ensure};
 use cluster::ImportSource;
 use import::fence::{self, FenceClaim};
+use import::statistics::CountedSince;
 use import::{DumpedValue, ServerInfo, Topology, TopologyShard};
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
@@ -73,9 +74,7 @@ impl Source {
 
     /// The cluster that the server at `address` is a member of.
     pub(crate) fn topology_at(&self, address: &str) -> anyhow::Result<Topology> {
-        let nodes = self.connect(address)?.0.ask(&["CLUSTER", "NODES"])?;
-        Topology::parse(&nodes, address)
-            .context(format!("{address} gave a list of nodes that Redis would not"))
+        topology(&mut self.connect(address)?.0)
     }
 
     /// The members of a cluster to ask about a shard. Its replicas come first, since a master that has just been
@@ -125,8 +124,22 @@ pub fn shard_in<'t>(
     )
 }
 
+/// The cluster that `server` is a member of.
+pub fn topology(server: &mut Connection) -> anyhow::Result<Topology> {
+    let nodes = server.ask(&["CLUSTER", "NODES"])?;
+    Topology::parse(&nodes, &server.address)
+        .context(format!("{} gave a list of nodes that Redis would not", server.address))
+}
+
 pub fn info(server: &mut Connection) -> anyhow::Result<ServerInfo> {
     Ok(ServerInfo::parse(server.ask(&["INFO"])?.as_bytes()))
+}
+
+/// What [`info`] says of the server's identity and keys, with its counts of commands.
+pub fn statistics(server: &mut Connection) -> anyhow::Result<ServerInfo> {
+    let sections =
+        ["INFO", "server", "replication", "persistence", "stats", "keyspace", "commandstats"];
+    Ok(ServerInfo::parse(server.ask(&sections)?.as_bytes()))
 }
 
 /// The name of the user that [`take_over`] logs in as.
@@ -157,6 +170,9 @@ pub fn raise_fence(server: &mut Connection, claim: &FenceClaim) -> anyhow::Resul
     let users = users(server)?;
     claim.check(&server.address, &users)?;
     let mark = fence::mark_process(&users, &info(server)?);
+    if mark.is_some() {
+        server.run(&CountedSince::Fence.command())?;
+    }
     fence::raise(&users, claim).iter().chain(&mark).try_for_each(|words| server.run(words))?;
     let orders = fence::end_unfenced_connections(&clients(server)?, &users);
     let mut requests = Vec::new();

@@ -176,12 +176,17 @@ impl LaneHandle<'_> {
         let (room, floor_ahead_ms) = (data.write_room(io), data.floor_ahead(io).unwrap_or(0));
         let is_overdrawn = data.owner.is_overdrawn();
         let mut memory = LaneMemory::begin(&mut data.owner, &mut data.free_map, buffers, io);
-        memory.change_log = data.change_log.as_mut();
         let overdrawn_bytes =
             is_overdrawn.then(|| used_bytes(&memory.transaction, memory.free_map));
+        if let Some(log) = &mut data.change_log {
+            log.roll_back();
+            memory.change_log = Some(log.uncommitted());
+        }
         if let Err(abort) = memory.run(data.superblock, unix_ms, work) {
-            if let TxnAbort::Panicked | TxnAbort::DamagedValue = abort {
-                data.progress.audit.repeat();
+            match abort {
+                TxnAbort::Panicked | TxnAbort::DamagedValue => data.progress.audit.repeat(),
+                TxnAbort::Unchecked => data.progress.audit.handle_suspicion(),
+                _ => {}
             }
             return Err(memory.deny(abort));
         }
@@ -232,6 +237,9 @@ impl LaneHandle<'_> {
         })?;
         free_map.commit();
         data.unsaved.record(accesses, position);
+        if let Some(log) = &mut data.change_log {
+            log.commit();
+        }
         let generation = data.generation;
         buffers.expiries.commit(|| ReplyGate { lane: io.lane(), generation, position, wrote });
         if is_large {
