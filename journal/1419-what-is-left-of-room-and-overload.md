@@ -35,4 +35,4 @@ A limit that low makes a half-full cluster refuse writes when a host *joins*, wh
 ## A host of many nodes that each hold about one lane
 
 The simulator's seed 92002400 had twelve stripes, and a host of seven small nodes that had to hold a lane of each after one death. Three stripes were never repaired.
-[1416](1416-room-for-whole-lanes.md) keeps a lane's room for each node, but spreads that over the pod, while here the waste probably falls on one host. The limit for each host would have to allow for it.
+[1416](1416-room-for-whole-lanes.md) keeps up to a lane's room for each node, but spreads that over the pod, while here the waste probably falls on one host. The limit for each host would have to allow for it.

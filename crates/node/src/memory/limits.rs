@@ -211,8 +211,8 @@ impl NodeLimits {
             let share = hosts.share_beside_a_group(code.width()).filter(|_| has_groups);
             share.map_or(pod_bytes, |it| pod_bytes.min((usable_bytes as f64 * it) as u64))
         });
-        let packed_bytes = lane_bytes as f64 * hosts.packed_share(pod_lanes(map, me.pod));
-        let even_bytes = even_bytes.min(packed_bytes as u64 * surviving.max(own_size) / pod_size);
+        let packed_bytes = hosts.packed_bytes(lane_bytes, pod_lanes(map, me.pod));
+        let even_bytes = even_bytes.min(packed_bytes * surviving.max(own_size) / pod_size);
         // Unequal hosts and racks may rule that out. Every node of the pod then cuts its limit by the same factor,
         // or the lanes of the large ones would grow beyond what the small ones can inherit.
         let wanted_size = even_bytes as f64 / bytes_per_size * pod_size as f64 / own_size as f64;

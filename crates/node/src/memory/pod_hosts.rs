@@ -137,11 +137,17 @@ impl<'a> PodHosts<'a> {
         (hosts_outside > SPARE_HOSTS).then(|| outside / (outside + SPARE_HOSTS as f64))
     }
 
-    /// How much of the survivors' room so many `lanes` may fill. A node holds only whole lanes, so nearly a lane's
-    /// room may be of no use on each (`journal/1416`).
-    pub fn packed_share(&self, lanes: u64) -> f64 {
-        let nodes: u32 = self.hosts.iter().rev().skip(SPARE_HOSTS).map(|host| host.nodes).sum();
-        if lanes == 0 { 1.0 } else { lanes as f64 / (lanes + u64::from(nodes)) as f64 }
+    /// How much of a survivor's `room_bytes` so many `lanes` may fill, given that a node holds only whole ones
+    /// (`journal/1416`). It is enough to keep one lane's room free, or to round the node's number of lanes up.
+    pub fn packed_bytes(&self, room_bytes: u64, lanes: u64) -> u64 {
+        let survivors = self.hosts.iter().rev().skip(SPARE_HOSTS);
+        let nodes = survivors.map(|host| u64::from(host.nodes)).sum::<u64>().max(1);
+        if lanes == 0 {
+            return room_bytes;
+        }
+        let with_one_free = room_bytes * lanes / (lanes + nodes);
+        let rounded_up = fillable_share(room_bytes) * lanes / lanes.next_multiple_of(nodes);
+        with_one_free.max(rounded_up)
     }
 
     /// The size of the nodes among which this host's nodes share one place of every stripe, at the least.
