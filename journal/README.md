@@ -185,6 +185,8 @@ What was decided.
 - [1060 A rebuild on shared cores](1060-a-rebuild-on-shared-cores.md). A node that waits for cores takes no rests, and one whose cuts bring no relief starts again at full speed, so a crowded machine is protected about as soon as under 0.1.0. *Open.*
 - [1371 One good tick shows no recovery](1371-one-good-tick-shows-no-recovery.md). A cold read passes over a holder that was late in either of its last two judged ticks.
 - [1403 A floor under every rebuild](1403-a-floor-under-every-rebuild.md). A node checks by experiment that its rests are needed, and a repair yields to clients only down to the rate that ends it in five minutes.
+- [1413 A busy source says so](1413-a-busy-source-says-so.md). A node tells its peers how long its clients hold its thread, so that they do not take that wait for a full link.
+- [1414 A floor behind the clients' queue](1414-a-floor-behind-the-clients-queue.md). A repair keeps its floor however long others make the network's queues, and limits only what it adds to them.
 
 ## The map and placement
 
@@ -299,8 +301,13 @@ What was decided.
 - [1051 A small node with a backup](1051-a-small-node-with-a-backup.md). A small 4+2 cluster that is backed up under flat-out writes now peaks at 1.69x, where it took 1.72x; it pays with 30% of those writes.
 - [1211 A full queue is drained in smaller batches](1211-a-full-queue-is-drained-in-smaller-batches.md). `XREADGROUP` returns as many entries as its lane has room to make pending. A lane with no room at all still refuses it.
 - [1212 A removal keeps a set packed](1212-a-removal-keeps-a-set-packed.md). Removing members never turns a packed collection into trees.
-- [1404 Where a small node's memory goes](1404-where-a-small-nodes-memory-goes.md). A small node passes its bound because its program, its heap's waste and its files take about 32 MiB, where the ledger allows them 24. *Open.*
+- [1404 Where a small node's memory goes](1404-where-a-small-nodes-memory-goes.md). A small node passes its bound because its program, its heap's waste and its files take about 32 MiB, where the ledger allows them 24. *Replaced by [1412](1412-a-fault-maps-a-whole-folio.md) and [1412](1412-a-fault-maps-a-whole-folio.md).*
 - [1405 A reshape passes dictionaries on](1405-a-reshape-passes-dictionaries-on.md). A source lane sends its dictionary ahead of its keys, so that targets compress what they are sent.
+- [1412 A fault maps a whole folio](1412-a-fault-maps-a-whole-folio.md). A node divides its program's mapping into pieces of 16 KiB, since Linux mapped up to 2 MiB of unused code at each fault.
+- [1415 A pod of many sizes](1415-a-pod-of-many-sizes.md). The room that a pod keeps for the loss of two nodes of one group is reckoned with its mean host and node.
+- [1416 Room for whole lanes](1416-room-for-whole-lanes.md). A pod with few lanes for each node keeps one lane's room free on every node.
+- [1417 An overdraft for workers](1417-an-overdraft-for-workers.md). `XREADGROUP`, the claims and the commands that set an expiry may pass a node's limits by a 64th, which no other write can take.
+- [1419 What is left of room and overload](1419-what-is-left-of-room-and-overload.md). A shaped link did not show the overload in which requests wait for tens of seconds, and three kinds of full pod can still lack room for a repair. *Open.*
 - [1551 A large value counted twice](1551-a-large-value-counted-twice.md). A value that is being stored counts once among the clients' buffers, so a small node takes the strings that its limits state.
 
 ## Speed
@@ -703,6 +710,7 @@ What was decided.
 - [1280 A reset of the statistics leaves a trace](1280-a-reset-of-the-statistics-leaves-a-trace.md). The move runs a command that no application uses, and trusts a server's counts only while they include that call.
 - [1281 Going back after the finish closes the cluster](1281-going-back-after-the-finish-closes-the-cluster.md). `go-back --from` closes a running cluster whose fence it is about to lower, and that cluster keeps its keys.
 - [1283 An import broke Valkey's resharding](1283-an-import-broke-valkeys-resharding.md). An import passes over `CLUSTER SETSLOT`, and both switches refuse while a slot of the source is half moved.
+- [1418 A drain took the room for rebuilds](1418-a-drain-took-the-room-for-rebuilds.md). A drain is refused if the other nodes would then be over their limit on writes.
 - [1450 No lanes are given up unlisted](1450-no-lanes-are-given-up-unlisted.md). If its controller knows of no list, `accept-loss --yes` or `restore --lost` now shows one and changes nothing.
 - [1455 Silence in a standstill is only a doubt](1455-silence-in-a-standstill-is-only-a-doubt.md). A controller with no quorum now lists a silent owner's slots as doubtful, and not as refused, if enough holders for a lease are silent with it. *Open.*
 

@@ -12,7 +12,7 @@
 
 use std::collections::BTreeMap;
 
-use cluster::{ClusterMap, MemberState, NodeSizes, PodId, SPARE_HOSTS};
+use cluster::{ClusterMap, MemberState, NodeSizes, PodId, SPARE_HOSTS, fillable_share};
 use itertools::Itertools;
 
 /// The search for a limit halves its range this many times.
