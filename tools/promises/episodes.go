@@ -690,6 +690,7 @@ func (r *run) loseAllAndRestore() {
 	each(hosts, r.start)
 	for deadline := now() + 40*second; ; sleep(1) {
 		sleep(1)
+		r.operate(20*time.Second, "accept-loss") // This only lists the loss.
 		out, ok := r.operate(2*time.Minute, "restore", "--lost", "--silent-nodes-are-stopped")
 		if ok {
 			break

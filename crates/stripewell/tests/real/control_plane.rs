@@ -264,6 +264,8 @@ fn a_controller_on_etcd_remembers_an_accepted_loss_with_no_flag() -> Result<()> 
     dirs.iter().try_for_each(|dir| fs::rename(dir, dir.with_extension("old")))?;
     start(&mut cluster)?;
     wait_for("the loss to be accepted", TEST_TIMEOUT, || {
+        // The list grows as the controller hears the nodes. Listing exits with an error, since it changes nothing.
+        cluster.run(&["accept-loss"]).ok();
         cluster.run(&["accept-loss", "--yes", "--unverified-keys", "drop"])?;
         // Until the controller has heard the empty nodes, it knows of no loss.
         cluster.check_health("protected")
