@@ -10,6 +10,6 @@ After its first round, a gateway takes `OVERLOADED` for an empty poll.
 
 **Fix.** A refused poll has taken nothing, so the gateway goes on polling. A refusal in the first round is still passed on, as a node would refuse the command itself.
 
-**Test.** `a_worker_that_waits_for_several_slots_gets_no_refusal_in_an_overload`.
+**Test.** `a_worker_that_waits_for_several_slots_gets_no_refusal_in_an_overload`, with a scripted node. Its first form overloaded a real one, which did not always refuse a poll.
 
 **Cost.** While the node of its first key is overloaded, the worker can be given an element of a later key.

@@ -370,9 +370,10 @@ What was decided.
 - [1021 RSA signatures](1021-rsa-signatures.md). AWS-LC makes the RSA signature of a handshake, and ring does everything else.
 - [1111 Goodput at fixed loads](1111-goodput-at-fixed-loads.md). `measure overload` now offers fixed loads on connections that began in calm, because its first form measured neither twice capacity nor a surge.
 - [1330 A queue of events closed every client](1330-a-queue-of-events-closed-every-client.md). A client is closed only for bytes that its close would free.
-- [1347 A crowd queued on a gateway's shared links](1347-a-crowd-queued-on-a-gateways-shared-links.md). Costly requests get a tenth of a shared link's time, and the rest take links of their own.
+- [1347 A crowd queued on a gateway's shared links](1347-a-crowd-queued-on-a-gateways-shared-links.md). Costly requests get a tenth of a shared link's time, and the rest take links of their own. *Replaced in part by [1508](1508-each-shared-link-had-credit-for-one-more-script.md).*
 - [1406 A starved crowd is an overload](1406-a-starved-crowd-is-an-overload.md). A node is also overloaded once sixteen connections have had no request run for 1.5 s.
 - [1501 A waiting worker was refused in an overload](1501-a-waiting-worker-was-refused-in-an-overload.md). After its first round, a gateway takes `OVERLOADED` for an empty poll.
+- [1508 Each shared link had credit for one more script](1508-each-shared-link-had-credit-for-one-more-script.md). The share of time for costly requests is now kept for each command of a node, and not for each link.
 
 ## Commands and clients
 

@@ -7,6 +7,7 @@
 //! A client can make any prediction wrong. So a request that goes ahead of others runs *on trial*: the
 //! meter rolls it back as soon as it proves costly, and it then waits in the fair queue.
 
+use cluster::MonoTime;
 use cluster::timeouts::MAX_REQUEST_CPU_TIME;
 use rustc_hash::FxHashMap;
 
@@ -38,6 +39,8 @@ impl RecentRuns {
 #[derive(Default)]
 pub struct CommandCosts {
     peak_us: FxHashMap<&'static str, u64>,
+    /// Until when each command has used up the share of time that its costly runs have on gateways' shared links.
+    pub spent_until: FxHashMap<&'static str, MonoTime>,
 }
 
 impl CommandCosts {

@@ -7,7 +7,7 @@
 //! - A *batch* is some requests of one client. Once one of them gets a [`Refusal`], the later ones for its slot are
 //!   skipped, so that all can be sent again in their order. No request of a batch waits for an element.
 //! - If the link is shared, a request that would hold it up for long is refused, and comes again on another link.
-//!   So is a costly request, once such requests have had their share of the link's time.
+//!   So is a command whose costly runs have had their share of the node's time.
 //! - `MARK` says that the next `WATCH` or `EXEC` is of a client that [can lose its watch](crate::lost_watches). That
 //!   `EXEC` is then the first of the client's connection, whose age `MARK` gives in milliseconds.
 //! - `HEARD` says that the client of the link's watch has shown a sign of life since the reply to the last `HEARD`.
@@ -98,8 +98,6 @@ pub struct GatewayLink {
     pub stamp: Option<PublisherStamp>,
     /// Whether it carries the requests of several clients.
     pub is_shared: bool,
-    /// Until when the link has used up its share of time for costly requests.
-    pub costly_until: MonoTime,
     /// If `MARK` has been sent since the last `WATCH` or `EXEC`, a time by which its client had connected.
     pub marked_client_since: Option<MonoTime>,
     /// How many requests of the batch have yet to be answered.

@@ -8,7 +8,6 @@ use resp::RequestArgs;
 use super::COMMAND_TABLE;
 use crate::acl::DenialContext;
 use crate::arg::ArgExt;
-use crate::cost::RecentRuns;
 use crate::failure::{CommandFailure, CommandResult, SYNTAX, fail};
 use crate::gateway_link::{GatewayLink, GatewayLinkId, PublisherStamp, Refusal};
 use crate::meter::TRIAL_US;
@@ -17,10 +16,12 @@ use crate::request::{
     ClientSession, CommandFlag, CommandHandler, CommandSpec, MultiQueue, RequestContext, authorize,
 };
 
-/// Costly requests may keep a shared link busy for one part in so many of the time.
+/// A command's costly runs for gateways may take one part in so many of the time, before it must leave shared links.
 const COSTLY_SHARE: u64 = 10;
 /// They may use the share of this much time in advance.
 const COSTLY_CREDIT: Duration = Duration::from_millis(100);
+/// The command is back on shared links this long after the last of a crowd, at the latest.
+const MAX_COSTLY_DEBT: Duration = Duration::from_secs(3);
 
 pub fn gateway(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     let (client, now) = (context.client, context.host.now());
@@ -111,13 +112,12 @@ pub fn must_skip(session: &ClientSession, command: &CommandSpec, args: RequestAr
 
 /// A request has run for so long.
 #[inline]
-pub fn charge_gateway_link(context: &mut RequestContext, took_us: u64) {
-    if took_us >= TRIAL_US {
+pub fn charge_gateway_link(context: &mut RequestContext, command: &CommandSpec, took_us: u64) {
+    if took_us >= TRIAL_US && context.session().gateway_link.is_some() {
         let now = context.host.now();
-        if let Some(link) = &mut context.session().gateway_link {
-            link.costly_until =
-                link.costly_until.max(now) + Duration::from_micros(took_us * COSTLY_SHARE);
-        }
+        let until = context.shared.costs.spent_until.entry(command.name).or_default();
+        let debt = (*until - now) + Duration::from_micros(took_us * COSTLY_SHARE);
+        *until = now + debt.min(MAX_COSTLY_DEBT);
     }
 }
 
@@ -129,11 +129,11 @@ pub fn must_leave_shared_link(context: &RequestContext, command: &CommandSpec) -
     let is_for_keys = matches!(command.handler, CommandHandler::Data(_))
         || command.name == "exec"
         || command.name.starts_with("eval");
-    link.is_some_and(|link| {
-        link.is_shared && (link.costly_until - context.host.now() > COSTLY_CREDIT)
-    }) && is_for_keys
+    let is_spent = |&until: &MonoTime| until - context.host.now() > COSTLY_CREDIT;
+    link.is_some_and(|link| link.is_shared)
+        && is_for_keys
         && !command.has_flag(CommandFlag::Fast)
-        && context.shared.costs.predict_us(command.name, RecentRuns::default()) >= TRIAL_US
+        && context.shared.costs.spent_until.get(command.name).is_some_and(is_spent)
 }
 
 /// Call this with the outcome of each attempt at a request on a gateway's link.

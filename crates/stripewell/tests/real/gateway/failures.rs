@@ -113,6 +113,7 @@ fn no_increment_through_a_gateway_is_lost_or_doubled_while_nodes_die_pause_and_r
 /// A node that owns every slot, and hangs up on each `INCR` and on the first `GET`. It counts the increments.
 /// Its streams end at 7-1. It hangs up on the first blocking read, and tells the next which id that has asked for.
 /// It hangs up on `BRPOP`, queues `SET`, and is overtaken by a move in its first flush.
+/// `BLPOP` finds nothing twice, is refused once, and then gets a job.
 fn serve_as_unreliable_node(mut socket: std::net::TcpStream, seen: &[AtomicU64; 2]) -> Result<()> {
     let (port, mut requests) = (socket.local_addr()?.port(), RawClient::over(socket.try_clone()?));
     loop {
@@ -126,6 +127,11 @@ fn serve_as_unreliable_node(mut socket: std::net::TcpStream, seen: &[AtomicU64; 
             Some("XREAD") if seen[1].fetch_add(1, Relaxed) == 0 => bail!("this is the first wait"),
             Some("XREAD") => format!("+{}\r\n", request.lines().last().unwrap_or_default()),
             Some("BRPOP") => bail!("this is a pop"),
+            Some("BLPOP") => match seen[0].fetch_add(1, Relaxed) {
+                0 | 1 => "*-1\r\n".to_owned(),
+                2 => "-OVERLOADED this node is busy\r\n".to_owned(),
+                _ => "+job\r\n".to_owned(),
+            },
             Some("SET") => "+QUEUED\r\n".to_owned(),
             Some("FLUSHALL") if seen[0].fetch_add(1, Relaxed) == 0 => {
                 "-UNCERTAIN slots have moved\r\n".to_owned()
@@ -222,5 +228,13 @@ fn a_blocked_command_keeps_its_timeout_when_its_lane_moves() -> Result<()> {
             began.elapsed()
         );
     }
+    Ok(())
+}
+
+#[test]
+fn a_worker_that_waits_for_several_slots_gets_no_refusal_in_an_overload() -> Result<()> {
+    static SEEN: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
+    let (gateway, _dir) = gateway_to_unreliable_node(&SEEN)?;
+    assert_eq!(gateway.client()?.call(&["BLPOP", "urgent", "jobs", "0"])?, "job");
     Ok(())
 }

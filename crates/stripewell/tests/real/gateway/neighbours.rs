@@ -1,8 +1,5 @@
 //! One client of a gateway does not hurt the others.
 
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
-
 use testkit::ProcessId;
 
 use super::*;
@@ -64,33 +61,22 @@ fn a_cheap_request_does_not_wait_behind_a_gateway_s_crowd_of_costly_ones() -> Re
         reply.parse::<u64>().is_ok_and(|count| count < CROWD / 4),
         "it has waited for {reply} scripts"
     );
-    Ok(())
-}
 
-/// Runs `test` while `count` clients each keep sending `depth` of a request at a time.
-fn beside_crowd(
-    address: &str,
-    (count, depth): (usize, usize),
-    request: &[&str],
-    test: impl FnOnce() -> Result<()>,
-) -> Result<()> {
-    let is_over = AtomicBool::new(false);
-    let keep_asking = || -> Result<()> {
-        let mut client = RawClient::connect(address)?;
-        while !is_over.load(Relaxed) {
-            client.send(request, depth)?;
-            for _ in 0..depth {
-                client.reply()?;
+    // A link that is opened only now must not hold its clients up behind its first script either.
+    wait_for("a new shared link to send a script away", TEST_TIMEOUT, || {
+        for _ in 0..20 {
+            bystander.call(&["EVAL", script, "1", "count"])?;
+        }
+        for address in cluster.addresses() {
+            let mut link = RawClient::connect(address)?;
+            assert_eq!(link.call(&["STRIPEWELL", "GATEWAY", "SHARED", "1"])?, "OK");
+            if link.call(&["EVAL", script, "1", "count"])?.starts_with("-LONGREQUEST") {
+                return Ok(());
             }
         }
-        Ok(())
-    };
-    std::thread::scope(|scope| {
-        (0..count).for_each(|_| _ = scope.spawn(keep_asking));
-        let outcome = test();
-        is_over.store(true, Relaxed);
-        outcome
-    })
+        anyhow::bail!("the script has run")
+    })?;
+    Ok(())
 }
 
 /// A node takes half a second to refuse a password, so these logins would time out if they took turns.
@@ -103,36 +89,6 @@ fn a_burst_of_logins_shares_one_question_to_the_cluster() -> Result<()> {
     for client in &mut clients {
         ensure!(client.reply()?.starts_with("-WRONGPASS"));
     }
-    Ok(())
-}
-
-#[test]
-fn a_worker_that_waits_for_several_slots_gets_no_refusal_in_an_overload() -> Result<()> {
-    let cluster = TestCluster::start(small_plan())?;
-    let gateway = TestGateway::start(&cluster, "")?;
-    let mut node = RawClient::connect(cluster.address(0))?;
-    let key = node.own_key()?;
-    let mut worker = gateway.client()?;
-    worker.send(&["BRPOP", &key, "other", "0"], 1)?;
-    wait_for("the first poll", TEST_TIMEOUT, || {
-        ensure!(node.call(&["INFO", "commandstats"])?.contains("cmdstat_brpop"));
-        Ok(())
-    })?;
-    let script = ["EVAL", "for i = 1, 500000 do end return redis.call('llen', KEYS[1])", "1", &key];
-    beside_crowd(&cluster.address(0), (100, 20), &script, || {
-        wait_for("a poll to be refused", TEST_TIMEOUT, || {
-            let stats = node.call(&["INFO", "commandstats"])?;
-            ensure!(
-                stats
-                    .lines()
-                    .any(|it| it.starts_with("cmdstat_brpop") && !it.contains("rejected_calls=0"))
-            );
-            Ok(())
-        })
-    })?;
-    wait_for("a push", TEST_TIMEOUT, || Ok(node.call(&["LPUSH", &key, "job"])?.parse::<u64>()?))?;
-    let reply = worker.exchange(b"")?;
-    ensure!(reply.ends_with(b"job\r\n"), "{}", reply.escape_ascii());
     Ok(())
 }
 
