@@ -18,9 +18,12 @@ const [library, ...addresses] = process.argv.slice(2);
 /** Enough rooms that most nodes are the home of one. */
 const ROOMS = Array.from({ length: 16 }, (_, index) => `room${index}`);
 const PATIENCE_MS = 3000;
+const RESENDS = library === "socket.io-resending";
 const IOREDIS_OPTIONS = {
   slotsRefreshInterval: 1000,
   slotsRefreshTimeout: 500,
+  // With this, ioredis sends no message twice.
+  ...(RESENDS ? {} : { retryDelayOnFailover: 0 }),
   redisOptions: { connectTimeout: 1000, commandTimeout: 2000 },
 };
 
@@ -47,7 +50,7 @@ function countResends() {
 }
 
 async function plainAdapter() {
-  countResends();
+  if (RESENDS) countResends();
   const connectToCluster = () => new Cluster(addresses, IOREDIS_OPTIONS).on("error", report);
   return createAdapter(connectToCluster(), connectToCluster());
 }
@@ -82,9 +85,7 @@ async function socketIo(makeAdapter, receive) {
  */
 async function colyseus(receive) {
   const nodes = addresses.map((address) => ({ host: address.split(":")[0], port: Number(address.split(":")[1]) }));
-  // With this, ioredis sends no message twice.
-  const options = { ...IOREDIS_OPTIONS, retryDelayOnFailover: 0 };
-  const [sender, member] = [new RedisPresence(nodes, options), new RedisPresence(nodes, options)];
+  const [sender, member] = [new RedisPresence(nodes, IOREDIS_OPTIONS), new RedisPresence(nodes, IOREDIS_OPTIONS)];
   for (const room of ROOMS) {
     await member.subscribe(room, (/** @type {number} */ round) => receive(room, round));
     await member.sadd(`members:${room}`, "ada");
@@ -107,7 +108,7 @@ async function main() {
     else if (--unmatchedResends < 0) wrong = `WRONG event ${round} of ${room} came again`;
     else console.error(`event ${round} of ${room} came again, after ioredis had sent a message again`);
   };
-  const makeAdapter = library === "socket.io" ? plainAdapter : shardedAdapter;
+  const makeAdapter = library === "socket.io-sharded" ? shardedAdapter : plainAdapter;
   const rooms = await (library === "colyseus" ? colyseus(receive) : socketIo(makeAdapter, receive));
 
   /** @param {number} round */

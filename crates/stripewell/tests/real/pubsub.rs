@@ -162,6 +162,24 @@ fn each_master_announces_its_own_keys_until_the_cluster_is_told_to_share_them() 
     }
 
     cluster.run(&["set", "key-events", "cluster"])?;
+    // A node answers these only once it has a map that is later than that change.
+    for flags in ["Exl", "Ex"] {
+        for address in cluster.addresses() {
+            assert_eq!(
+                RawClient::connect(address)?.call(&[
+                    "CONFIG",
+                    "SET",
+                    "notify-keyspace-events",
+                    flags
+                ])?,
+                "OK"
+            );
+        }
+    }
+    for key in keys.values() {
+        at_owner(&cluster, &["SET", key, "1", "PX", "20"])?;
+        assert_eq!(&next_message(&mut listeners[0])?[1], key);
+    }
     // The settings reach a node that no client has configured, as they reach the heirs of a dead one.
     let newcomer = cluster.add_node(&[])?;
     lose(&mut cluster, *keys.keys().last().expect("two nodes have keys"))?;

@@ -62,6 +62,11 @@ fn socket_io_rooms_work_through_two_deaths() -> Result<()> {
 }
 
 #[test]
+fn socket_io_rooms_repeat_no_more_events_than_ioredis_sends_again() -> Result<()> {
+    carries_on(rooms("socket.io-resending")?)
+}
+
+#[test]
 fn socket_io_rooms_work_through_two_deaths_on_shard_channels() -> Result<()> {
     carries_on(rooms("socket.io-sharded")?)
 }
