@@ -26,6 +26,8 @@ To lay the node's code out together was not built. It needs a list of symbols th
 **What it is, and is not.** These pages belong to the page cache, so the machine has no more free memory than before. They were charged to a node that never used them, and the promise is stated in resident bytes.
 The heap is as it was: 8 to 15 MiB in torture, of which the node counts 2 to 6 as buffers. That now fits, with about 10 MiB to spare between peaks.
 
+The cluster of [862](862-a-frugal-node.md), with eight nodes and 1.9 GiB at 4+2, took 1.64x when loaded, 1.63x once its values had doubled, and 1.68x as they finished halving, with the program counted in every process. That is one run of the development build, sampled at the end of each phase, so it may have missed a peak.
+
 **Cost.** By arithmetic, the kernel takes 0.5 MiB for a development build's mappings, which resident memory does not show. They are 4% of the usual limit on mappings. A rare path faults more often the first time that it runs.
 
 **Tests.** `one_fault_maps_only_a_little_of_the_program`, and torture with its limits unchanged.

@@ -21,7 +21,9 @@ So a queue alone is not the cause, and we changed nothing. If it shows again, th
 ## Small spare hosts
 
 Take nine hosts of 4 GiB and one of 1 GiB, at 6+2. After two large ones die, the small one must hold a lane of every stripe. So the pod can repair that only if it holds under 30% of what the nine hold alone.
-A limit that low makes a half-full cluster refuse writes when a host *joins*, which [1411](1411-a-small-host-lowers-no-limit.md) had to undo. No limit gives both.
+A limit that low makes a half-full cluster refuse writes when a host *joins*, which [1411](1411-a-small-host-lowers-no-limit.md) had to undo. No limit that follows from the sizes alone gives both.
+
+This is not rare. Of 64 further random fleets in `many_full_clusters_repair_any_two_hosts`, seeds 17, 46 and 124 were not repaired. Each has k+m large hosts and some of half their size or less. The next thing to try is to record in the map which hosts have counted since the pod could afford them, so that a pod which was formed so keeps the lower limit.
 
 ## A return that is broken off
 
