@@ -1,8 +1,8 @@
 # 1457 A reply waited for TCP after an outage
 
-Subject: clients. State: current.
+Subject: clients. State: open.
 
-The blocked clients that heard nothing after a cut were waiting for TCP's next resend, which a node now bounds to 2 s.
+The blocked clients that heard nothing after a cut were waiting for TCP's next resend, and a bound on that wait had to be undone, since it lost replies.
 
 **Found by** the recorded check, as P81 in [1040](1040-a-separate-check-of-the-second-release.md), which guessed the cause and did not trace it.
 
@@ -15,10 +15,11 @@ A socket that drops its input for 15 s showed the same silence, with no other fa
 |---|---|
 |Close a connection whose reply stays lost.|The element would be lost, and so would the reset.|
 |Linear timeouts for thin streams.|Linux keeps those up for only six tries.|
-|**`TCP_RTO_MAX_MS` on each client's socket.**|Built. It needs Linux 6.15.|
+|`TCP_RTO_MAX_MS` of 2 s on each client's socket.|Built, and undone.|
 
-The option also shortens the time after which TCP gives a connection up. So it is set together with the keepalives, whose user timeout of an hour takes that rule's place.
+With that option the element came in time. But a tester of the fix (a model) showed, as second-core-1, that the kernel then gives a *closed* socket up after about 5 s, where it used to take about 100 s. The user timeout that we had counted on does not cover such a socket.
+A client that popped 500 jobs, sent `QUIT` and read 8 s later got 128 of them. A half-close or a planned stop did the same.
 
-**Test.** `a_blocked_client_gets_its_element_soon_after_a_long_outage`.
+To set the option back before each close would mend those three, but not a node that is killed. Even if only blocked clients had the option, a kill during an outage would lose an element that now arrives late. A late reply is better than a lost one.
 
-**Cost.** One packet in 2 s for each client that is out of reach and is owed a reply. An older kernel still waits as before, as it does for Redis.
+**Tests.** `known_bug_a_blocked_client_gets_its_element_long_after_an_outage`, and `a_client_that_reads_long_after_its_quit_gets_every_reply` against the same mistake.

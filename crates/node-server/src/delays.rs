@@ -40,9 +40,6 @@ impl PathWatch {
 
     /// If the path is broken, returns until when a request that it has held up may arrive.
     pub fn look(&mut self, look: Look, socket: BorrowedFd<'_>, now: MonoTime) -> Option<MonoTime> {
-        if look.is_first {
-            crate::tcp::bound_resend_wait(&socket);
-        }
         let report = client_path::look(socket, look.is_first).ok()?;
         self.looks.push(Reverse(Look {
             due_at: now + report.next_look_in,

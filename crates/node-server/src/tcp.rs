@@ -11,14 +11,11 @@ use socket2::{SockRef, TcpKeepalive};
 /// The state in which the other end has acknowledged all that was sent, and the end of it.
 const TCP_FIN_WAIT2: u8 = 5;
 /// Socket options of Linux 6.15, which `libc` does not name yet.
-const TCP_RTO_MAX_MS: libc::c_int = 44;
 const TCP_RTO_MIN_US: libc::c_int = 45;
 const TCP_DELACK_MAX_US: libc::c_int = 46;
 /// The floors to try for a peer's retransmission timeout, best first. The kernel takes no less than two of
 /// its ticks, which is 20 ms if it was built with `HZ=100`.
 const PEER_TIMEOUT_FLOORS_US: [libc::c_int; 2] = [8_000, 20_000];
-/// The longest that TCP waits before it sends a client's reply again. It is far above any round trip.
-const MAX_RESEND_WAIT_MS: libc::c_int = 2_000;
 /// Many networks lose some packets all the time. A full link that starves a connection loses far more.
 const PACKETS_PER_HARMLESS_LOSS: u32 = 100;
 
@@ -35,14 +32,6 @@ pub fn shorten_timeouts(socket: &impl AsRawFd) {
             return;
         }
     }
-}
-
-/// Has a reply reach its client soon after an outage. TCP would otherwise wait for up to as long again as the outage
-/// has lasted (journal/1457). A kernel before 6.15 refuses the option.
-///
-/// The socket must have a user timeout, or the quicker resends would also make TCP give it up sooner.
-pub fn bound_resend_wait(socket: &impl AsRawFd) {
-    let _ = set_option(socket, TCP_RTO_MAX_MS, MAX_RESEND_WAIT_MS);
 }
 
 #[allow(unsafe_code)]

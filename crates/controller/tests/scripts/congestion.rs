@@ -60,6 +60,16 @@ pub fn congested() -> (TestCluster, CongestedNetwork, ClusterMap) {
     (cluster, jam, before)
 }
 
+/// This is the price of the next test (`journal/1459`).
+#[test]
+#[should_panic(expected = "its keys are still out")]
+fn known_bug_a_silent_node_of_a_congested_pod_keeps_its_lanes_for_over_five_seconds() {
+    let (mut cluster, mut jam, _) = congested();
+    cluster.set([0], Paused);
+    jam.last(&mut cluster, ms(6000), |it| it.lanes(0) == 0);
+    assert_eq!(cluster.lanes(0), 0, "its keys are still out");
+}
+
 #[test]
 fn congestion_costs_no_lane_and_halts_no_stripe() {
     let (mut cluster, mut jam, before) = congested();

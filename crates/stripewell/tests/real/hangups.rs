@@ -335,11 +335,7 @@ fn a_write_that_arrives_behind_lost_replies_undoes_nothing() -> Result<()> {
 
 /// TCP doubles its wait after each lost copy of a reply. Left alone, it sends one after 13 s and the next after 26 s.
 #[test]
-fn a_blocked_client_gets_its_element_soon_after_a_long_outage() -> Result<()> {
-    if !std::fs::exists("/proc/sys/net/ipv4/tcp_rto_max_ms")? {
-        eprintln!("skipped: a kernel before Linux 6.15 cannot bound the wait between resends");
-        return Ok(());
-    }
+fn known_bug_a_blocked_client_gets_its_element_long_after_an_outage() -> Result<()> {
     let cluster = TestCluster::start(small_plan())?;
     let mut producer = RawClient::connect(cluster.address(0))?;
     let key = producer.own_key()?;
@@ -350,9 +346,29 @@ fn a_blocked_client_gets_its_element_soon_after_a_long_outage() -> Result<()> {
     sleep(Duration::from_secs(15));
     SockRef::from(&worker).detach_filter()?;
     worker.set_read_timeout(Some(Duration::from_secs(6)))?;
-    let mut reply = [0; 256];
-    let length = std::io::Read::read(&mut worker, &mut reply)?;
-    assert!(reply[..length].ends_with(b"job\r\n"), "{}", reply[..length].escape_ascii());
+    expect_failure(|| match worker.peek(&mut [0]) {
+        Ok(_) => Ok(Outcome::Held),
+        Err(error) if error.kind() == std::io::ErrorKind::WouldBlock => {
+            Ok(Outcome::Shown("no reply has come 6 s after the outage".to_owned()))
+        }
+        Err(error) => Err(error.into()),
+    })
+}
+
+/// The kernel sends these replies after the node has closed its socket, and must not give up early (`journal/1457`).
+#[test]
+fn a_client_that_reads_long_after_its_quit_gets_every_reply() -> Result<()> {
+    const READS: usize = 500;
+    let cluster = TestCluster::start(small_plan())?;
+    let mut client = RawClient::connect(cluster.address(0))?;
+    let (key, value) = (client.own_key()?, "v".repeat(1000));
+    assert_eq!(client.call(&["SET", &key, &value])?, "OK");
+    // A node sets a socket's options once it is half a second old.
+    sleep(SILENCES[1]);
+    client.stream.write_all((format!("GET {key}\r\n").repeat(READS) + "QUIT\r\n").as_bytes())?;
+    sleep(Duration::from_secs(8));
+    let replies = String::from_utf8(read_until_closed(&client.stream)?)?;
+    assert_eq!(replies.matches(&value).count(), READS);
     Ok(())
 }
 
