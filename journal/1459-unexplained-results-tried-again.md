@@ -15,7 +15,7 @@ It played 16,000 seeds from 91000000, and 6,000 with reshapes from 1000091000000
 |16|`restore --lost` is refused for lack of hosts.|[1451](1451-a-restore-waited-for-hosts-that-were-there.md). Five were read, and all had stand-ins in halted stripes.|
 |6|An answered message misses a subscriber that stays connected.|Five had a firewall that rejects. In two of those for certain, the broker took a node that the map called dead to have ended. In 91005885 the subscriber's node had joined 0.3 ms earlier.|
 |1|A controller panics.|[1452](1452-a-death-beside-a-stopping-node-crashed-the-controller.md).|
-|1|A full cluster of ten hosts does not repair two deaths.|91000524. No host that may take the lanes has room.|
+|1|A full cluster of ten hosts does not repair two deaths.|[1416](1416-room-for-whole-lanes.md).|
 |1|A status calls served keys refused.|The firewall of [1455](1455-silence-in-a-standstill-is-only-a-doubt.md).|
 
 After 1451 to 1455, 7,500 more seeds had two failures: one missed message, and one repair that found no host. Another 3,300 on d9caf53c, of which 800 had reshapes, had none.
