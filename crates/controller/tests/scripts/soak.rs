@@ -134,7 +134,10 @@ fn assert_protection_returns(code: ErasureCode, spare: usize, events: &[(SoakEve
     let crashes = rig.nodes.iter().filter(|node| node.state == Killed).count();
     if rig.status().health == Health::Unavailable {
         assert!(crashes > 0, "data is lost though no node crashed");
-        let list = LossList { unverified_keys: Some(UnverifiedKeys::Keep), ..rig.list_loss() };
+        // Promise 4 lets a controller ask for this word only after such a loss.
+        let may_be_unverified = 2 * crashes > nodes && crashes >= code.k.into();
+        let unverified_keys = may_be_unverified.then_some(UnverifiedKeys::Keep);
+        let list = LossList { unverified_keys, ..rig.list_loss() };
         rig.admin_request(AdminRequest::AcceptLoss(list));
     }
     rig.settle();
