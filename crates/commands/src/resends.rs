@@ -58,10 +58,6 @@ struct AnsweredWrite {
 /// whose client has yet to read. Only a repeat shows which.
 #[derive(Default)]
 pub struct AppliedWrites {
-    /// The receipts to clear.
-    pub receipts: Vec<(cluster::LaneId, Vec<u8>)>,
-    /// The connection's id, if the running request is to leave a receipt.
-    pub receipt_id: Option<u64>,
     /// A hash of the client's identity, if its library sends requests again.
     client: Option<(u64, ResendingLibrary)>,
     writes: Vec<AnsweredWrite>,
