@@ -1,7 +1,10 @@
 //! A [`TxnMemory`] without erasure coding, for tests and for requests that have no keys.
 
+use crate::block::TreeId;
 use crate::free_map::FreeMap;
-use crate::memory::{KeyAccess, TransactionSize, TxnAbort, TxnMemory};
+use crate::header::{HEADER_OFFSET, KeyspaceHeader};
+use crate::key_change::ChangeLog;
+use crate::memory::{KeyAccess, KeyChange, TransactionSize, TxnAbort, TxnMemory};
 
 const PAGE_BYTES: u32 = 1024;
 
@@ -15,6 +18,8 @@ pub struct PlainMemory {
     pub limit: Option<u32>,
     /// Whether growth beyond the limit is left pending, as when a claim has yet to be answered.
     pub is_room_pending: bool,
+    /// The keys that change are listed here, if it is set.
+    pub changes: Option<ChangeLog>,
     bytes: Vec<u8>,
     greatest_length: u32,
     free_map: FreeMap,
@@ -43,6 +48,17 @@ pub struct TxnCost {
 }
 
 impl PlainMemory {
+    /// Makes a lane that has had a large value look as if a new owner had it from an earlier release, or not.
+    pub fn set_suspect(&mut self, is_suspect: bool) {
+        let header = KeyspaceHeader::peek(self.bytes()).expect("the lane has a key");
+        let offset = HEADER_OFFSET + std::mem::offset_of!(KeyspaceHeader, last_collection) as u32;
+        let mark = if is_suspect { 0 } else { TreeId::MAX_COLLECTION };
+        let number = header.last_collection % TreeId::MAX_COLLECTION + mark;
+        *self.free_map() = FreeMap::default();
+        self.write(offset, &number.to_le_bytes()).expect("the header is present");
+        self.commit();
+    }
+
     /// A memory that refuses to grow beyond `limit` bytes.
     pub fn with_limit(limit: u32) -> Self {
         Self { limit: Some(limit), ..Self::default() }
@@ -83,6 +99,7 @@ impl PlainMemory {
     /// Keeps the transaction's changes.
     pub fn commit(&mut self) {
         self.free_map.commit();
+        self.changes.iter_mut().for_each(ChangeLog::commit);
         self.undo_log.clear();
         self.former_bytes.clear();
         self.accesses.clear();
@@ -91,6 +108,7 @@ impl PlainMemory {
     /// Undoes the transaction's changes.
     pub fn roll_back(&mut self) {
         self.free_map.roll_back();
+        self.changes.iter_mut().for_each(ChangeLog::roll_back);
         while let Some(undo) = self.undo_log.pop() {
             match undo {
                 MemoryUndo::Resize { length } => self.bytes.resize(length as usize, 0),
@@ -154,6 +172,10 @@ impl TxnMemory for PlainMemory {
 
     fn record_access(&mut self, access: KeyAccess) {
         self.accesses.push(access);
+    }
+
+    fn change_log(&mut self) -> Option<&mut Vec<KeyChange>> {
+        self.changes.as_mut().map(ChangeLog::uncommitted)
     }
 
     fn transaction_size(&self) -> TransactionSize {
