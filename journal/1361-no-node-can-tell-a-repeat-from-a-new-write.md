@@ -28,7 +28,7 @@ leads-10 needs no crash. The client's kernel acknowledges the reply, and the lib
 
 So a rule in the nodes must either run some repeats, or refuse some new writes. Only an id in the request would be exact, and stock clients send none.
 
-**The nearest rule has not been built.** It would save a hash of the client and the request with each write, clear it at the reply's receipt, and have an heir answer an equal request with `UNCERTAIN`.
+**The nearest rule was only argued here.** [1378](1378-a-rule-with-no-names-was-built-and-lost.md) has since built it. It would save a hash of the client and the request with each write, clear it at the reply's receipt, and have an heir answer an equal request with `UNCERTAIN`.
 By reasoning, that would stop clients-4 and clients-9, but not leads-10. It would refuse the next write of a client that was raising one counter in a loop, add a second delta to each such write, and need a new format of the lanes.
 
 ## The fix: settings

@@ -46,7 +46,7 @@ impl CommandEngine {
     pub fn set_users(&mut self, users: UserTable) {
         let shared = &mut self.shared;
         for (&client, session) in &mut shared.sessions {
-            let Some(old) = &session.user else { continue };
+            let Some(old) = session.user.as_ref().filter(|_| !session.is_relayed) else { continue };
             session.user =
                 users.for_login(old.name.as_bytes()).filter(|new| new.is_enabled).cloned();
             let subscriptions = &shared.observers.pubsub.subscriptions;

@@ -81,6 +81,7 @@ impl CommandEngine {
         let session = self.shared.sessions.get_mut(&client).expect("it has just been opened");
         session.protocol = if is_resp3 { RespVersion::Resp3 } else { RespVersion::Resp2 };
         let user = AclUser { name: "(node)".into(), is_unrestricted: true, ..AclUser::default() };
+        session.is_relayed = true;
         session.user = Some(Arc::new(user));
     }
 }

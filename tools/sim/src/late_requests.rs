@@ -504,6 +504,17 @@ fn a_connection_is_closed_only_if_its_client_keeps_ignoring_refusals() {
     }
 }
 
+/// A dedicated connection of valkey-go follows no `ASK`, and is kept in a pool.
+#[test]
+#[should_panic(expected = "the second transaction has failed too")]
+fn known_bug_a_pinned_connection_keeps_failing_after_a_lane_has_come_back() {
+    let (world, [socket]) = &mut after_a_return();
+    assert_eq!(exchange(world, *socket, "CLIENT SETINFO LIB-NAME valkey"), "+OK");
+    exchange(world, *socket, "MULTI; SET @ a; EXEC");
+    let replies = exchange(world, *socket, "MULTI; SET @ b; EXEC");
+    assert!(!replies.contains("-EXECABORT"), "the second transaction has failed too");
+}
+
 /// Its answers go to other connections, and one identical refusal that is open hides them.
 #[test]
 fn a_pooled_connection_of_go_redis_is_never_taken_to_ignore_refusals() {

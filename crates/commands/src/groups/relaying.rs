@@ -33,7 +33,9 @@ pub fn relay_after(
     let Attempt { after_ids, ends_at, is_last, .. } =
         context.shared.observers.blocked.attempt.take().expect("it has just begun");
     let is_retried = matches!(&failure, CommandFailure::Reply(error) if RETRIED_ERRORS.iter().any(|it| error.starts_with(it)));
-    if !is_retried || args.skip(args.len() - after_ids.len()).iter().all(|id| id != b"$") {
+    if !is_retried
+        || args.skip(args.len() - after_ids.len()).iter().all(|id| id != b"$" && id != b"+")
+    {
         return Err(failure);
     }
     let lane = context.lane_of(slot)?;
@@ -71,7 +73,9 @@ pub fn relay_after(
         relay.number = outbox.last_number;
         relay.is_last = is_last;
         relay.next_read_at = now + ANSWER_TIMEOUT;
-        let wait = ends_at.map_or(ROUND, |ends_at| ROUND.min(ends_at.max(now) - now));
+        // After a failure, the reader must soon learn that its streams can be read again.
+        let round = if relay.served_at == now { ROUND } else { Duration::ZERO };
+        let wait = ends_at.map_or(round, |ends_at| round.min(ends_at.max(now) - now));
         outbox.reads.push(RelayedRead {
             id: (client.0, relay.number),
             slot,

@@ -27,6 +27,8 @@ pub struct ClientSession {
     pub reply_mode: ReplyMode,
     /// Who the client has authenticated as.
     pub user: Option<Arc<AclUser>>,
+    /// Whether the session runs a read for another node, so that its user is in no table.
+    pub is_relayed: bool,
     pub wrong_passwords: u8,
     pub gateway_link: Option<Box<GatewayLink>>,
     /// Whether the client has closed its side of the connection.

@@ -51,6 +51,8 @@ pub struct Presence {
     /// The same for a silence, which only hides a delay until a probe has found the client present.
     unprobed_until: MonoTime,
     may_have_given_up: bool,
+    /// Whether the hangup came with more evidence than a silence.
+    has_seen_delay: bool,
     state: State,
 }
 
@@ -133,10 +135,19 @@ impl Presence {
     pub fn handle_hangup(&mut self, unanswered_since: Option<MonoTime>, now: MonoTime) {
         let has_waited =
             unanswered_since.is_some_and(|since| now - since.min(self.heard_at) >= MIN_PATIENCE);
-        if has_waited || self.is_suspect(now) {
+        if has_waited {
+            self.handle_delay(now + MIN_PATIENCE);
+        }
+        self.has_seen_delay |= now < self.suspect_until;
+        if self.is_suspect(now) {
             self.may_have_given_up = true;
             self.state = State::InDoubt(Probe::UrgentByte);
         }
+    }
+
+    /// Whether any doubt rests only on the client reading every reply.
+    pub fn has_only_been_silent(&self) -> bool {
+        !self.has_seen_delay && (self.suspect_until <= self.heard_at)
     }
 
     /// Whether the client's hangup came with evidence that its requests were held up.

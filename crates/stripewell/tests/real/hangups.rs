@@ -222,6 +222,21 @@ fn a_client_may_idle_write_and_close_without_reading() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn a_library_may_idle_turn_its_replies_off_write_and_close() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let mut client = RawClient::connect(cluster.address(0))?;
+    let key = client.own_key()?;
+    let mut writer = RawClient::connect(cluster.address(0))?;
+    assert_eq!(writer.call(&["CLIENT", "SETINFO", "LIB-NAME", "redis-py"])?, "OK");
+    sleep(SILENCES[0]);
+    write_with_hangup(&writer.stream, &format!("CLIENT REPLY OFF\r\nSET {key} sent\r\n"))?;
+    drop(writer);
+    await_only_client(&mut client)?;
+    assert_eq!(client.call(&["GETDEL", &key])?, "sent");
+    Ok(())
+}
+
 /// The close travels behind more input than the sockets hold.
 #[test]
 fn nothing_is_popped_for_a_waiter_that_has_closed_behind_a_long_pipeline() -> Result<()> {

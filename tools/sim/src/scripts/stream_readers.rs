@@ -86,6 +86,32 @@ fn a_relayed_xread_keeps_its_timeout() {
     assert_eq!(reader.take_replies(world), "*-1\r\n");
 }
 
+#[test]
+fn a_relayed_xread_outlasts_the_owner_that_had_it() {
+    let (world, key, reader) = &mut waiting_reader("2", "0");
+    drain_owner(world);
+    world.wait(1500);
+    world.end_all(&[world.holder(0)], MachineState::Stopped);
+    world.wait(6000);
+    add(world, key, "2-1");
+    world.wait(100);
+    assert_has_second_entry(&reader.take_replies(world), "*1");
+}
+
+#[test]
+fn a_blocked_xread_of_the_last_entry_is_relayed_too() {
+    let (world, key, _) = &mut waiting_reader("2", "0");
+    let empty = format!("{{{key}}}:empty");
+    let reader = DirectClient::connect(world, &empty);
+    let request = ["XREAD", "BLOCK", "0", "STREAMS", &empty, "+"];
+    assert_eq!(reader.ask_briefly(world, &request, millis(100)), "");
+    world.begin_drain(reader.owner);
+    world.wait(2000);
+    add(world, &empty, "2-1");
+    world.wait(100);
+    assert_has_second_entry(&reader.take_replies(world), "*1");
+}
+
 /// Its library would follow `CLUSTERDOWN` or `MOVED` with a new `$`.
 #[test]
 fn a_reader_of_new_entries_at_a_node_that_stays_cut_off_is_told_where_to_read_on() {
