@@ -42,3 +42,8 @@ A gateway now has the same keepalives and the first probe. It sends no urgent by
 **Cost.** A write of these libraries after 0.2 s of silence waits two round trips, which an idle server's timer rounds up to a millisecond or two. A program that goes beneath its library, to send a write and close unread, loses that write after a silence. So does a cancelled call.
 
 **Tests.** `a_write_that_arrives_after_its_client_has_timed_out_and_closed_undoes_nothing` and `a_write_whose_client_has_timed_out_and_closed_is_dropped_though_no_other_followed_it` have their outages of 0.6 and 1.5 s back, also with keepalives passing, and run at a gateway too. `a_client_may_idle_write_and_close_without_reading` guards the other side.
+
+## What a second tester found
+
+A tester (a model) found that `CLIENT REPLY OFF` did not save a write if both followed the silence, as second-clients-2. The mode was read when the input arrived. It is now also read when the write runs: `a_library_may_idle_turn_its_replies_off_write_and_close`.
+second-clients-7 is open. The start of a late pipeline of 1 MB runs, as in 0.2.0, though only at loopback's MTU. By reading, a write that waits for its probe has only 256 KiB read behind it, and the close is further back.

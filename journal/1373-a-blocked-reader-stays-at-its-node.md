@@ -25,3 +25,8 @@ If no node has looked at the stream for 3 s, the reader gets `UNCERTAIN` with it
 **Cost.** One more kind of message in version 3. Each such reader costs two messages a second until its first entry, and shows in the owner's `CLIENT LIST` as the user `(node)`.
 
 **Tests.** `a_blocked_xread_of_new_entries_skips_none_when_its_node_is_replaced` and the others of `stream_readers.rs`. The former test of the known bug sent a new `XREAD $`, which no right system could pass.
+
+## What a tester found
+
+A tester (a model) found that one lost read ended the wait, as second-clients-4. Its timeout and the repeat's round added up to the whole 3 s. A repeat now asks for an answer at once. A reload of the users also killed the owner's sessions, which it now spares. And `+` needs relaying as `$` does (second-clients-6).
+The tests are `a_relayed_xread_outlasts_the_owner_that_had_it` and `a_blocked_xread_of_the_last_entry_is_relayed_too`.

@@ -16,3 +16,7 @@ To fail only the commands up to the next `EXEC` would leave the connection faili
 **Cost.** A `WATCH` of Lettuce counts as a write. At Lettuce's defaults a `MULTI` can still be torn, as with Redis.
 
 **Tests.** `a_watch_of_lettuce_is_marked` and `lettuce_carries_no_open_transaction_to_a_new_connection`.
+
+## What a tester found
+
+A cluster's connection never replaced the one to a node that `SendOnce` had closed, so that node's keys failed for good (a model, as second-clients-1). `SendOnce` now closes only plain connections. That leaves a cluster's with its marks, and with a `MULTI` that can be torn. Lettuce 6.2 gives no name, and so gets no marks (second-clients-3). Both are known issues.

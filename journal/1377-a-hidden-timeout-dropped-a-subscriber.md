@@ -15,3 +15,5 @@ The guide's dialer for go-redis leaves the errors of a subscriber's connection a
 **Cost.** One match of a pattern for each write to a socket.
 
 **Test.** `TestOnlyASubscriberSeesItsTimeouts`, which runs with the recorded check's own tests.
+
+The class for redis-py had the same mistake, so that a subscriber ended at a gateway's restart (a model, as second-clients-5). It has the same fix, and no test in the suite.

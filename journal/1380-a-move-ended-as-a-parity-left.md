@@ -1,8 +1,8 @@
 # 1380 A move ended as a parity left
 
-Subject: clients. State: current.
+Subject: clients. State: open.
 
-No data lane is moved or given back by choice while a parity of its stripe is stopping, since its owner's last writes could not be saved.
+A write can get `UNCERTAIN` in a planned restart, if one version of the map both ends its lane's move and replaces a stopping parity.
 
 **Found** by the suite, in `thirty_restarts_double_no_increment`. Entry 810 left the cause untraced, and had the test allow it.
 
@@ -10,11 +10,5 @@ No data lane is moved or given back by choice while a parity of its stripe is st
 
 **The cause.** A build that logged every map showed it. One version both ended the move of a data lane, and handed a stopping parity's place to an heir. The former owner still had a write on its way. Such an owner waits for the parities that it had, and gave the write up after a second.
 
-**The fix.** A stopping node announces itself 30 ms before it hands over. From then on the controller ends no move of its stripes' data lanes, and gives none back unless the stripe needs that. The move ends once the parity has an heir.
-To have the former owner follow the new parity would change the stripe protocol, for an answer that was true anyway.
-
-**What is left.** A move that ends just before the announcement has only those 30 ms. So the test of real processes, which may be starved for longer, still allows `UNCERTAIN`.
-
-**Cost.** Such a move ends later, by the time of a handover.
-
-**Test.** `no_write_is_uncertain_if_a_parity_stops_just_as_a_move_ends`.
+**What was tried.** A stopping node announces itself 30 ms before it hands over. A change had the controller end no move of a data lane, and give none back by choice, while a parity of its stripe was stopping.
+A script for the simulator stopped a parity at each of 50 moments in a move, under writes. It passed without that change too, so the cause may need more than the logs show, such as a node that reads its map late. The change was not kept, and this is a known issue.

@@ -26,7 +26,7 @@ import java.util.Scanner;
 public class WithLettuce {
   /**
    * Fails the commands that a closed connection leaves unanswered, which Lettuce would send again. If a WATCH or a
-   * MULTI was open, the connection stays closed, or the rest of the transaction would run without it.
+   * MULTI was open, a plain connection stays closed, or the rest of the transaction would run without it.
    */
   static class SendOnce implements NettyCustomizer {
     @Override
@@ -41,7 +41,11 @@ public class WithLettuce {
               closed -> {
                 var unanswered = List.copyOf(handler.getStack());
                 unanswered.forEach(it -> it.completeExceptionally(error));
-                if (transaction.isOpen && handler.getEndpoint() instanceof RedisChannelWriter writer) {
+                // A cluster's connection would never replace its closed connection to one node.
+                var isOfCluster = handler.getEndpoint().getClass().getName().contains(".cluster.");
+                if (transaction.isOpen
+                    && !isOfCluster
+                    && handler.getEndpoint() instanceof RedisChannelWriter writer) {
                   writer.closeAsync();
                 }
               });

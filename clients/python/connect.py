@@ -21,6 +21,7 @@ class SendOnce(redis.Connection):
 
     is_watching = False
     has_lost_watch = False
+    is_subscriber = False
 
     def connect(self) -> None:
         # No request has been sent yet, so redis-py may try again.
@@ -41,6 +42,8 @@ class SendOnce(redis.Connection):
             self.is_watching = self.has_lost_watch = False
         if is_unchecked:
             raise redis.WatchError("the connection that had the watch has broken")
+        # A subscriber sends no write, and redis-py must see its failures to subscribe again.
+        self.is_subscriber = name.endswith(b"SUBSCRIBE") or (self.is_subscriber and name == b"PING")
         self.is_watching |= name == b"WATCH"
         with self.hiding_failures():
             super().send_packed_command(command, *args, **kwargs)  # type: ignore[no-untyped-call]
@@ -55,7 +58,7 @@ class SendOnce(redis.Connection):
             yield
         except redis.RedisError as error:
             # Their subclasses are replies, such as LOADING.
-            if type(error) not in (redis.ConnectionError, redis.TimeoutError):
+            if self.is_subscriber or type(error) not in (redis.ConnectionError, redis.TimeoutError):
                 raise
             failed_nodes.add((self.host, self.port))
             raise UncertainError(f"UNCERTAIN {error}") from error
