@@ -16,4 +16,4 @@ The guide's dialer for go-redis leaves the errors of a subscriber's connection a
 
 **Test.** `TestOnlyASubscriberSeesItsTimeouts`, which runs with the recorded check's own tests.
 
-The class for redis-py had the same mistake, so that a subscriber ended at a gateway's restart (a model, as second-clients-5). It has the same fix, and no test in the suite.
+The class for redis-py had the same mistake, so that a subscriber ended at a gateway's restart (a model, as second-clients-5). It has the same fix, and no test in the suite. That case still fails: the subscriber now tries to connect again, but only once, since the settings for a gateway have no retries. Retries would also repeat a pipeline after `LOADING`.
