@@ -19,3 +19,5 @@ Two sentences of the limits could not be kept, and were corrected. "Every node t
 **Tests.** `a_node_of_160_mib_takes_the_longest_string`, `a_small_node_restores_a_set_that_fits_and_names_the_limit_for_one_that_does_not`. Both failed on the earlier program.
 
 **Cost.** While a large value is stored, clients can hold a ninth of `--memory`, where it was a sixteenth. A string was already copied before its client was closed, so its peak is the same, but lasts longer. A request of over a sixteenth still closes its client with no error.
+
+**A second try.** The same `SET` in a transaction still closed its client, since only the length of `EXEC` was discounted. A tester of the fix (a model) showed that as second-core-2. The queued commands now count as input too, and the first test covers it.

@@ -180,7 +180,8 @@ impl CommandEngine {
         let copied_by = |client: &ClientId| {
             let session = &self.shared.sessions[client];
             let held_bytes = session.scan.as_ref().map_or(0, |scan| scan.long_request_bytes);
-            held_bytes.min(session.request_bytes as usize)
+            let queued_bytes = session.queue.as_ref().map_or(0, |queue| queue.held_bytes());
+            held_bytes.min(session.request_bytes as usize + queued_bytes)
         };
         let copied_bytes: usize = self.shared.observers.long.suspended.iter().map(copied_by).sum();
         copied_bytes.min(self.shared.settings.limits.long_bytes)

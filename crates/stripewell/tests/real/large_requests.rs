@@ -98,6 +98,12 @@ fn a_node_of_160_mib_takes_the_longest_string() -> Result<()> {
     let (_cluster, mut client, key) = start(&["--memory", "160MiB"])?;
     assert_eq!(ask(&mut client, &[b"SET", key.as_bytes(), &noise(1, 8 << 20)])?, "OK");
     assert_eq!(ask(&mut client, &["STRLEN", &key])?, "8388608");
+
+    assert_eq!(ask(&mut client, &["DEL", &key])?, "1");
+    assert_eq!(ask(&mut client, &["MULTI"])?, "OK");
+    assert_eq!(ask(&mut client, &[b"SET", key.as_bytes(), &noise(2, 8 << 20)])?, "QUEUED");
+    ask(&mut client, &["EXEC"])?;
+    assert_eq!(ask(&mut client, &["STRLEN", &key])?, "8388608");
     Ok(())
 }
 
