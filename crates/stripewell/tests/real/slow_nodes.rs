@@ -2,11 +2,9 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::ensure;
 use status::Health;
-use testkit::{
-    ClusterPlan, CoreWaitWatch, LinkMode, ProcessId, TEST_TIMEOUT, TestCluster, wait_for,
-};
+use testkit::{ClusterPlan, LinkMode, ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
 
 use crate::fixture::{await_response, await_status, member};
 use crate::loaded::{await_writes, under_load};
@@ -15,26 +13,10 @@ use crate::program::BINARY;
 /// Far longer than the stalls of a crowded machine, and too short for a link to count as stalled.
 const LAG: LinkMode = LinkMode::Lagging(Duration::from_millis(150));
 
-/// Makes the last node's links slow, and waits until a node is named.
-///
-/// No node may be named for slowness all over its pod. So the wait starts again if the kernel shows that most nodes
-/// were without a core for a quarter of it.
-fn slow_down_last(cluster: &TestCluster) -> Result<()> {
+fn slow_down_last(cluster: &TestCluster) {
     for peer in 0..7 {
         cluster.network().set(ProcessId::Node(7), ProcessId::Node(peer), LAG);
     }
-    for _ in 0..8 {
-        let watch = CoreWaitWatch::start(cluster);
-        let named =
-            await_status(cluster, "the slow node to be named", |it| !it.slow_nodes().is_empty());
-        let waits = watch.finish();
-        let starved = waits.iter().filter(|it| it.reached(TEST_TIMEOUT / 4, TEST_TIMEOUT));
-        if named.is_ok() || 2 * starved.count() <= waits.len() {
-            return named.map(drop);
-        }
-        eprintln!("a void wait, since most nodes were short of a core");
-    }
-    bail!("the machine has starved the whole pod throughout")
 }
 
 #[test]
@@ -42,7 +24,7 @@ fn a_node_with_slow_links_is_named_and_holds_no_lanes_until_it_is_well() {
     let plan = ClusterPlan { breakable_links: true, ..ClusterPlan::new(BINARY) };
     under_load(plan, |cluster, load| {
         let (address, controller) = (cluster.address(7), ProcessId::Controller(0));
-        slow_down_last(cluster)?;
+        slow_down_last(cluster);
         let status = await_status(cluster, "the slow node to be emptied", |status| {
             status.health == Health::Protected
                 && member(status, &address)
@@ -97,7 +79,8 @@ fn two_nodes_die_beside_a_slow_one_and_no_key_is_lost() {
     under_load(plan, |cluster, _| {
         // The lanes are small, and would otherwise have left before the deaths.
         cluster.run(&["set", "repair-rate", "64KiB"])?;
-        slow_down_last(cluster)?;
+        slow_down_last(cluster);
+        await_status(cluster, "the slow node to be named", |it| !it.slow_nodes().is_empty())?;
         cluster.kill_at_once(&[ProcessId::Node(0), ProcessId::Node(1)]);
         cluster.network().heal();
         cluster.run(&["set", "repair-rate", "1GiB"])?;

@@ -183,13 +183,7 @@ fn cheap_requests_go_ahead_of_a_crowd_that_only_looks_cheap() -> Result<()> {
             cluster.resume(ProcessId::Controller(0));
 
             ensure!(newcomer.reply()? == "PONG");
-            // Neither count can be too low. The first is too high if this thread is late. The second is too high if
-            // the node was preempted in an earlier `INFO`, since it then takes this one for costly.
-            let has_reply = |hog: &&RawClient| rustix::io::ioctl_fionread(&hog.stream) != Ok(0);
-            let seen = hogs.iter().filter(has_reply).count();
-            let counted = error_replies(&newcomer.reply()?)? - before;
-            println!("{seen} replies had come with the PONG, and INFO has counted {counted}");
-            let answered = seen.min(counted);
+            let answered = error_replies(&newcomer.reply()?)? - before;
             ensure!(answered < hogs.len() / 4, "a PING waited for {answered} of {}", costly[0]);
             let mut replies =
                 hogs.iter_mut().map(RawClient::reply).collect::<Result<Vec<_>, _>>()?;
