@@ -46,7 +46,7 @@ impl CommandEngine {
     pub fn set_users(&mut self, users: UserTable) {
         let shared = &mut self.shared;
         for (&client, session) in &mut shared.sessions {
-            let Some(old) = &session.user else { continue };
+            let Some(old) = session.user.as_ref().filter(|_| !session.is_relayed) else { continue };
             session.user =
                 users.for_login(old.name.as_bytes()).filter(|new| new.is_enabled).cloned();
             let subscriptions = &shared.observers.pubsub.subscriptions;
@@ -180,7 +180,8 @@ impl CommandEngine {
         let copied_by = |client: &ClientId| {
             let session = &self.shared.sessions[client];
             let held_bytes = session.scan.as_ref().map_or(0, |scan| scan.long_request_bytes);
-            held_bytes.min(session.request_bytes as usize)
+            let queued_bytes = session.queue.as_ref().map_or(0, |queue| queue.held_bytes());
+            held_bytes.min(session.request_bytes as usize + queued_bytes)
         };
         let copied_bytes: usize = self.shared.observers.long.suspended.iter().map(copied_by).sum();
         copied_bytes.min(self.shared.settings.limits.long_bytes)
