@@ -3,6 +3,7 @@
 use std::net::Shutdown;
 
 use rustix::process::Signal;
+use testkit::known_bug::{Outcome, expect_failure};
 
 use super::*;
 use crate::stock_clients::{StockClient, node};
@@ -153,5 +154,21 @@ fn a_dead_client_s_watch_stops_no_watched_transaction_for_long() -> Result<()> {
             pipeline(&mut gateway.client()?, "watch coins, multi, set coins fresh, exec")?;
         ensure!(replies[3].contains("+OK"), "{replies:?}");
         Ok(())
+    })
+}
+
+#[test]
+fn known_bug_a_dead_client_s_watch_refuses_the_first_transaction_of_another() -> Result<()> {
+    expect_failure(|| {
+        let cluster = TestCluster::start(small_plan())?;
+        let gateway = TestGateway::start(&cluster, "")?;
+        let dead = break_watch(&gateway, "coins")?;
+        lose_all_input(&dead.stream)?;
+        let replies = pipeline(&mut gateway.client()?, "multi, set {coins}other 1, exec")?;
+        Ok(if replies[2].contains("+OK") {
+            Outcome::Held
+        } else {
+            Outcome::Shown(format!("{replies:?}"))
+        })
     })
 }
