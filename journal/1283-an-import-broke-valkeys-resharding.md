@@ -12,6 +12,8 @@ An import passes over `CLUSTER SETSLOT`, and both switches refuse while a slot o
 
 **The fix.** The command changes no key, so the import confirms it. It still stops at the first key of a slot that was another master's. Each switch asks every master for its slots, before it compares and again in its pause.
 
+**Left open.** An import that stops hangs up, and a `SETSLOT` that is waiting for it just then still times out, as it does when any replica leaves. Valkey would not wait for a replica that names no version, but it then sends no field's expiry in a snapshot. Connecting again with no version after each copy would rest on the source's backlog, and was not tried.
+
 **Test.** `a_slot_can_begin_to_move_in_the_source_and_then_stops_both_switches`.
 
 **Cost.** One more round trip in the pause of a cluster's switch.

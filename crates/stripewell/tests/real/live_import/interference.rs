@@ -1,6 +1,10 @@
 //! Somebody opens the source, resets its statistics, moves its slots or freezes one of its servers, at the worst moment.
 
+use std::io::Write;
 use std::time::Instant;
+
+use testkit::known_bug::{Outcome, expect_failure};
+use testkit::raw_client;
 
 use super::refusals::expect_refusal;
 use super::relay::{Relay, SENDER_USER};
@@ -156,4 +160,21 @@ fn a_slot_can_begin_to_move_in_the_source_and_then_stops_both_switches() -> Resu
         switch(&cluster, command)?;
     }
     Ok(())
+}
+
+#[test]
+fn known_bug_an_import_that_stops_fails_the_step_of_a_resharding_that_waits_for_it() -> Result<()> {
+    expect_failure(|| {
+        let source = SourceServers::cluster(3)?;
+        let cluster = TestCluster::start(small_plan())?;
+        cluster.run(&["import", "--from", &source.address(0)])?;
+        let owner = source.call(0, "CLUSTER MYID")?;
+        source.call(1, &format!("CLUSTER SETSLOT 0 IMPORTING {owner} TIMEOUT 20000"))?;
+        // The key is of slot 0. One write brings the next step before the import can have hung up.
+        let requests = "ASKING\r\nSET 06S moved\r\nCLUSTER SETSLOT 0 STABLE\r\nQUIT\r\n";
+        let mut target = raw_client::connect(source.address(1))?;
+        target.write_all(requests.as_bytes())?;
+        let replies = String::from_utf8(raw_client::read_until_closed(target)?)?;
+        Ok(if replies.contains("NOREPLICAS") { Outcome::Shown(replies) } else { Outcome::Held })
+    })
 }
