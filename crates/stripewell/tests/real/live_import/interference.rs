@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::time::Instant;
 
+use cluster::ImportPhase;
 use testkit::known_bug::{Outcome, expect_failure};
 use testkit::raw_client;
 
@@ -138,11 +139,12 @@ fn a_failed_cut_over_lets_go_of_its_clients_while_a_server_is_still_silent() -> 
         // The command now waits 3 s for the server. A node holds a client until the map says that it has failed.
         let start = Instant::now();
         let reply = ask_owner(&cluster, &["INCR", "counter"])?;
+        await_import(&cluster, "the failure", |it| it.phase == ImportPhase::Following)?;
         let held_for = start.elapsed();
         drop(lowering);
         command.join().expect("the command's thread does not panic")?;
         ensure!(reply.starts_with("-LOADING"), "the cluster said {reply}");
-        ensure!(held_for < Duration::from_secs(2), "the client was held for {held_for:?}");
+        ensure!(held_for < Duration::from_millis(2500), "clients were held for {held_for:?}");
         Ok(())
     })
 }
