@@ -12,7 +12,7 @@ A key of the source is replaced only if it is as it was before the node looked f
 
 ## The fix
 
-A node first has the master *stamp* each key, with a hash of its `DUMP` and its expiry. It then looks for stray writes. Last, a script for each key writes only if the stamp is the same. A stray write before the look is found by the look, and a later one by the script. A key that has merely expired is stamped again.
+A node first has the master *stamp* each key, with a hash of its `DUMP` and its expiry. It then looks for stray writes. Last, a script for each key writes only if the stamp is the same. A stray write before the look is found by the look, and a later one by the script. A key that has merely expired is stamped again, in [another way](1284-a-stamp-that-expiry-does-not-change.md).
 
 |option|verdict|
 |---|---|
@@ -25,4 +25,4 @@ A script with one write is replicated as that write alone. The stamp also lets a
 
 **Test.** `a_stray_write_is_not_overwritten_by_a_batch_that_is_on_its_way`, for a value and for a deletion.
 
-**Cost.** One more round trip for each batch. The master runs two scripts and two `DUMP`s for each key. It must allow `EVAL`, which `cut-over` checks. A hash whose fields expire between all of nine pairs of stamps holds the way back up, and `status` names it.
+**Cost.** One more round trip for each batch. The master runs two scripts and two `DUMP`s for each key. It must allow `EVAL`, which `cut-over` checks.

@@ -3,6 +3,8 @@
 //! A client may get past the fence and write to a key while our value is on its way. So each key is *stamped* before
 //! the guard looks for such writes, and is replaced only if it still has that stamp (`journal/1279`).
 
+use std::ops::RangeTo;
+
 use anyhow::{bail, ensure};
 use commands::{slot_of, tag_of};
 use import::ServerInfo;
@@ -16,14 +18,24 @@ use crate::values::StoredValue;
 /// A batch is sent once it takes this much.
 pub const BATCH_BYTES: usize = 256 << 10;
 
-/// Returns the key's stamp, unless that is the first argument. Then it runs the others as a command, and returns 1.
+/// Returns the key's stamp, unless that is the second argument. Then it runs the rest as a command, and returns 1.
+///
+/// The stamp is a hash of the value. If the first argument lists commands, it is the count of their calls instead.
 ///
 /// A script with one write goes into an append-only file as that write alone. A fenced server could drop a
 /// transaction at its next start.
 const WRITE_IF_UNCHANGED: &str = "\
-local stamp = redis.sha1hex(redis.call('DUMP', KEYS[1]) or '') .. redis.call('PEXPIRETIME', KEYS[1]) \
-if stamp ~= ARGV[1] then return stamp end redis.call(unpack(ARGV, 2)) return 1";
-/// A key also changes when it or some of its fields expire. It is then stamped again, up to this many times.
+local stamp = 0 \
+if ARGV[1] == '' then stamp = redis.sha1hex(redis.call('DUMP', KEYS[1]) or '') else \
+  for name, calls in redis.call('INFO', 'commandstats'):gmatch('cmdstat_([^:]+):calls=(%d+)') do \
+    if ARGV[1]:find(' ' .. name .. ' ', 1, true) then stamp = stamp + calls end \
+  end \
+end \
+stamp = stamp .. ' ' .. redis.call('PEXPIRETIME', KEYS[1]) \
+if stamp ~= ARGV[2] then return stamp end \
+redis.call(unpack(ARGV, 3)) \
+return 1";
+/// A key whose stamp has changed is stamped again, up to this many times.
 const MAX_TRIES: u32 = 8;
 
 /// Fails unless a server can run the script.
@@ -41,6 +53,8 @@ pub struct WriteBatch {
     /// The batch's last key, if it waits for that layout to be learned.
     undecided: Option<(Vec<u8>, StoredValue)>,
     writes: Vec<KeyWrite>,
+    /// The master's commands that write, between spaces, once a key has needed a second try.
+    write_commands: String,
     size_bytes: usize,
 }
 
@@ -52,13 +66,6 @@ struct KeyWrite {
     tries: u32,
 }
 
-impl KeyWrite {
-    fn encode_script(&self, requests: &mut Vec<u8>, arguments: &[&[u8]]) {
-        let call = [b"EVAL", WRITE_IF_UNCHANGED.as_bytes(), b"1", &self.key];
-        encode_request(requests, &[&call[..], arguments].concat());
-    }
-}
-
 impl WriteBatch {
     pub fn new(master: &ServerInfo) -> Self {
         Self {
@@ -66,6 +73,7 @@ impl WriteBatch {
             stream_layout: None,
             undecided: None,
             writes: Vec::new(),
+            write_commands: String::new(),
             size_bytes: 0,
         }
     }
@@ -117,16 +125,21 @@ impl WriteBatch {
         Ok(())
     }
 
-    /// Notes what the master has in each key now. Returns how many writes of its own that took.
+    /// Notes what the master has in each key of the next round. Returns how many writes of its own that took.
     pub fn stamp(&mut self, master: &mut Connection) -> anyhow::Result<u64> {
         let (mut requests, mut probe_writes) = (Vec::new(), 0);
         if let Some((key, stored)) = self.undecided.take() {
             probe_writes = self.learn_stream_layout(master, &key)?;
             self.push(&key, Some(stored))?;
         }
-        self.writes.iter().for_each(|write| write.encode_script(&mut requests, &[]));
+        if self.is_retrying() && self.write_commands.is_empty() {
+            self.write_commands =
+                format!(" {} ", master.ask_lines(&["ACL", "CAT", "write"])?.join(" "));
+        }
+        let round = self.round();
+        self.writes[round].iter().for_each(|write| self.encode_script(&mut requests, write, &[]));
         master.send(&requests)?;
-        for write in &mut self.writes {
+        for write in &mut self.writes[round] {
             write.stamp = master.expect(|reply| Some(reply.as_bytes()?.to_vec()))?;
         }
         Ok(probe_writes)
@@ -135,17 +148,18 @@ impl WriteBatch {
     /// Writes the keys that still have their stamps, and returns how many those were. The others stay in the batch.
     pub fn write_unchanged(&mut self, master: &mut Connection) -> anyhow::Result<u64> {
         let (mut requests, mut written) = (Vec::new(), 0);
-        for write @ KeyWrite { key, restored, stamp, .. } in &self.writes {
+        let round = self.round();
+        for write @ KeyWrite { key, restored, stamp, .. } in &self.writes[round] {
             let arguments: &[&[u8]] = match restored {
                 Some((expiry, payload)) => {
                     &[stamp, b"RESTORE", key, expiry.as_bytes(), payload, b"REPLACE", b"ABSTTL"]
                 }
                 None => &[stamp, b"UNLINK", key],
             };
-            write.encode_script(&mut requests, arguments);
+            self.encode_script(&mut requests, write, arguments);
         }
         master.send(&requests)?;
-        for write in std::mem::take(&mut self.writes) {
+        for write in Vec::from_iter(self.writes.drain(round)) {
             if master.expect(|reply| Some(reply.as_bytes().is_none()))? {
                 written += 1;
                 continue;
@@ -159,6 +173,23 @@ impl WriteBatch {
         }
         self.size_bytes = 0;
         Ok(written)
+    }
+
+    /// A value also changes when its fields expire, and a large one may do so between any two stamps. So a key's
+    /// later tries go by the master's count of writes.
+    fn is_retrying(&self) -> bool {
+        self.writes.first().is_some_and(|write| write.tries > 0)
+    }
+
+    /// The writes that are tried together. Each raises that count, so retries go one at a time.
+    fn round(&self) -> RangeTo<usize> {
+        ..if self.is_retrying() { 1 } else { self.writes.len() }
+    }
+
+    fn encode_script(&self, requests: &mut Vec<u8>, write: &KeyWrite, arguments: &[&[u8]]) {
+        let counted = if self.is_retrying() { self.write_commands.as_bytes() } else { b"" };
+        let call = [b"EVAL", WRITE_IF_UNCHANGED.as_bytes(), b"1", &write.key, counted];
+        encode_request(requests, &[&call[..], arguments].concat());
     }
 
     /// The wrong layout crashes a server, and its version does not tell which it has. So the master writes a stream

@@ -64,6 +64,31 @@ fn a_stray_write_is_not_overwritten_by_a_batch_that_is_on_its_way() -> Result<()
     Ok(())
 }
 
+#[test]
+fn a_hash_goes_back_though_a_field_expires_during_each_try() -> Result<()> {
+    const EXPIRING: &str = "for i = 1, 6000 do
+        redis.call('HSET', 'sessions', i, i) redis.call('HPEXPIRE', 'sessions', 50 * i, 'FIELDS', 1, i) end";
+    let source = SourceServers::single(redis_server::valkey_program(), "")?;
+    let mut observer = unfenced_client(&source)?;
+    observer.call(&["EVAL", EXPIRING, "0"])?;
+    let relay = Relay::to(source.address(0))?;
+    // Each write is as slow as that of a large value, and is never held.
+    relay.hold_from(SENDER_USER, |request| {
+        if request.contains("RESTORE") {
+            thread::sleep(Duration::from_millis(400));
+        }
+        false
+    });
+    let cluster = TestCluster::start(small_plan())?;
+    cluster.run(&["import", "--from", &relay.address])?;
+    switch(&cluster, "cut-over")?;
+    write_all(&cluster, "HSET sessions newcomer here")?;
+    wait_for("the hash to go back", TEST_TIMEOUT, || {
+        let value = observer.call(&["HGET", "sessions", "newcomer"])?;
+        (value == "here").then_some(()).context(value)
+    })
+}
+
 fn restart(source: &mut SourceServers) -> Result<()> {
     source.restart(0)?;
     source.wait_to_hear(0, "PING", "PONG", 1)
