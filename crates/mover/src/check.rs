@@ -11,8 +11,8 @@ use status::format;
 
 use crate::census::{Census, Scope};
 use crate::connection::{Connection, strings, text};
-use crate::saver;
 use crate::source::{self, BUSY_SERVER_TIMEOUT, Source};
+use crate::{saver, writer};
 
 /// How many keys are read in all, and at least of each master.
 const SAMPLED_KEYS: usize = 50_000;
@@ -108,6 +108,9 @@ impl SourceCheck {
             }
             check_rights(&mut master)
                 .context("the source's user needs all keys, and +@all or at least +@admin")?;
+            check
+                .obstacles
+                .extend(writer::check_scripts(&mut master).err().map(|it| format!("{it:#}.")));
             let info =
                 ServerInfo::parse(master.ask(&["INFO", "default", "commandstats"])?.as_bytes());
             let raw_bytes = check.sample(&mut master, info.keys(), sample_size)?;

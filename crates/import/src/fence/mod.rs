@@ -132,9 +132,16 @@ pub fn nodes_of_other_clusters(users: &[String], map: Option<&ClusterMap>) -> Ve
     patterns.map(|pattern| pattern.trim_start_matches('~').to_owned()).collect()
 }
 
-/// Whether the cluster of this `map` has fenced the server, or may have: release 0.2.0 did not name its fences.
+/// Whether the cluster of this `map` has fenced the server, or may have. Release 0.2.0 did not name its fences,
+/// and a cluster that was formed anew from a backup has only its addresses in common with the one that did.
 pub fn may_be_fenced_by(users: &[String], map: &ClusterMap) -> bool {
-    is_unnamed(users) || job_marks(users).any(|mark| mark.name.starts_with(&job_prefix(map)))
+    let is_member = |pattern: &&str| {
+        map.members.values().any(|it| it.profile.client_address == pattern.trim_start_matches('~'))
+    };
+    let is_ours = |mark: User<'_>| {
+        mark.name.starts_with(&job_prefix(map)) || mark.key_rules.iter().any(is_member)
+    };
+    is_unnamed(users) || job_marks(users).any(is_ours)
 }
 
 /// The commands that fence a server whose `ACL LIST` gives `users`. They may be cut short, and worked out again.

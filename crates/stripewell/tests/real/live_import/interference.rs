@@ -1,6 +1,7 @@
 //! Somebody opens the source, resets its statistics, moves its slots or freezes one of its servers, at the worst moment.
 
 use std::io::Write;
+use std::sync::mpsc;
 use std::time::Instant;
 
 use cluster::ImportPhase;
@@ -42,6 +43,25 @@ fn a_source_that_is_reopened_after_the_move_closes_the_cluster_which_keeps_its_k
 }
 
 #[test]
+fn a_cluster_that_has_succeeded_the_one_in_the_fence_is_closed_too() -> Result<()> {
+    let source = SourceServers::single(redis_server::valkey_program(), "")?;
+    let cluster = TestCluster::start(small_plan())?;
+    source.call(0, &format!("ACL SETUSER stripewell-move:job:1-1 ~{}", cluster.address(0)))?;
+    cluster.run(&["go-back", "--lose-unsent-writes", "--from", &source.address(0)])?;
+    let reply = ask_owner(&cluster, &["SET", "key", "both"])?;
+    ensure!(reply.starts_with("-LOADING"), "the cluster said {reply}");
+    Ok(())
+}
+
+#[test]
+fn the_dry_run_refuses_a_source_that_runs_no_script() -> Result<()> {
+    let source =
+        SourceServers::single(redis_server::valkey_program(), "--rename-command EVAL hidden")?;
+    let cluster = TestCluster::start(small_plan())?;
+    expect_refusal(&cluster, &["import", "--dry-run", "--from", &source.address(0)], &["to EVAL"])
+}
+
+#[test]
 fn a_stray_write_is_not_overwritten_by_a_batch_that_is_on_its_way() -> Result<()> {
     for (ours, command) in [("SET cart ours", "RESTORE"), ("DEL cart", "UNLINK")] {
         let source = SourceServers::single(redis_server::valkey_program(), "")?;
@@ -66,16 +86,19 @@ fn a_stray_write_is_not_overwritten_by_a_batch_that_is_on_its_way() -> Result<()
 
 #[test]
 fn a_hash_goes_back_though_a_field_expires_during_each_try() -> Result<()> {
-    const EXPIRING: &str = "for i = 1, 6000 do
-        redis.call('HSET', 'sessions', i, i) redis.call('HPEXPIRE', 'sessions', 50 * i, 'FIELDS', 1, i) end";
+    // Valkey expires fields about a hundred at a time.
+    const EXPIRING: &str = "for i = 1, 30000 do
+        redis.call('HSET', 'sessions', i, i) redis.call('HPEXPIRE', 'sessions', 500 + i, 'FIELDS', 1, i) end";
     let source = SourceServers::single(redis_server::valkey_program(), "")?;
     let mut observer = unfenced_client(&source)?;
     observer.call(&["EVAL", EXPIRING, "0"])?;
     let relay = Relay::to(source.address(0))?;
     // Each write is as slow as that of a large value, and is never held.
-    relay.hold_from(SENDER_USER, |request| {
+    let (tried, tries) = mpsc::channel();
+    relay.hold_from(SENDER_USER, move |request| {
         if request.contains("RESTORE") {
-            thread::sleep(Duration::from_millis(400));
+            _ = tried.send(());
+            thread::sleep(Duration::from_millis(600));
         }
         false
     });
@@ -86,7 +109,10 @@ fn a_hash_goes_back_though_a_field_expires_during_each_try() -> Result<()> {
     wait_for("the hash to go back", TEST_TIMEOUT, || {
         let value = observer.call(&["HGET", "sessions", "newcomer"])?;
         (value == "here").then_some(()).context(value)
-    })
+    })?;
+    let tries = tries.try_iter().count();
+    ensure!(tries < 8, "it took {tries} tries");
+    Ok(())
 }
 
 fn restart(source: &mut SourceServers) -> Result<()> {
