@@ -1,6 +1,6 @@
 # 1417 An overdraft for workers
 
-Subject: memory. State: current.
+Subject: memory. State: open.
 
 `XREADGROUP`, the claims and the commands that set an expiry may pass a node's limits by a 64th, which no other write can take.
 
@@ -22,6 +22,8 @@ Subject: memory. State: current.
 |The owner just sends the delta|A parity would have reserved no room for it in its files.|
 
 **What is left.** The allowance is finite, since `--memory` must hold: workers that never acknowledge use it up. A lane's next owner does not know of its overdraft, so a producer can take that much once after each failover. A parity of 0.2.0 reads the claim as a usual one.
+
+A tester (a model) who reviewed this gave every key of a full cluster an expiry, as second-protection-1. With values of 4 KB, 26% to 40% were refused, where 0.2.0 refused 78%. Each first expiry leaves a hole that is just too small for the next record. By the tester's reading, compaction begins at a 60th of a lane, just beyond the allowance, so an overdrawn lane should be compacted sooner. That is not built.
 
 **Cost.** One field in a claim, in protocol version 3, and two tests of a flag in each write.
 

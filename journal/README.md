@@ -63,6 +63,7 @@ What was decided.
 - [850 A transaction on copies](850-a-transaction-on-copies.md). A transaction works on private, verified copies of its pages, and goes on in the lane itself only beyond 256 KiB of them.
 - [1082 Nodes reopen a reshape's slots by themselves](1082-nodes-reopen-closed-slots.md). If no controller switches a closed batch in time, one of its holders holds the vote on the next version of the map.
 - [1407 Unheard heirs outlive a restart](1407-unheard-heirs-outlive-a-restart.md). A node keeps the heirs that it has never heard from in its state directory, so it can still testify after a restart.
+- [1460 Three outages that stay](1460-three-outages-that-stay.md). A takeover in a full tmpfs, slots that switch in a disaster, and a burst that is taken for silence were each looked at again, and none is fixed. *Open.*
 
 ## Nodes that fail, pause and come back
 
@@ -256,7 +257,7 @@ What was decided.
 - [1402 Limits on memory follow the stripes' own codes](1402-limits-follow-the-stripes-codes.md). A request for another code no longer changes what a node lets its lanes take.
 - [1411 A small host lowers no limit](1411-a-small-host-lowers-no-limit.md). A few very small hosts do not lower their pod's limit on writes, though such a pod then cannot repair two deaths when it is full. *Open.*
 - [1452 A death beside a stopping node crashed the controller](1452-a-death-beside-a-stopping-node-crashed-the-controller.md). A plan that replaced the heir which it had just chosen made a malformed map, and the controller ended on its own assertion.
-- [1453 A host remembers an accepted loss](1453-a-host-remembers-an-accepted-loss.md). The nodes that take the place of lost state directories now record that on their hosts, so those directories cannot undo the loss when they come back there. *Open.*
+- [1453 A host remembers an accepted loss](1453-a-host-remembers-an-accepted-loss.md). The empty nodes that run when a loss is accepted now record that on their hosts, so the lost directories cannot undo the loss when they come back there. *Open.*
 - [1454 Protected once the nodes know it](1454-protected-once-the-nodes-know-it.md). `status` calls a rebuild or a drain finished only once most voters have the version that ends it, so m further failures then always leave a quorum.
 - [1580 A reshape follows a queue](1580-a-reshape-follows-a-queue.md). The copy of a list or a stream follows its edits, so a long queue in use no longer keeps its slots closed while it is copied.
 - [1581 Every setback lengthened a closure](1581-every-setback-lengthened-a-closure.md). Only a batch that stayed closed for too long now gives later batches more time.
@@ -306,7 +307,7 @@ What was decided.
 - [1412 A fault maps a whole folio](1412-a-fault-maps-a-whole-folio.md). A node divides its program's mapping into pieces of 16 KiB, since Linux mapped up to 2 MiB of unused code at each fault.
 - [1415 A pod of many sizes](1415-a-pod-of-many-sizes.md). The room that a pod keeps for the loss of two nodes of one group is reckoned with its mean host and node.
 - [1416 Room for whole lanes](1416-room-for-whole-lanes.md). A pod with few lanes for each node keeps one lane's room free on every node.
-- [1417 An overdraft for workers](1417-an-overdraft-for-workers.md). `XREADGROUP`, the claims and the commands that set an expiry may pass a node's limits by a 64th, which no other write can take.
+- [1417 An overdraft for workers](1417-an-overdraft-for-workers.md). `XREADGROUP`, the claims and the commands that set an expiry may pass a node's limits by a 64th, which no other write can take. *Open.*
 - [1419 What is left of room and overload](1419-what-is-left-of-room-and-overload.md). A shaped link did not show the overload in which requests wait for tens of seconds, and three kinds of full pod can still lack room for a repair. *Open.*
 - [1551 A large value counted twice](1551-a-large-value-counted-twice.md). A value that is being stored counts once among the clients' buffers, so a small node takes the strings that its limits state.
 
@@ -504,7 +505,9 @@ What was decided.
 - [1375 Lettuce loses watches too](1375-lettuce-loses-watches-too.md). Lettuce's watches get marks, and the guide's settings keep a connection closed that breaks inside a transaction.
 - [1376 A hidden error hid a lost watch](1376-a-hidden-error-hid-a-lost-watch.md). The guide's class for redis-py refuses a transaction whose connection has broken since its `WATCH`.
 - [1377 A hidden timeout dropped a subscriber](1377-a-hidden-timeout-dropped-a-subscriber.md). The guide's dialer for go-redis leaves the errors of a subscriber's connection as they are.
-- [1457 A reply waited for TCP after an outage](1457-a-reply-waited-for-tcp-after-an-outage.md). The blocked clients that heard nothing after a cut were waiting for TCP's next resend, which a node now bounds to 2 s.
+- [1378 A rule with no names was built, and lost](1378-a-rule-with-no-names-was-built-and-lost.md). A receipt in the lane stops a library's repeats, but refuses many more new writes than that, so it was not kept. *Open.*
+- [1380 A move ended as a parity left](1380-a-move-ended-as-a-parity-left.md). A write can get `UNCERTAIN` in a planned restart, if one version of the map both ends its lane's move and replaces a stopping parity. *Open.*
+- [1457 A reply waited for TCP after an outage](1457-a-reply-waited-for-tcp-after-an-outage.md). The blocked clients that heard nothing after a cut were waiting for TCP's next resend, and a bound on that wait had to be undone, since it lost replies. *Open.*
 - [1500 Logins took turns at a busy gateway](1500-logins-took-turns-at-a-busy-gateway.md). All clients that wait for a login or for the map are now woken together, and share the outcome.
 - [1550 A long write of a half-closed client](1550-a-long-write-of-a-half-closed-client.md). A long write now runs to its end whatever its client's connection looks like, and a long read ends with an error in place of a close.
 
@@ -710,7 +713,7 @@ What was decided.
 - [1280 A reset of the statistics leaves a trace](1280-a-reset-of-the-statistics-leaves-a-trace.md). The move runs a command that no application uses, and trusts a server's counts only while they include that call.
 - [1281 Going back after the finish closes the cluster](1281-going-back-after-the-finish-closes-the-cluster.md). `go-back --from` closes a running cluster whose fence it is about to lower, and that cluster keeps its keys.
 - [1283 An import broke Valkey's resharding](1283-an-import-broke-valkeys-resharding.md). An import passes over `CLUSTER SETSLOT`, and both switches refuse while a slot of the source is half moved.
-- [1418 A drain took the room for rebuilds](1418-a-drain-took-the-room-for-rebuilds.md). A drain is refused if the other nodes would then be over their limit on writes.
+- [1418 A drain took the room for rebuilds](1418-a-drain-took-the-room-for-rebuilds.md). A drain is refused if the lanes would then take over 95% of the room of all but two of the other hosts. *Open.*
 - [1450 No lanes are given up unlisted](1450-no-lanes-are-given-up-unlisted.md). If its controller knows of no list, `accept-loss --yes` or `restore --lost` now shows one and changes nothing.
 - [1455 Silence in a standstill is only a doubt](1455-silence-in-a-standstill-is-only-a-doubt.md). A controller with no quorum now lists a silent owner's slots as doubtful, and not as refused, if enough holders for a lease are silent with it. *Open.*
 
@@ -767,9 +770,11 @@ What was decided.
 - [1179 A property test that failed once in a few hundred runs](1179-a-property-test-that-failed-once-in-a-few-hundred-runs.md). The check of arbitrary input demanded one reply for `EXEC`, though Redis and Stripewell both send more if the transaction subscribes to several channels.
 - [1270 Faults at every step of a switch](1270-faults-at-every-step-of-a-switch.md). Seeded tests strike a real source at each request of both switches, and a model of its servers checks who is taken for the master.
 - [1370 A test of quick failover passed by chance](1370-a-test-of-quick-failover-passed-by-chance.md). `a_host_of_data_nodes_is_missed_by_their_parities` now has clients keep the leases renewed before the stop, and tries eight moments in place of one.
+- [1379 The recorded check at a gateway](1379-the-recorded-check-at-a-gateway.md). The recorded check also plays its game through a gateway, and counts an error in a planned stop as a breach while a host is spare.
 - [1410 Two seeds that nobody had read](1410-two-seeds-that-nobody-had-read.md). One failing seed was a pipeline that lost its deadline, and the other is a controller that cannot tell a partition from deaths. *Open.*
+- [1459 Unexplained results, tried again](1459-unexplained-results-tried-again.md). A sweep of 22,000 seeds and four experiments on real processes found no lost key and no wrong value, and explain most of the earlier results that might have been one. *Open.*
 - [1554 Nine more places where the documents disagreed](1554-nine-more-contradictions.md). Two of nine contradictions between the documents were bugs, six were mistakes of wording, and one is an open bug.
-- [1555 Five flaky tests](1555-five-flaky-tests.md). Three of five flaky tests failed again on starved cores, each because it measured something other than what it meant to.
+- [1555 Five flaky tests](1555-five-flaky-tests.md). Three of five flaky tests failed again on starved cores, and one of those is mended.
 - [1556 Seven tests that had become looser](1556-seven-looser-tests.md). Of seven loosenings since 0.1.0, five are undone, one cost no strictness, and one stays as the price of two designs.
 
 ## Runs on separate machines

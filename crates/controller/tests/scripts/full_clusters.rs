@@ -282,6 +282,22 @@ fn a_drain_is_refused_if_it_would_take_the_room_for_rebuilds() {
 }
 
 #[test]
+#[should_panic(expected = "drained hosts raise the limit")]
+fn known_bug_drained_nodes_that_still_run_count_towards_the_limit_on_writes() {
+    let data_bytes = |cluster: &TestCluster| {
+        lengths_when_full(&cluster.map()).iter().flat_map(|it| &it[..4]).sum::<u64>() as f64
+    };
+    let mut cluster = formed(FOUR_TWO, &hosts(10, 1, 1));
+    for node in 0..2 {
+        let address = cluster.nodes[node].profile.client_address.clone();
+        cluster.admin_request(AdminRequest::Drain { address });
+    }
+    cluster.run(ms(60_000));
+    let gain = data_bytes(&cluster) / data_bytes(&formed(FOUR_TWO, &hosts(8, 1, 1)));
+    assert!(gain < 1.05, "drained hosts raise the limit {gain:.2} times");
+}
+
+#[test]
 fn a_change_of_the_code_can_be_turned_back_in_a_full_cluster() {
     let mut cluster = formed(FOUR_TWO, &hosts(10, 1, 1));
     let request = |code| AdminRequest::Reshape { code: Some(code), stripes: None };
