@@ -371,9 +371,10 @@ What was decided.
 - [1021 RSA signatures](1021-rsa-signatures.md). AWS-LC makes the RSA signature of a handshake, and ring does everything else.
 - [1111 Goodput at fixed loads](1111-goodput-at-fixed-loads.md). `measure overload` now offers fixed loads on connections that began in calm, because its first form measured neither twice capacity nor a surge.
 - [1330 A queue of events closed every client](1330-a-queue-of-events-closed-every-client.md). A client is closed only for bytes that its close would free.
-- [1347 A crowd queued on a gateway's shared links](1347-a-crowd-queued-on-a-gateways-shared-links.md). Costly requests get a tenth of a shared link's time, and the rest take links of their own.
+- [1347 A crowd queued on a gateway's shared links](1347-a-crowd-queued-on-a-gateways-shared-links.md). Costly requests get a tenth of a shared link's time, and the rest take links of their own. *Replaced in part by [1508](1508-each-shared-link-had-credit-for-one-more-script.md).*
 - [1406 A starved crowd is an overload](1406-a-starved-crowd-is-an-overload.md). A node is also overloaded once sixteen connections have had no request run for 1.5 s.
 - [1501 A waiting worker was refused in an overload](1501-a-waiting-worker-was-refused-in-an-overload.md). After its first round, a gateway takes `OVERLOADED` for an empty poll.
+- [1508 Each shared link had credit for one more script](1508-each-shared-link-had-credit-for-one-more-script.md). The share of time for costly requests is now kept for each command of a node, and not for each link.
 
 ## Commands and clients
 
@@ -509,6 +510,12 @@ What was decided.
 - [1380 A move ended as a parity left](1380-a-move-ended-as-a-parity-left.md). A write can get `UNCERTAIN` in a planned restart, if one version of the map both ends its lane's move and replaces a stopping parity. *Open.*
 - [1457 A reply waited for TCP after an outage](1457-a-reply-waited-for-tcp-after-an-outage.md). The blocked clients that heard nothing after a cut were waiting for TCP's next resend, and a bound on that wait had to be undone, since it lost replies. *Open.*
 - [1500 Logins took turns at a busy gateway](1500-logins-took-turns-at-a-busy-gateway.md). All clients that wait for a login or for the map are now woken together, and share the outcome.
+- [1502 A message to all members left a newcomer out](1502-a-message-to-all-members-left-a-newcomer-out.md). A node that has lately sent a message to every member tells each new member of a gap.
+- [1503 A dead client's watch refused transactions for an hour](1503-a-dead-clients-watch-refused-transactions-for-an-hour.md). A watch whose client is not heard of counts for two minutes, or for 10 s against a transaction with its own watch.
+- [1504 A flush did not break a watch that was left behind](1504-a-flush-did-not-break-a-watch-that-was-left-behind.md). A transaction now compares the keys of the watches that it may have left, just as it does its own.
+- [1505 Clients that waited for the cluster were displaced](1505-clients-that-waited-for-the-cluster-were-displaced.md). A gateway displaces no client while it is finding out whether that needs a password.
+- [1506 A divided transaction sorted its messages by slot](1506-a-divided-transaction-sorted-its-messages-by-slot.md). If dividing a transaction would reorder its messages, they follow all its writes.
+- [1507 Stopping drained hosts closed every subscriber](1507-stopping-drained-hosts-closed-every-subscriber.md). Drained nodes are no witnesses, and so count as one host between them.
 - [1550 A long write of a half-closed client](1550-a-long-write-of-a-half-closed-client.md). A long write now runs to its end whatever its client's connection looks like, and a long read ends with an error in place of a close.
 
 ## Credentials and hostile input
