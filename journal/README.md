@@ -720,6 +720,9 @@ What was decided.
 - [1280 A reset of the statistics leaves a trace](1280-a-reset-of-the-statistics-leaves-a-trace.md). The move runs a command that no application uses, and trusts a server's counts only while they include that call.
 - [1281 Going back after the finish closes the cluster](1281-going-back-after-the-finish-closes-the-cluster.md). `go-back --from` closes a running cluster whose fence it is about to lower, and that cluster keeps its keys.
 - [1283 An import broke Valkey's resharding](1283-an-import-broke-valkeys-resharding.md). An import passes over `CLUSTER SETSLOT`, and both switches refuse while a slot of the source is half moved.
+- [1284 A stamp that expiry does not change](1284-a-stamp-that-expiry-does-not-change.md). A key whose value has changed under its stamp is tried again by the master's count of writes.
+- [1285 The dry run missed a source with no EVAL](1285-the-dry-run-missed-a-source-with-no-eval.md). `import` refuses a source that cannot run scripts, before it copies anything.
+- [1286 A restored cluster served beside its source](1286-a-restored-cluster-served-beside-its-source.md). `go-back --from` also closes a cluster that has a node at an address which the fence names.
 - [1418 A drain took the room for rebuilds](1418-a-drain-took-the-room-for-rebuilds.md). A drain is refused if the lanes would then take over 95% of the room of all but two of the other hosts. *Open.*
 - [1450 No lanes are given up unlisted](1450-no-lanes-are-given-up-unlisted.md). If its controller knows of no list, `accept-loss --yes` or `restore --lost` now shows one and changes nothing.
 - [1455 Silence in a standstill is only a doubt](1455-silence-in-a-standstill-is-only-a-doubt.md). A controller with no quorum now lists a silent owner's slots as doubtful, and not as refused, if enough holders for a lease are silent with it. *Open.*
