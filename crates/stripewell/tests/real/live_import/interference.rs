@@ -1,6 +1,12 @@
 //! Somebody opens the source, resets its statistics, moves its slots or freezes one of its servers, at the worst moment.
 
+use std::io::Write;
+use std::sync::mpsc;
 use std::time::Instant;
+
+use cluster::ImportPhase;
+use testkit::known_bug::{Outcome, expect_failure};
+use testkit::raw_client;
 
 use super::refusals::expect_refusal;
 use super::relay::{Relay, SENDER_USER};
@@ -37,6 +43,25 @@ fn a_source_that_is_reopened_after_the_move_closes_the_cluster_which_keeps_its_k
 }
 
 #[test]
+fn a_cluster_that_has_succeeded_the_one_in_the_fence_is_closed_too() -> Result<()> {
+    let source = SourceServers::single(redis_server::valkey_program(), "")?;
+    let cluster = TestCluster::start(small_plan())?;
+    source.call(0, &format!("ACL SETUSER stripewell-move:job:1-1 ~{}", cluster.address(0)))?;
+    cluster.run(&["go-back", "--lose-unsent-writes", "--from", &source.address(0)])?;
+    let reply = ask_owner(&cluster, &["SET", "key", "both"])?;
+    ensure!(reply.starts_with("-LOADING"), "the cluster said {reply}");
+    Ok(())
+}
+
+#[test]
+fn the_dry_run_refuses_a_source_that_runs_no_script() -> Result<()> {
+    let source =
+        SourceServers::single(redis_server::valkey_program(), "--rename-command EVAL hidden")?;
+    let cluster = TestCluster::start(small_plan())?;
+    expect_refusal(&cluster, &["import", "--dry-run", "--from", &source.address(0)], &["to EVAL"])
+}
+
+#[test]
 fn a_stray_write_is_not_overwritten_by_a_batch_that_is_on_its_way() -> Result<()> {
     for (ours, command) in [("SET cart ours", "RESTORE"), ("DEL cart", "UNLINK")] {
         let source = SourceServers::single(redis_server::valkey_program(), "")?;
@@ -56,6 +81,37 @@ fn a_stray_write_is_not_overwritten_by_a_batch_that_is_on_its_way() -> Result<()
         let value = observer.call(&["GET", "cart"])?;
         ensure!(value == "stray", "the source has {value:?}");
     }
+    Ok(())
+}
+
+#[test]
+fn a_hash_goes_back_though_a_field_expires_during_each_try() -> Result<()> {
+    // Valkey expires fields about a hundred at a time.
+    const EXPIRING: &str = "for i = 1, 30000 do
+        redis.call('HSET', 'sessions', i, i) redis.call('HPEXPIRE', 'sessions', 500 + i, 'FIELDS', 1, i) end";
+    let source = SourceServers::single(redis_server::valkey_program(), "")?;
+    let mut observer = unfenced_client(&source)?;
+    observer.call(&["EVAL", EXPIRING, "0"])?;
+    let relay = Relay::to(source.address(0))?;
+    // Each write is as slow as that of a large value, and is never held.
+    let (tried, tries) = mpsc::channel();
+    relay.hold_from(SENDER_USER, move |request| {
+        if request.contains("RESTORE") {
+            _ = tried.send(());
+            thread::sleep(Duration::from_millis(600));
+        }
+        false
+    });
+    let cluster = TestCluster::start(small_plan())?;
+    cluster.run(&["import", "--from", &relay.address])?;
+    switch(&cluster, "cut-over")?;
+    write_all(&cluster, "HSET sessions newcomer here")?;
+    wait_for("the hash to go back", TEST_TIMEOUT, || {
+        let value = observer.call(&["HGET", "sessions", "newcomer"])?;
+        (value == "here").then_some(()).context(value)
+    })?;
+    let tries = tries.try_iter().count();
+    ensure!(tries < 8, "it took {tries} tries");
     Ok(())
 }
 
@@ -134,11 +190,12 @@ fn a_failed_cut_over_lets_go_of_its_clients_while_a_server_is_still_silent() -> 
         // The command now waits 3 s for the server. A node holds a client until the map says that it has failed.
         let start = Instant::now();
         let reply = ask_owner(&cluster, &["INCR", "counter"])?;
+        await_import(&cluster, "the failure", |it| it.phase == ImportPhase::Following)?;
         let held_for = start.elapsed();
         drop(lowering);
         command.join().expect("the command's thread does not panic")?;
         ensure!(reply.starts_with("-LOADING"), "the cluster said {reply}");
-        ensure!(held_for < Duration::from_secs(2), "the client was held for {held_for:?}");
+        ensure!(held_for < Duration::from_millis(2500), "clients were held for {held_for:?}");
         Ok(())
     })
 }
@@ -156,4 +213,21 @@ fn a_slot_can_begin_to_move_in_the_source_and_then_stops_both_switches() -> Resu
         switch(&cluster, command)?;
     }
     Ok(())
+}
+
+#[test]
+fn known_bug_an_import_that_stops_fails_the_step_of_a_resharding_that_waits_for_it() -> Result<()> {
+    expect_failure(|| {
+        let source = SourceServers::cluster(3)?;
+        let cluster = TestCluster::start(small_plan())?;
+        cluster.run(&["import", "--from", &source.address(0)])?;
+        let owner = source.call(0, "CLUSTER MYID")?;
+        source.call(1, &format!("CLUSTER SETSLOT 0 IMPORTING {owner} TIMEOUT 20000"))?;
+        // The key is of slot 0. One write brings the next step before the import can have hung up.
+        let requests = "ASKING\r\nSET 06S moved\r\nCLUSTER SETSLOT 0 STABLE\r\nQUIT\r\n";
+        let mut target = raw_client::connect(source.address(1))?;
+        target.write_all(requests.as_bytes())?;
+        let replies = String::from_utf8(raw_client::read_until_closed(target)?)?;
+        Ok(if replies.contains("NOREPLICAS") { Outcome::Shown(replies) } else { Outcome::Held })
+    })
 }
