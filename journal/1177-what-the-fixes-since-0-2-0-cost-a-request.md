@@ -2,7 +2,7 @@
 
 Subject: speed. State: current.
 
-The fixes add about 3% to a read's instructions and 1% to a write's, which a whole cluster's throughput does not show.
+The fixes add 3% to 5% to a read's instructions, and about 2% to a pipelined write's.
 
 `cargo xtask counts` gave these instructions at the owner, when the counts were first pinned again:
 
@@ -23,3 +23,5 @@ The path has gained the one exit of requests, the containment of panics, and che
 |with the fixes|235, 224, 236, 240, 258|236|
 
 The runs differ by 13% and 15%, so this rules out only a large cost. `bench` names no library, so it does not pay for the guard against repeats. The gateway, memory, and latency in a rebuild were not measured again.
+
+**After the next fixes**, those four counts are 7,389, 5,286, 7,894 and 22,637. That is 5% over 0.2.0 for a lone read, and 2% for a pipelined write. Nearly all of the new cost is paid once in each turn.

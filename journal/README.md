@@ -351,7 +351,7 @@ What was decided.
 - [1053 Prefetches that are dropped](1053-prefetches-that-are-dropped.md). A core drops the prefetches that it has no room for, so pages are now fetched one at a time; a pipelined `GET` takes a tenth less CPU, a `SET` the same, and the goal is still far. *Open.*
 - [1070 What a quiet node costs](1070-what-a-quiet-node-costs.md). An idle host now sends 0.8 Mbit/s where it sent 4, and a request after an idle spell involves two peers where it involved seven.
 - [1094 The speed of imports and gateways](1094-the-speed-of-imports-and-gateways.md). An index of a transaction's copies makes an import of small values 11 to 16% faster, which still leaves it at 0.17 to 0.45 of a Valkey replica's rate, and a gateway's time is mostly the kernel's. *Open.*
-- [1177 What the fixes since 0.2.0 cost a request](1177-what-the-fixes-since-0-2-0-cost-a-request.md). The fixes add about 3% to a read's instructions and 1% to a write's, which a whole cluster's throughput does not show.
+- [1177 What the fixes since 0.2.0 cost a request](1177-what-the-fixes-since-0-2-0-cost-a-request.md). The fixes add 3% to 5% to a read's instructions, and about 2% to a pipelined write's.
 
 ## Overload
 
