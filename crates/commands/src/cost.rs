@@ -21,7 +21,7 @@ const BYTES_PER_US: usize = 512;
 pub const MAX_QUICK_REQUEST_BYTES: usize = 64 << 10;
 
 /// A connection's latest runs of one command that is not `Fast`. The shorter of two makes the
-/// prediction, since a run during which the process was preempted looks long.
+/// prediction, since one run may be unlike the others.
 #[derive(Clone, Copy, Default)]
 pub struct RecentRuns {
     command: &'static str,
@@ -56,10 +56,12 @@ impl CommandCosts {
         self.peak_us.get(command).copied().unwrap_or(UNKNOWN_COST_US)
     }
 
-    /// The prediction for a request that has failed its trial, and so is unlike its connection's others.
-    pub fn predict_costly_us(&self, command: &str) -> u64 {
-        let peak_us = self.peak_us.get(command).copied().unwrap_or(u64::MAX);
-        peak_us.clamp(2 * TRIAL_US, MAX_REQUEST_CPU_TIME.as_micros() as u64)
+    /// Returns the prediction for a request that has failed its trial, and so is unlike its connection's others. That
+    /// counts as the command's peak too, or each request of a crowd would get a trial ahead of the cheap ones.
+    pub fn handle_failed_trial(&mut self, command: &'static str) -> u64 {
+        let peak_us = self.peak_us.entry(command).or_insert(u64::MAX);
+        *peak_us = (*peak_us).clamp(2 * TRIAL_US, MAX_REQUEST_CPU_TIME.as_micros() as u64);
+        *peak_us
     }
 }
 

@@ -10,24 +10,26 @@
 //! be the watch's: any `EXEC` may end a watch, so a program sends none between its `WATCH` and its own.
 //!
 //! A gateway's link can outlast its client's connection. So its marks also count against the first transaction of any
-//! newer connection, until the gateway shows that their own client is still there.
+//! newer connection, unless something proves that the transaction does not need that watch (journal/1681).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use cluster::timeouts::LOST_WATCH_MEMORY;
-use cluster::{HashSlot, LaneId, MonoTime};
+use cluster::{ClockReading, HashSlot, LaneId, MonoTime};
 use keyspace::{Keyspace, MarkSet, TxnAbort, WatchMarks};
 use rustc_hash::FxHashMap;
 
 use crate::client_id::ClientId;
+use crate::host::Fingerprint;
+use crate::request::ClientSession;
 
 /// For this long after a lane has arrived, a client may still be given a map that leaves this node out. ioredis
 /// then closes its connection, and tells the program nothing.
 const STALE_MAP_TIME: Duration = Duration::from_secs(3);
-/// For this long after a gateway has fallen silent about a watch's client, that client may still come to another
-/// gateway. A load balancer's health checks can take over a minute.
-pub const SILENT_WATCH_MEMORY: Duration = Duration::from_secs(120);
+/// For this long after a gateway's last word of a watch's client, that client may still connect anew. A load
+/// balancer's health checks can take over a minute.
+const RECONNECTION_TIME: Duration = Duration::from_secs(120);
 /// The most transactions of one gateway's link that await receipts. Beyond that the oldest counts as received.
 const MAX_RELAYED_ANSWERS: usize = 1024;
 /// This `EXEC` runs nothing. But it may be the library's second try at one that has run, and whose reply was lost.
@@ -64,7 +66,7 @@ pub struct LossStamp(u64);
 #[derive(Clone, Copy)]
 pub struct Mark {
     lane: LaneId,
-    generation: u64,
+    pub generation: u64,
     bit: u64,
     /// Whether any lane has ever moved, so that a client can have been given an outdated map.
     follows_move: bool,
@@ -100,6 +102,16 @@ struct RelayedClient {
     present_at: MonoTime,
     /// When the gateway last spoke for it. The next report is of a later sign of life, however long it is delayed.
     reported_at: MonoTime,
+    /// The transaction that it has sent for them, if any.
+    transaction: Option<TransactionKeys>,
+}
+
+/// What tells one transaction from another. The other words do not count, since a library that repeats a script may
+/// send its body in place of its digest.
+#[derive(Clone, Copy)]
+pub struct TransactionKeys {
+    pub watched: Fingerprint,
+    pub queued: Fingerprint,
 }
 
 impl SessionMarks {
@@ -109,7 +121,28 @@ impl SessionMarks {
 
     /// A client that had gone before its first `WATCH` arrived has no reply to it, and sends it again.
     pub fn handle_relayed_watch(&mut self, now: MonoTime) {
-        self.relayed_client.get_or_insert(RelayedClient { present_at: now, reported_at: now });
+        let client = RelayedClient { present_at: now, reported_at: now, transaction: None };
+        self.relayed_client.get_or_insert(client);
+    }
+
+    pub fn is_relayed(&self) -> bool {
+        self.relayed_client.is_some()
+    }
+
+    /// Whether these are the marks of a gateway's client that is no longer heard of, and may yet connect anew.
+    fn are_awaiting_return(&self, now: MonoTime) -> bool {
+        let silence = self.relayed_client.map(|client| now - client.reported_at);
+        silence.is_some_and(|it| (LOST_WATCH_MEMORY / 2..=RECONNECTION_TIME).contains(&it))
+    }
+
+    pub fn handle_relayed_exec(&mut self, transaction: TransactionKeys) {
+        self.relayed_client.iter_mut().for_each(|client| client.transaction = Some(transaction));
+    }
+
+    /// Whether `other` may be the transaction of these marks again, without its watches.
+    pub fn may_be_repeated_by(&self, other: TransactionKeys) -> bool {
+        let own = self.relayed_client.and_then(|client| client.transaction);
+        own.is_none_or(|own| own.queued == other.queued && own.watched != other.watched)
     }
 
     pub fn handle_heard(&mut self, now: MonoTime) {
@@ -118,13 +151,13 @@ impl SessionMarks {
         }
     }
 
-    pub fn was_reported_within(&self, time: Duration, now: MonoTime) -> bool {
-        self.relayed_client.is_some_and(|client| now - client.reported_at <= time)
-    }
-
     /// Whether these may be the marks of a gateway's client that has connected anew by `connected_at`.
     pub fn may_be_left_by(&self, slot: HashSlot, mark: Mark, connected_at: MonoTime) -> bool {
-        self.relayed_client.is_some_and(|client| client.present_at < connected_at)
+        let may_have_connected = |client: RelayedClient| {
+            client.present_at < connected_at
+                && connected_at - client.reported_at <= RECONNECTION_TIME
+        };
+        self.relayed_client.is_some_and(may_have_connected)
             && self.by_slot.get(&slot).is_some_and(|own| own.bit == mark.bit)
     }
 
@@ -298,6 +331,25 @@ impl LostWatches {
             if let Some(earlier) = self.answered.entry(client).or_default().later.insert(slot, mark)
             {
                 self.end(earlier, &SessionMarks::default());
+            }
+        }
+    }
+
+    /// A mark expires by its last use. The client of a gateway that hangs cannot use it, and returns only once its
+    /// connection has ended. So such a mark counts as used, lest it be lost and expired at once (journal/1682).
+    pub(crate) fn renew_relayed<'s>(
+        &mut self,
+        sessions: impl Iterator<Item = (&'s ClientId, &'s mut ClientSession)>,
+        now: ClockReading,
+    ) {
+        for (link, session) in sessions.filter(|(_, session)| session.gateway_link.is_some()) {
+            let answers = self.relayed.get(link).into_iter().flatten();
+            for marks in answers.chain([session.watches.open_marks()]) {
+                if marks.are_awaiting_return(now.instant) {
+                    session.latest_us = now.unix_us;
+                    let lanes = marks.by_slot.values().map(|mark| mark.lane);
+                    self.outdated.extend(lanes.filter(|lane| self.lanes.contains_key(lane)));
+                }
             }
         }
     }

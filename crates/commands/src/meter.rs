@@ -389,6 +389,19 @@ impl RequestMeter {
         now_us.saturating_sub(self.started_us.get().unwrap_or(now_us))
     }
 
+    /// How much of the request's `elapsed_us` it has spent on a core. The CPU clock is a system call, so a time that is
+    /// too short to count as costly is taken whole.
+    pub fn cost_us(&self, elapsed_us: u64) -> u64 {
+        if elapsed_us < TRIAL_US {
+            return elapsed_us;
+        }
+        let baseline = self.baseline.get().expect("the stopwatch has been read");
+        let used_us = (self.cpu_time_us)().saturating_sub(baseline.cpu_time_us);
+        // The baseline may be an earlier request's.
+        let earlier_us = self.started_us.get().unwrap_or(0).saturating_sub(baseline.stopwatch_us);
+        used_us.saturating_sub(earlier_us).min(elapsed_us)
+    }
+
     #[cold]
     fn out_of_time(&self) -> CommandFailure {
         if self.deserves_retry.get() && self.retries.get() < MAX_RETRIES {

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use siphasher::sip::SipHasher13;
 
+use crate::host::Fingerprint;
 use crate::lost_watches::{SessionMarks, WatchKind};
 
 /// About what one watch costs, beside its key.
@@ -44,6 +45,11 @@ impl SessionWatches {
 
     pub fn open_marks(&self) -> &SessionMarks {
         &self.marks
+    }
+
+    /// It is the same for any client of this node that watches the same keys.
+    pub fn fingerprint(&self) -> Fingerprint {
+        Fingerprint(self.by_key.values().fold(0, |all, watch| all ^ watch.hash))
     }
 
     pub fn kind(&self) -> WatchKind {

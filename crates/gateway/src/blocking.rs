@@ -38,20 +38,25 @@ pub async fn run(caller: &mut Caller, route: &Route, args: RequestArgs<'_>) -> B
 }
 
 /// An `XREAD` in which each `$` is replaced by the id of its stream's last entry. The request may have to be sent
-/// again after a move or a failover, and `$` would then skip the entries that came in between.
+/// again after a move or a failover, and `$` would then skip the entries that came in between. So would `+`, which
+/// waits only if its stream is empty.
 async fn with_last_ids(caller: &mut Caller, args: RequestArgs<'_>) -> Result<Bytes, Bytes> {
     let mut words = Vec::from_iter(args.iter().map(<[u8]>::to_vec));
     // Each option before `STREAMS` has one operand. A request of any other form is left for a node to refuse.
     let keyword = (1..args.len()).step_by(2).find(|&at| args[at].eq_ignore_ascii_case(b"streams"));
     let count = keyword.map_or(0, |at| (args.len() - at - 1) / 2);
-    for at in (args.len() - count..args.len()).filter(|&at| args[at] == *b"$") {
+    for at in (args.len() - count..args.len()).filter(|&at| matches!(&args[at], b"$" | b"+")) {
         let key = &args[at - count];
         let request = frames::request(&[b"XREAD", &b"STREAMS"[..], key, b"+"]);
         let reply = caller.call(Part::new(Some(slot_of(key)), request, true), Via::Shared).await;
         if frames::is_error(&reply) {
             return Err(reply);
         }
-        words[at] = first_id(&frames::parse(&reply)).unwrap_or(b"0").to_vec();
+        match first_id(&frames::parse(&reply)) {
+            None => words[at] = b"0".to_vec(),
+            Some(last) if args[at] == *b"$" => words[at] = last.to_vec(),
+            Some(_) => {}
+        }
     }
     Ok(frames::request(&words))
 }

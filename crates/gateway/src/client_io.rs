@@ -135,10 +135,6 @@ impl ClientIo {
         self.has_input_ended
     }
 
-    pub fn is_reset(&self) -> bool {
-        self.is_reset
-    }
-
     pub fn is_output_full(&self) -> bool {
         self.output_bytes > if self.is_logged_in { MAX_OUTPUT_BYTES } else { READ_BYTES }
     }

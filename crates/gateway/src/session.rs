@@ -105,8 +105,8 @@ impl Session {
         }
     }
 
-    /// Serves the client until it has logged in, and returns whether it did within `time` of its first byte. It can be
-    /// `displaced` only while it waits for its client, or is known to need a password.
+    /// Serves the client until it has logged in, and returns whether it did. It is closed once it is `displaced`, or
+    /// `time` after its first byte, but never while it waits for the cluster.
     pub async fn await_login(
         &mut self,
         time: Duration,
@@ -124,18 +124,29 @@ impl Session {
         if beside_transfers(&mut self.io, Reading::Ahead, without_password).await.is_err() {
             return false;
         }
-        let log_in = async {
-            while self.commands.connection.caller.is_none() && !self.is_closing {
-                self.step().await?;
+        let mut expulsion = std::pin::pin!(tokio::time::timeout(time, displaced));
+        while self.commands.connection.caller.is_none() {
+            let Ok(reading) = self.run_requests().await else { return false };
+            if self.commands.connection.caller.is_some() {
+                break;
             }
-            if self.is_closing { self.io.close().await } else { Ok(()) }
-        };
-        let outcome = tokio::select! {
-            biased;
-            outcome = tokio::time::timeout(time, log_in) => outcome,
-            _ = displaced => return false,
-        };
-        matches!(outcome, Ok(Ok(()))) && !self.is_closing
+            let await_client = async {
+                match reading {
+                    _ if self.is_closing => self.io.close().await,
+                    Some(reading) => self.await_event(reading).await,
+                    None => Ok(()),
+                }
+            };
+            let may_go_on = tokio::select! {
+                biased;
+                _ = &mut expulsion => false,
+                outcome = await_client => outcome.is_ok(),
+            };
+            if !may_go_on || self.is_closing {
+                return false;
+            }
+        }
+        true
     }
 
     /// Serves the client to the end. Whatever has been forwarded is answered, unless the client has given up on it.
@@ -144,7 +155,8 @@ impl Session {
         let outcome = self.serve().await;
         // The node must not go on counting a subscriber that is only being read to its end.
         self.subscriber = None;
-        // A watch must count as lost before its client can connect again.
+        let nodes = self.nodes.clone();
+        self.commands.transaction.leave_marked_watch(&nodes.left_watches);
         self.commands.transaction = Transaction::default();
         if outcome.is_ok() {
             _ = self.io.close().await;
@@ -152,7 +164,7 @@ impl Session {
         let (receipts, forwarded) =
             (std::mem::take(&mut self.receipts), self.commands.connection.forwarded.clone());
         drop(self);
-        receipts.finish().await;
+        receipts.finish(&nodes.left_watches).await;
         forwarded.await_crossed_reset().await;
     }
 
@@ -179,13 +191,6 @@ impl Session {
         Ok(())
     }
 
-    async fn step(&mut self) -> io::Result<()> {
-        match self.run_requests().await? {
-            Some(reading) => self.await_event(reading).await,
-            None => Ok(()),
-        }
-    }
-
     /// Runs a wave, or else one request by itself. Returns what to wait for, unless more can be run at once.
     async fn run_requests(&mut self) -> io::Result<Option<Reading>> {
         self.io.settle_doubt().await?;
@@ -198,13 +203,7 @@ impl Session {
         }
         match next {
             NextStep::RunWave => self.run_wave().await?,
-            NextStep::Read if self.io.has_hung_up() => {
-                if !self.io.is_reset() {
-                    self.commands.transaction.leave_marked_watch(&self.nodes.left_watches);
-                    Box::pin(self.commands.give_up_watch()).await;
-                }
-                self.is_closing = true;
-            }
+            NextStep::Read if self.io.has_hung_up() => self.is_closing = true,
             NextStep::Read => {
                 if self.io.input().is_empty() {
                     self.pipeline_requests = 0;
@@ -444,8 +443,13 @@ impl Wave {
         // A message must follow the writes before it, and a script with no declared key may use any.
         match (last.slot, route.slot) {
             (Some(_), Some(_)) if publishing == Publishing::Likely => {
-                let earlier = self.parts.iter().rfind(|part| part.publishing == Publishing::Likely);
-                earlier.is_none_or(|part| part.slot == route.slot)
+                // Those before the latest message are known to be in its slot.
+                let is_message = |part: &Part| part.publishing == Publishing::Likely;
+                let mut unchecked =
+                    self.parts[self.parts.iter().rposition(is_message).unwrap_or(0)..].iter();
+                unchecked.all(|part| {
+                    part.slot == route.slot || (part.is_repeatable && !is_message(part))
+                })
             }
             (Some(_), Some(_)) => true,
             (None, None) => !last.is_script() && !route.name.starts_with("eval"),
@@ -547,7 +551,7 @@ impl SessionCommands {
             "discard" => transaction.discard(caller).await,
             "watch" => transaction.watch(caller, route, args, marked_since).await,
             _ if transaction.is_open() && (route.may_block || !runs_alone(route)) => {
-                transaction.enqueue(caller, route, args)
+                transaction.enqueue(caller, route, args).await
             }
             _ if transaction.is_open() => {
                 transaction.mark_dirty();

@@ -9,6 +9,7 @@
 //! that (journal/1331). A watch that ends in good order must therefore end with `UNWATCH` or `EXEC` on its link.
 //! `watch_reports` covers a link that outlasts its client.
 
+use std::collections::hash_map::Entry;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -30,7 +31,7 @@ use crate::nodes::Address;
 use crate::part::{NextTry, Part, PartKind, Publishing};
 use crate::retries::RETRY_TIME;
 use crate::split::{Dividing, Effect, Joining, first_error, split};
-use crate::watch_reports::{LeftWatches, Receipts, report_presence};
+use crate::watch_reports::{LeftWatches, RECEIPT, Receipts, report_presence};
 
 const CROSS_SLOT: &str = "CROSSSLOT a transaction is all or nothing only within one slot: give its keys one hash tag, \
                           send them in a pipeline with no MULTI, or see the gateway's --divide";
@@ -47,6 +48,8 @@ pub struct Transaction {
     queue: Option<Queue>,
     watch: Option<Watch>,
     has_executed: bool,
+    /// Whether the user may send `EVAL` and `EVAL_RO`, as far as a node has been asked.
+    eval_rights: FxHashMap<&'static str, bool>,
     /// The link of the `EXEC` that has just ended a watch with a mark.
     awaits_receipt: Option<Rc<Link>>,
 }
@@ -93,6 +96,7 @@ impl Transaction {
     /// The watch's link has the rights and the protocol of the client's former login, so no transaction may run on it.
     pub fn handle_new_login(&mut self) {
         self.watch.iter_mut().for_each(|watch| watch.is_broken = true);
+        self.eval_rights.clear();
     }
 
     /// Call this once the reply to a request has been added to `io`.
@@ -111,10 +115,13 @@ impl Transaction {
         }
     }
 
-    /// The connection has been closed in good order.
+    /// The connection has ended.
     pub fn leave_marked_watch(&mut self, left_watches: &LeftWatches) {
         if let Some(watch) = self.watch.take_if(|watch| watch.reporter.is_some()) {
-            left_watches.keep(watch.link.1);
+            left_watches.keep(watch.link.1, &["UNWATCH"]);
+        }
+        if let Some(link) = self.awaits_receipt.take() {
+            left_watches.keep(link, RECEIPT);
         }
     }
 
@@ -124,18 +131,40 @@ impl Transaction {
         }
     }
 
-    pub fn enqueue(&mut self, caller: &Caller, route: &Route, args: RequestArgs<'_>) -> Bytes {
+    /// The request to queue. A missing script would fail after the commands before it have run, when it is too late to
+    /// send its body. So `EVALSHA` becomes `EVAL`, if the user may send that.
+    async fn with_script_body(
+        &mut self,
+        caller: &mut Caller,
+        route: &Route,
+        request: Bytes,
+    ) -> Bytes {
+        let name = match route.name {
+            "evalsha" => "eval",
+            "evalsha_ro" => "eval_ro",
+            _ => return request,
+        };
+        let scripts = &caller.nodes.gateway.scripts;
+        let Some(eval) = scripts.eval_for(&request, &mut FxHashSet::default()) else {
+            return request;
+        };
+        if let Entry::Vacant(right) = self.eval_rights.entry(name) {
+            let denial = caller.denial_of(&[name.as_bytes(), b"return", b"0"]).await;
+            right.insert(denial.is_none_or(|error| !error.starts_with(b"-NOPERM")));
+        }
+        if self.eval_rights[name] { eval } else { request }
+    }
+
+    pub async fn enqueue(
+        &mut self,
+        caller: &mut Caller,
+        route: &Route,
+        args: RequestArgs<'_>,
+    ) -> Bytes {
+        let request = self.with_script_body(caller, route, frames::request_of(args)).await;
         let queue = self.queue.as_mut().expect("the transaction is open");
         let effect = Effect::of(route, args);
         queue.effect = Some(queue.effect.map_or(effect, |earlier| earlier.and(effect)));
-        // A missing script would fail after the commands before it have run, when it is too late to send its body.
-        let request = frames::request_of(args);
-        let scripts = &caller.nodes.gateway.scripts;
-        let eval = route
-            .name
-            .starts_with("evalsha")
-            .then(|| scripts.eval_for(&request, &mut FxHashSet::default()));
-        let request = eval.flatten().unwrap_or(request);
         let (first, length) = (queue.parts.len(), request.len());
         let joining = split(route, args, request, &caller.nodes.gateway, &mut queue.parts);
         queue.commands.push((joining, first..queue.parts.len()));
@@ -215,6 +244,10 @@ impl Transaction {
         self.awaits_receipt = marked_link.filter(|_| self.watch.is_none());
         self.unwatch(caller).await;
         queue.remember_scripts(caller, &reply);
+        if frames::is_error(&reply) {
+            // The user's rules may have changed.
+            self.eval_rights.clear();
+        }
         caller.account.set(Holding::Queue, 0);
         reply
     }
@@ -232,9 +265,11 @@ impl Queue {
             return frames::error(ABORTED);
         }
         let mut groups = self.group_by_slot();
+        self.put_publishers_last(&mut groups);
         if !self.keeps_order_of_messages(&groups) {
             let is_message = |&index: &usize| self.parts[index].is_message;
             groups.iter_mut().for_each(|(_, indexes)| indexes.retain(|index| !is_message(index)));
+            self.put_publishers_last(&mut groups);
             groups.push((None, (0..self.parts.len()).filter(is_message).collect()));
             if !self.keeps_order_of_messages(&groups) {
                 return frames::error(CROSS_SLOT);
@@ -309,10 +344,26 @@ impl Queue {
         }
     }
 
-    /// Whether the messages come in their order if `groups` run one after another.
+    fn is_publisher(&self, index: usize) -> bool {
+        self.parts[index].publishing == Publishing::Likely
+    }
+
+    fn put_publishers_last(&self, groups: &mut [(Option<HashSlot>, Vec<usize>)]) {
+        groups.sort_by_cached_key(|(_, indexes)| {
+            indexes.iter().copied().find(|&it| self.is_publisher(it))
+        });
+    }
+
+    /// Whether each message follows the writes and the messages before it, if `groups` run one after another.
     fn keeps_order_of_messages(&self, groups: &[(Option<HashSlot>, Vec<usize>)]) -> bool {
-        let indexes = groups.iter().flat_map(|(_, indexes)| indexes);
-        indexes.filter(|&&index| self.parts[index].publishing == Publishing::Likely).is_sorted()
+        let mut latest_publisher = 0;
+        groups.iter().flat_map(|(_, indexes)| indexes).all(|&index| {
+            if self.is_publisher(index) {
+                latest_publisher = latest_publisher.max(index);
+            }
+            index >= latest_publisher
+                || (self.parts[index].is_repeatable && !self.is_publisher(index))
+        })
     }
 
     fn may_be_divided(&self, dividing: Dividing) -> bool {

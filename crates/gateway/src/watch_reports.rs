@@ -22,6 +22,9 @@ const LAST_RECEIPT_TIME: Duration = Duration::from_millis(500);
 /// The most watches that one thread keeps for clients that have closed. Any other counts as lost.
 const MAX_LEFT_WATCHES: usize = 256;
 
+/// The request that ends the mark of a transaction that has been answered.
+pub const RECEIPT: &[&str] = &["STRIPEWELL", "GATEWAY", "RECEIPT"];
+
 /// The end of the replies that a client has been given so far.
 pub struct ReplyPosition {
     pub socket: Arc<ClientSocket>,
@@ -40,21 +43,38 @@ impl ReplyPosition {
 
 /// One client's receipts that have yet to be sent. To drop them resets their links, so that their marks count as lost.
 #[derive(Default)]
-pub struct Receipts(JoinSet<()>);
+pub struct Receipts {
+    /// Each returns its link if the reply has not arrived by `deadline`.
+    tasks: JoinSet<Option<Rc<Link>>>,
+    deadline: Rc<Cell<Option<Instant>>>,
+}
 
 impl Receipts {
     pub fn send_at(&mut self, position: ReplyPosition, link: Rc<Link>) {
-        while self.0.try_join_next().is_some() {}
-        self.0.spawn_local(async move {
+        while self.tasks.try_join_next().is_some() {}
+        let deadline = self.deadline.clone();
+        self.tasks.spawn_local(async move {
             while !position.has_arrived() && link.is_usable() {
+                if deadline.get().is_some_and(|deadline| Instant::now() > deadline) {
+                    return Some(link);
+                }
                 sleep(WATCH_UNMARK_DELAY).await;
             }
-            link.ask(&["STRIPEWELL", "GATEWAY", "RECEIPT"]).await;
+            link.ask(RECEIPT).await;
+            None
         });
     }
 
-    pub async fn finish(self) {
-        _ = timeout(LAST_RECEIPT_TIME, self.0.join_all()).await;
+    /// The client's connection has ended.
+    pub async fn finish(mut self, left_watches: &LeftWatches) {
+        self.deadline.set(Some(Instant::now() + LAST_RECEIPT_TIME));
+        let keep_unreceived = async {
+            while let Some(Ok(unreceived)) = self.tasks.join_next().await {
+                unreceived.into_iter().for_each(|link| left_watches.keep(link, RECEIPT));
+            }
+        };
+        // A node that does not answer a receipt must not hold up the gateway's stop.
+        _ = timeout(2 * LAST_RECEIPT_TIME, keep_unreceived).await;
     }
 }
 
@@ -76,19 +96,20 @@ pub async fn report_presence(socket: Arc<ClientSocket>, link: Rc<Link>) {
     }
 }
 
-/// The watches of clients that have closed in good order. The program may have given its watch up, or a load balancer
-/// may have closed the connection. So the watch stays for as long as its transaction could still come.
+/// The watches of connections that have ended, in whatever way. Each stays at its node for as long as its transaction
+/// could still come. The node then knows its keys, which it would not of a lost mark.
 #[derive(Default)]
 pub struct LeftWatches(RefCell<JoinSet<()>>);
 
 impl LeftWatches {
-    pub fn keep(&self, link: Rc<Link>) {
+    /// `ending` is the request that ends the watch or its mark.
+    pub fn keep(&self, link: Rc<Link>, ending: &'static [&str]) {
         let mut watches = self.0.borrow_mut();
         while watches.try_join_next().is_some() {}
         if watches.len() < MAX_LEFT_WATCHES {
             watches.spawn_local(async move {
                 sleep(LOST_WATCH_MEMORY).await;
-                link.ask(&["UNWATCH"]).await;
+                link.ask(ending).await;
             });
         }
     }

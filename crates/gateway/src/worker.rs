@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::task::{JoinSet, LocalSet};
 use tokio::time::{sleep, timeout};
 
@@ -19,6 +19,8 @@ use crate::session::Session;
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// How many of a thread's clients may be waiting to log in. A newer one displaces the oldest.
 const MAX_PENDING_CLIENTS: usize = 2048;
+/// Those that wait for the cluster cannot be displaced. With this many in all, the thread takes no new client.
+const MAX_LOGINS: usize = 4 * MAX_PENDING_CLIENTS;
 /// How long a gateway that is told to stop waits for the answers to what it has forwarded. That outlasts
 /// the last pipelines, their retries, and the longest that a node takes over the last try.
 const STOP_TIMEOUT: Duration = Duration::from_secs(12);
@@ -52,7 +54,10 @@ pub fn run(gateway: Arc<Gateway>, mut arrivals: mpsc::Receiver<TcpStream>) -> an
         tokio::task::spawn_local(async move { own_nodes.close_idle_spares().await });
         // Dropping one of these ends its client, unless that has logged in.
         let mut pending = VecDeque::<oneshot::Sender<()>>::new();
+        let logins = Arc::new(Semaphore::new(MAX_LOGINS));
         while let Some(socket) = arrivals.recv().await {
+            let permit =
+                logins.clone().acquire_owned().await.expect("nothing closes the semaphore");
             while sessions.try_join_next().is_some() {}
             if pending.len() >= 2 * MAX_PENDING_CLIENTS {
                 pending.retain(|place| !place.is_closed());
@@ -60,7 +65,7 @@ pub fn run(gateway: Arc<Gateway>, mut arrivals: mpsc::Receiver<TcpStream>) -> an
             }
             let (place, displaced) = oneshot::channel();
             pending.push_back(place);
-            sessions.spawn_local(serve(socket, nodes.clone(), displaced));
+            sessions.spawn_local(serve(socket, nodes.clone(), displaced, permit));
         }
         drop(pending);
         nodes.stop.begin();
@@ -74,6 +79,7 @@ async fn serve(
     socket: TcpStream,
     nodes: Rc<Nodes>,
     mut displaced: oneshot::Receiver<()>,
+    login_permit: OwnedSemaphorePermit,
 ) -> Option<()> {
     let admit = async {
         socket.set_nodelay(true).ok()?;
@@ -88,6 +94,7 @@ async fn serve(
         _ = &mut displaced => return None,
     };
     if session.await_login(LOGIN_TIMEOUT, displaced).await {
+        drop(login_permit);
         session.run().await;
     }
     Some(())

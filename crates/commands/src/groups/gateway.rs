@@ -110,10 +110,15 @@ pub fn must_skip(session: &ClientSession, command: &CommandSpec, args: RequestAr
     })
 }
 
-/// A request has run for so long.
+/// A request has used `cost_us` of CPU time, and has held the node up for `took_us`.
 #[inline]
-pub fn charge_gateway_link(context: &mut RequestContext, command: &CommandSpec, took_us: u64) {
-    if took_us >= TRIAL_US && context.session().gateway_link.is_some() {
+pub fn charge_gateway_link(
+    context: &mut RequestContext,
+    command: &CommandSpec,
+    cost_us: u64,
+    took_us: u64,
+) {
+    if cost_us >= TRIAL_US && context.session().gateway_link.is_some() {
         let now = context.host.now();
         let until = context.shared.costs.spent_until.entry(command.name).or_default();
         let debt = (*until - now) + Duration::from_micros(took_us * COSTLY_SHARE);

@@ -165,6 +165,15 @@ fn pauses_of_the_process_fail_no_request() {
 }
 
 #[test]
+fn pauses_of_the_process_make_no_command_look_costly() {
+    let mut clients = TestClients::with_clocks(clocks::stepping(50_000, 1));
+    assert_eq!(clients.ask("stripewell gateway shared 1; eval return(1) 0; eval return(1) 0"), "1");
+    assert!(clients.host.expected_us < 100, "{} µs", clients.host.expected_us);
+    clients.other_asks("eval return(1) 0");
+    assert!(clients.host.expected_us < 100, "{} µs", clients.host.expected_us);
+}
+
+#[test]
 fn a_stall_that_is_counted_as_cpu_time_costs_only_an_attempt() {
     let mut clients = timed(|clients| {
         _ = clients.ask("multi; incr n; eval \"return redis.call('incr', 'n')\" 1 n")

@@ -141,7 +141,8 @@ fn cheap_requests_go_ahead_of_a_crowd_of_costly_ones() -> Result<()> {
         }
 
         ensure!(RawClient::connect(cluster.address(0))?.call(&["PING"])? == "PONG");
-        ensure!(cheap.call(&["SET", &key, "1"])? == "OK");
+        let reply = cheap.call(&["SET", &key, "1"])?;
+        ensure!(reply == "OK", "SET gave {reply}");
         ensure!(cheap.call(&cheap_script)? == "1");
         let answered = hogs.iter().filter(|hog| hog.stream.peek(&mut [0]).is_ok()).count();
         ensure!(

@@ -111,7 +111,8 @@ fn no_increment_through_a_gateway_is_lost_or_doubled_while_nodes_die_pause_and_r
 }
 
 /// A node that owns every slot, and hangs up on each `INCR` and on the first `GET`. It counts the increments.
-/// Its streams end at 7-1. It hangs up on the first blocking read, and tells the next which id that has asked for.
+/// Its streams end at 7-1, but for `empty`. It hangs up on the first blocking read, and tells the next which id that
+/// has asked for.
 /// It hangs up on `BRPOP`, queues `SET`, and is overtaken by a move in its first flush.
 /// `BLPOP` finds nothing twice, is refused once, and then gets a job.
 fn serve_as_unreliable_node(mut socket: std::net::TcpStream, seen: &[AtomicU64; 2]) -> Result<()> {
@@ -121,6 +122,9 @@ fn serve_as_unreliable_node(mut socket: std::net::TcpStream, seen: &[AtomicU64; 
         let reply = match request.lines().nth(2) {
             Some("INCR") => bail!("this is increment {}", seen[0].fetch_add(1, Relaxed)),
             Some("GET") if seen[1].fetch_add(1, Relaxed) == 0 => bail!("this is the first read"),
+            Some("XREAD") if !request.contains("BLOCK") && request.contains("empty") => {
+                "*-1\r\n".to_owned()
+            }
             Some("XREAD") if !request.contains("BLOCK") => {
                 "*1\r\n*2\r\n$1\r\ns\r\n*1\r\n*2\r\n$3\r\n7-1\r\n*0\r\n".to_owned()
             }
@@ -136,9 +140,7 @@ fn serve_as_unreliable_node(mut socket: std::net::TcpStream, seen: &[AtomicU64; 
             Some("FLUSHALL") if seen[0].fetch_add(1, Relaxed) == 0 => {
                 "-UNCERTAIN slots have moved\r\n".to_owned()
             }
-            Some("CLUSTER") => {
-                format!("*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n+127.0.0.1\r\n:{port}\r\n")
-            }
+            Some("CLUSTER") => all_slots_at(port),
             _ => "+OK\r\n".to_owned(),
         };
         socket.write_all(reply.as_bytes())?;
@@ -148,14 +150,7 @@ fn serve_as_unreliable_node(mut socket: std::net::TcpStream, seen: &[AtomicU64; 
 fn gateway_to_unreliable_node(
     seen: &'static [AtomicU64; 2],
 ) -> Result<(TestGateway, tempfile::TempDir)> {
-    let (node, dir) = (std::net::TcpListener::bind("127.0.0.1:0")?, tempfile::tempdir()?);
-    let gateway = TestGateway::at(&node.local_addr()?.to_string(), dir.path(), "")?;
-    thread::spawn(move || {
-        for socket in node.incoming().flatten() {
-            thread::spawn(|| serve_as_unreliable_node(socket, seen));
-        }
-    });
-    Ok((gateway, dir))
+    TestGateway::to_scripted_node(1, move |socket| serve_as_unreliable_node(socket, seen))
 }
 
 #[test]
@@ -163,6 +158,9 @@ fn a_wait_for_new_entries_that_a_gateway_repeats_starts_where_it_first_did() -> 
     static SEEN: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
     let (gateway, _dir) = gateway_to_unreliable_node(&SEEN)?;
     assert_eq!(gateway.client()?.call(&["XREAD", "BLOCK", "0", "STREAMS", "s", "$"])?, "7-1");
+    for (stream, id) in [("s", "+"), ("empty", "0")] {
+        assert_eq!(gateway.client()?.call(&["XREAD", "BLOCK", "0", "STREAMS", stream, "+"])?, id);
+    }
     Ok(())
 }
 

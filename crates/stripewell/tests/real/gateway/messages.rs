@@ -168,6 +168,24 @@ fn the_messages_of_scripts_and_transactions_in_many_slots_keep_their_pipeline_s_
 }
 
 #[test]
+fn a_script_s_message_waits_for_its_pipeline_s_writes_in_other_slots() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let (mut slow, mut subscriber) =
+        (RawClient::connect(cluster.address(0))?, RawClient::connect(cluster.address(1))?);
+    let (written, other) = (slow.own_key()?, subscriber.own_key()?);
+    subscriber.call(&["SUBSCRIBE", "news"])?;
+    let mut publisher = gateway.client()?;
+    pipeline(&mut publisher, &format!("SET {written} old, GET {other}"))?;
+    assert_eq!(slow.call(&["CLIENT", "PAUSE", "500", "WRITE"])?, "OK");
+    let script = format!("EVAL redis.call(unpack(ARGV)) 1 {other} PUBLISH news changed");
+    publisher.stream.write_all(format!("SET {written} new\r\n{script}\r\n").as_bytes())?;
+    ensure!(subscriber.exchange(b"")?.ends_with(b"changed\r\n"));
+    assert_eq!(slow.call(&["GET", &written])?, "new");
+    Ok(())
+}
+
+#[test]
 fn no_transaction_s_message_arrives_behind_a_later_one_from_another_node() -> Result<()> {
     let mut cluster =
         TestCluster::start(testkit::ClusterPlan { breakable_links: true, ..small_plan() })?;

@@ -47,6 +47,21 @@ impl TestGateway {
         Ok(Self { process, port })
     }
 
+    /// A gateway to a node that the test plays, and that it has been told of so many `times`.
+    fn to_scripted_node(
+        times: usize,
+        serve: impl Fn(std::net::TcpStream) -> Result<()> + Copy + Send + 'static,
+    ) -> Result<(Self, tempfile::TempDir)> {
+        let (node, dir) = (std::net::TcpListener::bind("127.0.0.1:0")?, tempfile::tempdir()?);
+        let addresses = vec![node.local_addr()?.to_string(); times].join(",");
+        std::thread::spawn(move || {
+            for socket in node.incoming().flatten() {
+                std::thread::spawn(move || serve(socket));
+            }
+        });
+        Ok((Self::at(&addresses, dir.path(), "")?, dir))
+    }
+
     fn client(&self) -> Result<RawClient> {
         RawClient::connect(self.port.address())
     }
@@ -57,6 +72,11 @@ impl TestGateway {
         connection.set_read_timeout(Some(TEST_TIMEOUT))?;
         Ok(connection)
     }
+}
+
+/// The reply to `CLUSTER SLOTS` of a node that owns every slot.
+fn all_slots_at(port: u16) -> String {
+    format!("*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n+127.0.0.1\r\n:{port}\r\n")
 }
 
 /// Sends commands that are separated by commas as one pipeline, and returns their replies as they came.

@@ -1,5 +1,9 @@
 //! One client of a gateway does not hurt the others.
 
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
 use testkit::ProcessId;
 
 use super::*;
@@ -105,6 +109,40 @@ fn clients_that_wait_for_a_slow_cluster_are_not_displaced_as_strangers() -> Resu
     wait_for("the writes to run", TEST_TIMEOUT, || {
         let count: u64 = gateway.client()?.call(&["GET", "count"])?.parse()?;
         ensure!(count > 8400 - 2048, "{count} have run");
+        Ok(())
+    })
+}
+
+#[test]
+fn clients_whose_passwords_are_being_checked_are_not_displaced() -> Result<()> {
+    static HAS_WOKEN: OnceLock<()> = OnceLock::new();
+    static WRITES: AtomicU64 = AtomicU64::new(0);
+    // The gateway gives each address a second.
+    let (gateway, _dir) = TestGateway::to_scripted_node(60, |socket| {
+        let (port, mut link) = (socket.local_addr()?.port(), RawClient::over(socket));
+        let mut request = String::from_utf8(link.exchange(b"")?)?;
+        let has_password = request.contains("secret");
+        loop {
+            let reply = match request.lines().nth(2) {
+                _ if !has_password => "-NOAUTH\r\n".to_owned(),
+                Some("CLUSTER") => all_slots_at(port),
+                Some("INCR") => format!(":{}\r\n", WRITES.fetch_add(1, Relaxed)),
+                _ => {
+                    HAS_WOKEN.wait();
+                    "+OK\r\n".to_owned()
+                }
+            };
+            request = String::from_utf8(link.exchange(reply.as_bytes())?)?;
+        }
+    })?;
+    for _ in 0..8400 {
+        let mut client = gateway.client()?;
+        client.send(&["AUTH", "secret"], 1)?;
+        client.send(&["INCR", "count"], 1)?;
+    }
+    HAS_WOKEN.get_or_init(|| ());
+    wait_for("the writes to run", TEST_TIMEOUT, || {
+        ensure!(WRITES.load(Relaxed) > 8400 - 2048, "{WRITES:?} have run");
         Ok(())
     })
 }

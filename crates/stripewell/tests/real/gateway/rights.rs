@@ -8,6 +8,7 @@ user plain on >secret ~* +@read +@write +@connection
 user listener on >secret &* +@pubsub
 user low on >secret ~low:* &low:* +@all -@dangerous
 user watcher on >secret ~low:* &* +@pubsub
+user runner on >secret ~* +@all -eval -script|load
 user local on nopass ~* +@all
 ";
 
@@ -118,4 +119,32 @@ fn a_subscriber_hears_only_what_its_present_user_may_know() -> Result<()> {
     root.call(&["SUBSCRIBE", "hidden"])?;
     root.send(&["AUTH", "low", "secret"], 1)?;
     read_until_closed(root.stream).map(drop)
+}
+
+#[test]
+fn a_user_with_no_right_to_eval_runs_loaded_scripts_in_transactions() -> Result<()> {
+    let (cluster, _users) = cluster_with_users()?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let digest = log_in(&gateway, "root")?.call(&["SCRIPT", "LOAD", "return 7"])?;
+    let requests = format!("WATCH a, MULTI, EVALSHA {digest} 1 a, EXEC");
+    let replies = pipeline(&mut log_in(&gateway, "runner")?, &requests)?;
+    ensure!(replies[3].contains(":7"), "{replies:?}");
+    Ok(())
+}
+
+#[test]
+fn a_divided_transaction_publishes_nothing_of_a_write_that_is_forbidden() -> Result<()> {
+    let (cluster, _users) = cluster_with_users()?;
+    let gateway = TestGateway::start(&cluster, "--divide transactions")?;
+    let (mut publisher, mut subscriber) = (log_in(&gateway, "low")?, log_in(&gateway, "root")?);
+    subscriber.call(&["SUBSCRIBE", "low:news"])?;
+    for message in
+        ["PUBLISH low:news false", "EVAL redis.call(unpack(ARGV)) 1 low:a PUBLISH low:news false"]
+    {
+        let requests = format!("MULTI, SET low:a 1, SET b 1, EXPIRE low:a 99, {message}, EXEC");
+        ensure!(pipeline(&mut publisher, &requests)?[5].contains("-> -"));
+    }
+    publisher.call(&["PUBLISH", "low:news", "true"])?;
+    ensure!(subscriber.exchange(b"")?.ends_with(b"true\r\n"));
+    Ok(())
 }

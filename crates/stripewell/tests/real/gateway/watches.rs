@@ -1,8 +1,12 @@
 //! A watch whose gateway ends before its transaction.
 
 use std::net::Shutdown;
+use std::time::Duration;
 
+use cluster::timeouts::LOST_WATCH_MEMORY;
 use rustix::process::Signal;
+use socket2::SockRef;
+use testkit::ProcessId;
 use testkit::known_bug::{Outcome, expect_failure};
 
 use super::*;
@@ -111,11 +115,18 @@ fn no_transaction_runs_without_its_watch_if_its_client_is_cut_off_from_its_gatew
     lose_all_input(&before_exec.stream)?;
     assert_stale_transaction_is_refused(&gateway, "coins")?;
 
-    let mut before_reply = break_watch(&gateway, "gems")?;
-    lose_all_input(&before_reply.stream)?;
-    before_reply.stream.write_all(b"multi\r\nset gems stale\r\nexec\r\nSET done 1\r\n")?;
-    await_value(&gateway, "done", "1")?;
+    let _before_reply = lose_reply_to_exec(&gateway, "gems")?;
     assert_stale_transaction_is_refused(&gateway, "gems")
+}
+
+/// A client that is cut off from the reply to a transaction on `key`, which has rightly failed.
+fn lose_reply_to_exec(gateway: &TestGateway, key: &str) -> Result<RawClient> {
+    let mut client = break_watch(gateway, key)?;
+    lose_all_input(&client.stream)?;
+    let requests = format!("multi\r\nset {key} stale\r\nexec\r\nSET done 1\r\n");
+    client.stream.write_all(requests.as_bytes())?;
+    await_value(gateway, "done", "1")?;
+    Ok(client)
 }
 
 #[test]
@@ -143,20 +154,85 @@ fn a_flush_breaks_a_watch_that_a_client_has_left_at_a_gateway() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn a_dead_client_s_watch_stops_no_watched_transaction_for_long() -> Result<()> {
-    let cluster = TestCluster::start(small_plan())?;
-    let gateway = TestGateway::start(&cluster, "")?;
-    let dead = break_watch(&gateway, "coins")?;
-    lose_all_input(&dead.stream)?;
-    wait_for("a new connection's transaction to run", TEST_TIMEOUT, || {
-        let replies =
-            pipeline(&mut gateway.client()?, "watch coins, multi, set coins fresh, exec")?;
-        ensure!(replies[3].contains("+OK"), "{replies:?}");
-        Ok(())
-    })
+/// The ways in which a client can vanish.
+const DEATHS: [fn(RawClient) -> Result<Option<RawClient>>; 3] = [
+    |client| lose_all_input(&client.stream).map(|()| Some(client)),
+    |_| Ok(None),
+    |client| reset(client).map(|()| None),
+];
+
+fn reset(client: RawClient) -> Result<()> {
+    Ok(SockRef::from(&client.stream).set_linger(Some(Duration::ZERO))?)
 }
 
+fn assert_new_connection_runs(gateway: &TestGateway, requests: &str) -> Result<()> {
+    let replies = pipeline(&mut gateway.client()?, requests)?;
+    ensure!(replies.last().is_some_and(|reply| reply.contains("+OK")), "{replies:?}");
+    Ok(())
+}
+
+#[test]
+fn a_dead_client_s_watch_stops_no_transaction_that_does_not_need_it() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    for (key, die) in ["a", "b", "c"].into_iter().zip(DEATHS) {
+        let mut client = gateway.client()?;
+        assert_eq!(client.call(&["watch", key])?, "OK");
+        let _dead = die(client)?;
+        // The watch is intact until this has run.
+        assert_new_connection_runs(&gateway, &format!("get {key}, multi, set {key} 1, exec"))?;
+        assert_new_connection_runs(&gateway, &format!("watch {key}, multi, set {key} 2, exec"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_transaction_whose_reply_is_lost_stops_only_its_own_repeat() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let _dead = lose_reply_to_exec(&gateway, "gems")?;
+    assert_new_connection_runs(&gateway, "multi, set {gems}other 1, exec")?;
+    assert_new_connection_runs(&gateway, "watch gems, multi, set gems saved, exec")?;
+    assert_stale_transaction_is_refused(&gateway, "gems")
+}
+
+#[test]
+fn no_transaction_runs_without_its_watch_after_a_long_cut() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let (first_of_two, before_exec) = (break_watch(&gateway, "a")?, break_watch(&gateway, "b")?);
+    [&first_of_two, &before_exec].iter().try_for_each(|it| lose_all_input(&it.stream))?;
+    let before_reply = lose_reply_to_exec(&gateway, "c")?;
+    std::thread::sleep(LOST_WATCH_MEMORY + Duration::from_secs(2));
+
+    // The library gives its connection up, and goes on where it was.
+    for (client, key) in [(before_exec, "b"), (before_reply, "c")] {
+        reset(client)?;
+        assert_stale_transaction_is_refused(&gateway, key)?;
+    }
+    let replies = pipeline(&mut gateway.client()?, "watch {a}second, multi, set a stale, exec")?;
+    assert_eq!(replies[3], r"exec -> *-1\r\n");
+    Ok(())
+}
+
+#[test]
+fn no_transaction_runs_without_its_watch_after_its_gateway_has_hung_for_long() -> Result<()> {
+    let mut cluster = TestCluster::start(small_plan())?;
+    let (mut hung, other) = (TestGateway::start(&cluster, "")?, TestGateway::start(&cluster, "")?);
+    let key_of = |node| RawClient::connect(cluster.address(node))?.own_key();
+    let (moving, staying) = (key_of(0)?, key_of(1)?);
+    let _clients = [break_watch(&hung, &moving)?, break_watch(&hung, &staying)?];
+    hung.process.pause();
+    std::thread::sleep(LOST_WATCH_MEMORY + Duration::from_secs(2));
+
+    cluster.terminate(ProcessId::Node(0))?;
+    await_value(&other, &moving, "saved")?;
+    assert_stale_transaction_is_refused(&other, &moving)?;
+    drop(hung);
+    assert_stale_transaction_is_refused(&other, &staying)
+}
+
+/// A client that returns through another load balancer sends these very bytes, and its transaction must not run.
 #[test]
 fn known_bug_a_dead_client_s_watch_refuses_the_first_transaction_of_another() -> Result<()> {
     expect_failure(|| {
