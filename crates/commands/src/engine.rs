@@ -97,11 +97,6 @@ impl CommandEngine {
         &mut self.shared.lost_watches
     }
 
-    /// Call this each second.
-    pub fn renew_marks(&mut self, now: cluster::ClockReading) {
-        self.shared.lost_watches.renew_relayed(self.shared.sessions.iter_mut(), now);
-    }
-
     /// Forgets a client. Its watches may take milliseconds to drop, and thousands of clients may
     /// close at once, so that is left to [`Self::release_closed`].
     pub fn close(&mut self, client: ClientId) {

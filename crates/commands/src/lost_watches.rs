@@ -16,13 +16,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use cluster::timeouts::LOST_WATCH_MEMORY;
-use cluster::{ClockReading, HashSlot, LaneId, MonoTime};
+use cluster::{HashSlot, LaneId, MonoTime};
 use keyspace::{Keyspace, MarkSet, TxnAbort, WatchMarks};
 use rustc_hash::FxHashMap;
 
 use crate::client_id::ClientId;
 use crate::host::Fingerprint;
-use crate::request::ClientSession;
 
 /// For this long after a lane has arrived, a client may still be given a map that leaves this node out. ioredis
 /// then closes its connection, and tells the program nothing.
@@ -127,12 +126,6 @@ impl SessionMarks {
 
     pub fn is_relayed(&self) -> bool {
         self.relayed_client.is_some()
-    }
-
-    /// Whether these are the marks of a gateway's client that is no longer heard of, and may yet connect anew.
-    fn are_awaiting_return(&self, now: MonoTime) -> bool {
-        let silence = self.relayed_client.map(|client| now - client.reported_at);
-        silence.is_some_and(|it| (LOST_WATCH_MEMORY / 2..=RECONNECTION_TIME).contains(&it))
     }
 
     pub fn handle_relayed_exec(&mut self, transaction: TransactionKeys) {
@@ -331,25 +324,6 @@ impl LostWatches {
             if let Some(earlier) = self.answered.entry(client).or_default().later.insert(slot, mark)
             {
                 self.end(earlier, &SessionMarks::default());
-            }
-        }
-    }
-
-    /// A mark expires by its last use. The client of a gateway that hangs cannot use it, and returns only once its
-    /// connection has ended. So such a mark counts as used, lest it be lost and expired at once (journal/1682).
-    pub(crate) fn renew_relayed<'s>(
-        &mut self,
-        sessions: impl Iterator<Item = (&'s ClientId, &'s mut ClientSession)>,
-        now: ClockReading,
-    ) {
-        for (link, session) in sessions.filter(|(_, session)| session.gateway_link.is_some()) {
-            let answers = self.relayed.get(link).into_iter().flatten();
-            for marks in answers.chain([session.watches.open_marks()]) {
-                if marks.are_awaiting_return(now.instant) {
-                    session.latest_us = now.unix_us;
-                    let lanes = marks.by_slot.values().map(|mark| mark.lane);
-                    self.outdated.extend(lanes.filter(|lane| self.lanes.contains_key(lane)));
-                }
             }
         }
     }

@@ -1,6 +1,5 @@
 //! Clears the marks of ended watches from the lanes. [`commands::LostWatches`] says what the marks are for.
 
-use cluster::ClockReading;
 use cluster::timeouts::WATCH_UNMARK_DELAY;
 
 use super::{ClientConns, NodeContext};
@@ -33,10 +32,6 @@ impl Receipt {
 impl ClientConns {
     pub fn handle_switch_of_slots(&mut self) {
         self.runner.engine.lost_watches().handle_switch_of_slots();
-    }
-
-    pub fn renew_marks(&mut self, now: ClockReading) {
-        self.runner.engine.renew_marks(now);
     }
 
     /// Call this once in each turn, after the requests have run.

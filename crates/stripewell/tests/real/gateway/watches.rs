@@ -6,7 +6,6 @@ use std::time::Duration;
 use cluster::timeouts::LOST_WATCH_MEMORY;
 use rustix::process::Signal;
 use socket2::SockRef;
-use testkit::ProcessId;
 use testkit::known_bug::{Outcome, expect_failure};
 
 use super::*;
@@ -213,23 +212,6 @@ fn no_transaction_runs_without_its_watch_after_a_long_cut() -> Result<()> {
     let replies = pipeline(&mut gateway.client()?, "watch {a}second, multi, set a stale, exec")?;
     assert_eq!(replies[3], r"exec -> *-1\r\n");
     Ok(())
-}
-
-#[test]
-fn no_transaction_runs_without_its_watch_after_its_gateway_has_hung_for_long() -> Result<()> {
-    let mut cluster = TestCluster::start(small_plan())?;
-    let (mut hung, other) = (TestGateway::start(&cluster, "")?, TestGateway::start(&cluster, "")?);
-    let key_of = |node| RawClient::connect(cluster.address(node))?.own_key();
-    let (moving, staying) = (key_of(0)?, key_of(1)?);
-    let _clients = [break_watch(&hung, &moving)?, break_watch(&hung, &staying)?];
-    hung.process.pause();
-    std::thread::sleep(LOST_WATCH_MEMORY + Duration::from_secs(2));
-
-    cluster.terminate(ProcessId::Node(0))?;
-    await_value(&other, &moving, "saved")?;
-    assert_stale_transaction_is_refused(&other, &moving)?;
-    drop(hung);
-    assert_stale_transaction_is_refused(&other, &staying)
 }
 
 /// A client that returns through another load balancer sends these very bytes, and its transaction must not run.
