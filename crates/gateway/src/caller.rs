@@ -70,6 +70,12 @@ struct Shipment {
     indexes: Vec<usize>,
 }
 
+impl Drop for Caller {
+    fn drop(&mut self) {
+        self.pool.release(self.connection);
+    }
+}
+
 impl Caller {
     pub fn new(
         nodes: Rc<Nodes>,
@@ -101,6 +107,7 @@ impl Caller {
         if !Rc::ptr_eq(&self.pool, &pool) {
             self.own_link = None;
             self.blocking_link = None;
+            self.pool.release(self.connection);
             self.pool = pool;
         }
     }
@@ -215,14 +222,19 @@ impl Caller {
     }
 
     async fn try_once(&mut self, parts: &mut [Part], via: Via, keeps_order: bool, now: Instant) {
+        let is_poll = parts.iter().any(|part| part.kind == PartKind::Poll);
+        let may_reserve = via == Via::Shared && !is_poll;
         let mut body_bytes = 0;
         let sent = Vec::from_iter(self.plan_shipments(parts).into_iter().map(|shipment| {
-            let link = self.link_for(&shipment, via, now);
+            let reserved =
+                self.pool.reserved_link(self.connection, &shipment.node, shipment.needs_own_link);
+            let link = reserved
+                .filter(|_| may_reserve)
+                .unwrap_or_else(|| self.link_for(&shipment, via, now));
             let pending = self.send(&link, parts, &shipment.indexes, keeps_order, &mut body_bytes);
             (shipment, link, pending)
         }));
         self.account.set(Holding::ScriptBodies, body_bytes);
-        let is_poll = parts.iter().any(|part| part.kind == PartKind::Poll);
         let patience = if is_poll { POP_PATIENCE } else { WRITE_PATIENCE };
         let mut sent = sent.into_iter();
         while let Some((shipment, link, pending)) = sent.next() {
@@ -240,7 +252,9 @@ impl Caller {
                 return;
             }
             self.handle_replies(parts, &shipment, &link, replies);
-            if shipment.needs_own_link {
+            if shipment.needs_own_link && may_reserve {
+                self.pool.reserve(self.connection, shipment.node, link);
+            } else if shipment.needs_own_link {
                 self.pool.keep_spare(&shipment.node, link);
             }
         }

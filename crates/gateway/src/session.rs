@@ -550,7 +550,9 @@ impl SessionCommands {
             "exec" => transaction.execute(caller, marked_since).await,
             "discard" => transaction.discard(caller).await,
             "watch" => transaction.watch(caller, route, args, marked_since).await,
-            _ if transaction.is_open() && (route.may_block || !runs_alone(route)) => {
+            _ if transaction.is_open()
+                && (route.may_block || route.name == "unwatch" || !runs_alone(route)) =>
+            {
                 transaction.enqueue(caller, route, args).await
             }
             _ if transaction.is_open() => {

@@ -7,7 +7,7 @@ use super::gateway::gateway;
 use super::import::import;
 use super::introspection::help;
 use crate::failure::{CommandResult, NOT_FORMED};
-use crate::request::CommandFlag::{NoAuth, NoMulti, Unrestricted};
+use crate::request::CommandFlag::{Fast, NoAuth, NoMulti, Unrestricted};
 use crate::request::{CommandSpec, RequestContext, container, node};
 
 pub const COMMANDS: &[CommandSpec] = &[
@@ -18,7 +18,7 @@ pub const COMMANDS: &[CommandSpec] = &[
 
 #[cfg(debug_assertions)]
 const DEBUG_SUBCOMMANDS: &[CommandSpec] = {
-    use crate::request::CommandFlag::{NoScript, Read};
+    use crate::request::CommandFlag::{Fast, NoScript, Read};
     use crate::request::{KeySpec, data};
     &[
         node("debug|flip", 3, &[NoMulti], flip, "Flips a bit of a data or parity lane.").admin(),
@@ -74,7 +74,8 @@ const SUBCOMMANDS: &[CommandSpec] = &[
     node(
         "stripewell|gateway",
         -3,
-        &[NoMulti, Unrestricted],
+        // A command that is not `Fast` would displace what the node has learned of the link's scripts.
+        &[Fast, NoMulti, Unrestricted],
         gateway,
         "Lets a gateway learn exactly what has run. It is of no use to other clients.",
     )

@@ -174,6 +174,29 @@ fn pauses_of_the_process_make_no_command_look_costly() {
 }
 
 #[test]
+fn a_gateway_s_stamp_does_not_hide_that_a_link_s_scripts_are_cheap() {
+    let mut clients =
+        timed(|clients| _ = clients.ask("stripewell gateway own 1; eval return(1) 0"));
+    assert_contains(clients.other_asks("eval \"while true do end\" 0"), "ERR");
+    assert_eq!(clients.ask("stripewell gateway stamp 1 1 1; eval return(1) 0"), "1");
+    assert_eq!(clients.host.expected_us, 0);
+}
+
+#[test]
+fn one_failed_trial_spares_the_rest_of_a_crowd_theirs() {
+    let mut clients = timed(|clients| _ = clients.ask("eval return(1) 0"));
+    clients.host.is_ahead_of_queue = true;
+    let mut predictions = Vec::new();
+    for hog in clients.ids {
+        let request = b"eval \"while true do end\" 0\r\n";
+        let step = clients.clients.step(hog, request, &mut clients.host, &mut Vec::new());
+        assert_eq!(step, StepResult::Yielded);
+        predictions.push(clients.host.expected_us);
+    }
+    assert_eq!(predictions, [0, 1000]);
+}
+
+#[test]
 fn a_stall_that_is_counted_as_cpu_time_costs_only_an_attempt() {
     let mut clients = timed(|clients| {
         _ = clients.ask("multi; incr n; eval \"return redis.call('incr', 'n')\" 1 n")

@@ -101,6 +101,7 @@ fn a_gateway_answers_as_a_single_redis_does() -> Result<()> {
         MULTI, MSET x 1 y 2, EXPIRE x 1000, INCR y, PING, GET h, MGET x y, EXEC, MULTI, EXEC, EXEC, \
         MULTI, SET a 9, GET, EXEC, MULTI, SET a 9, MULTI, DISCARD, GET a, \
         WATCH a, GET a, MULTI, INCR a, EXEC, WATCH a, SET a 7, MULTI, INCR a, EXEC, WATCH b, UNWATCH, \
+        MULTI, INCR a, UNWATCH, EXEC, WATCH a, INCR a, MULTI, UNWATCH, INCR a, EXEC, \
         SCRIPT LOAD return(redis.call(ARGV[1],KEYS[1])), EVAL return(5) 0, \
         EVAL return(redis.call(ARGV[1],ARGV[2])) 0 get c, EVALSHA 0000000000000000000000000000000000000000 1 a, \
         CLIENT SETNAME shop, CLIENT GETNAME, CLUSTER INFO, PUBLISH channel text, DEL a b nobody, \

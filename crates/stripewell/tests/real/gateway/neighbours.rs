@@ -1,5 +1,6 @@
 //! One client of a gateway does not hurt the others.
 
+use std::collections::BTreeMap;
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -80,6 +81,32 @@ fn a_cheap_request_does_not_wait_behind_a_gateway_s_crowd_of_costly_ones() -> Re
         }
         anyhow::bail!("the script has run")
     })?;
+    Ok(())
+}
+
+#[test]
+fn clients_that_are_sent_off_a_shared_link_do_not_swap_their_own_links() -> Result<()> {
+    // This node names the link on which it has run a script.
+    let (gateway, _dir) = TestGateway::to_scripted_node(1, |socket| {
+        let (port, name) = (socket.local_addr()?.port(), socket.peer_addr()?);
+        let mut link = RawClient::over(socket);
+        let mut request = String::from_utf8(link.exchange(b"")?)?;
+        let is_shared = request.contains("SHARED");
+        loop {
+            let reply = match request.lines().nth(2) {
+                Some("CLUSTER") => all_slots_at(port),
+                Some("EVAL") if is_shared => "-LONGREQUEST\r\n".to_owned(),
+                _ => format!("+{name}\r\n"),
+            };
+            request = String::from_utf8(link.exchange(reply.as_bytes())?)?;
+        }
+    })?;
+    let mut clients = (0..6).map(|_| gateway.client()).collect::<Result<Vec<_>>>()?;
+    let mut users_of_links = BTreeMap::new();
+    for client in (0..6).cycle().take(18) {
+        let link = clients[client].call(&["EVAL", "return", "1", "key"])?;
+        assert_eq!(*users_of_links.entry(link).or_insert(client), client);
+    }
     Ok(())
 }
 
