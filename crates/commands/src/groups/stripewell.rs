@@ -18,7 +18,7 @@ pub const COMMANDS: &[CommandSpec] = &[
 
 #[cfg(debug_assertions)]
 const DEBUG_SUBCOMMANDS: &[CommandSpec] = {
-    use crate::request::CommandFlag::{Fast, NoScript, Read};
+    use crate::request::CommandFlag::{NoScript, Read};
     use crate::request::{KeySpec, data};
     &[
         node("debug|flip", 3, &[NoMulti], flip, "Flips a bit of a data or parity lane.").admin(),
