@@ -56,12 +56,14 @@ impl CommandCosts {
         self.peak_us.get(command).copied().unwrap_or(UNKNOWN_COST_US)
     }
 
-    /// Returns the prediction for a request that has failed its trial, and so is unlike its connection's others. That
-    /// counts as the command's peak too, or each request of a crowd would get a trial ahead of the cheap ones.
+    /// Returns the prediction for a request that has failed its trial, and so is unlike its connection's others.
     pub fn handle_failed_trial(&mut self, command: &'static str) -> u64 {
-        let peak_us = self.peak_us.entry(command).or_insert(u64::MAX);
-        *peak_us = (*peak_us).clamp(2 * TRIAL_US, MAX_REQUEST_CPU_TIME.as_micros() as u64);
-        *peak_us
+        let most_us = MAX_REQUEST_CPU_TIME.as_micros() as u64;
+        let Some(peak_us) = self.peak_us.get_mut(command) else { return most_us };
+        let expected_us = (*peak_us).clamp(2 * TRIAL_US, most_us);
+        // The rest of its crowd queues behind it. Otherwise each would get a trial ahead of the cheap requests.
+        *peak_us = (*peak_us).max(4 * TRIAL_US);
+        expected_us
     }
 }
 

@@ -193,7 +193,7 @@ fn one_failed_trial_spares_the_rest_of_a_crowd_theirs() {
         assert_eq!(step, StepResult::Yielded);
         predictions.push(clients.host.expected_us);
     }
-    assert_eq!(predictions, [0, 1000]);
+    assert_eq!(predictions, [0, 2000]);
 }
 
 #[test]
