@@ -1,6 +1,5 @@
 //! A [`TxnMemory`] without erasure coding, for tests and for requests that have no keys.
 
-use crate::block::TreeId;
 use crate::free_map::FreeMap;
 use crate::header::{HEADER_OFFSET, KeyspaceHeader};
 use crate::key_change::ChangeLog;
@@ -51,14 +50,13 @@ pub struct TxnCost {
 }
 
 impl PlainMemory {
-    /// Makes a lane that has had a large value look as if a new owner had it from an earlier release, or not.
+    /// Makes a lane look as if a new owner had it from an earlier release, or not.
     pub fn set_suspect(&mut self, is_suspect: bool) {
-        let header = KeyspaceHeader::peek(self.bytes()).expect("the lane has a key");
+        let mut header = KeyspaceHeader::peek(self.bytes()).expect("the lane has a key");
         let offset = HEADER_OFFSET + std::mem::offset_of!(KeyspaceHeader, last_collection) as u32;
-        let mark = if is_suspect { 0 } else { TreeId::MAX_COLLECTION };
-        let number = header.last_collection % TreeId::MAX_COLLECTION + mark;
+        header.set_suspect(is_suspect);
         *self.free_map() = FreeMap::default();
-        self.write(offset, &number.to_le_bytes()).expect("the header is present");
+        self.write(offset, &header.last_collection.to_le_bytes()).expect("the header is present");
         self.commit();
     }
 

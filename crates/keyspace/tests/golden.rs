@@ -40,6 +40,7 @@ fn the_same_writes_give_the_golden_bytes() {
         let entry = KeyEntry { kind: *kind, expires_at_ms: *expires_at_ms, value };
         Keyspace::new(&mut memory, superblock(), 0).put(key, entry).unwrap();
     }
+    memory.set_suspect(true);
     let bytes = memory.read(0, memory.length()).unwrap();
     if bytes != GOLDEN_LANE {
         let path = concat!(env!("CARGO_TARGET_TMPDIR"), "/written.lane");
@@ -53,6 +54,8 @@ fn the_golden_lane_is_read_with_nothing_but_its_own_superblock() {
     let found = Superblock::read(GOLDEN_LANE).unwrap();
     assert_eq!(found.slots(), 100..=199);
     let mut memory = memory_with(GOLDEN_LANE);
+    // Its hash is mere filler, which would be repaired as one field many times over.
+    memory.set_suspect(false);
     let mut keys = Keyspace::new(&mut memory, found, 0);
     for (key, kind, expires_at_ms, value) in &contents() {
         assert_eq!(

@@ -1,7 +1,6 @@
 //! `stripewell backup`, `backup list` and `backup verify`.
 
 use std::process::ExitCode;
-use std::sync::Mutex;
 use std::time::Instant;
 
 use anyhow::{Context, bail, ensure};
@@ -17,9 +16,6 @@ use crate::backup_source::{self, BackupSource, describe_errors, describe_moments
 use crate::controller_client::{ControllerClient, unexpected};
 use crate::progress::{self, WaitArgs, WorkProgress};
 use crate::{TargetArgs, print_line};
-
-/// How many lanes `verify` reads at once, each of which it holds in memory.
-const MAX_VERIFY_THREADS: usize = 8;
 
 #[derive(clap::Args)]
 pub struct BackupArgs {
@@ -241,30 +237,13 @@ fn verify(
     survey: &BackupSurvey<'_>,
 ) -> anyhow::Result<(VerifiedLanes, Vec<SlotsError>)> {
     let steps = backup::verify_steps(&survey.catalog);
-    let bar = progress::bar("Verifying", "{pos}/{len} checkpoints")?;
-    bar.set_length(steps.len() as u64);
-    let (steps, outcomes) = (Mutex::new(steps), Mutex::new(Vec::new()));
-    let next_step = || steps.lock().expect("nothing panics under this lock").pop();
-    let threads = std::thread::available_parallelism()?.get().min(MAX_VERIFY_THREADS);
-    std::thread::scope(|scope| {
-        for _ in 0..threads {
-            scope.spawn(|| {
-                while let Some(step) = next_step() {
-                    let read = || step.run(&source.store, Geometry::REAL);
-                    let outcome = backup_source::read_untrusted(read);
-                    outcomes.lock().expect("nothing panics under this lock").push(outcome);
-                    bar.inc(1);
-                }
-            });
-        }
-    });
-    let (mut lanes, mut errors) = (VerifiedLanes::default(), Vec::new());
-    for outcome in outcomes.into_inner()? {
-        match outcome {
-            Ok(more) => lanes.add(more),
-            Err(error) if error.error.is_damage() => errors.push(error),
-            Err(error) => bail!(error),
-        }
+    let read = |step: backup::VerifyStep| step.run(&source.store, Geometry::REAL);
+    let (sound, errors) =
+        backup_source::read_each(steps, ("Verifying", "{pos}/{len} checkpoints"), read)?;
+    if let Some(error) = errors.iter().find(|it| !it.error.is_damage()) {
+        bail!("{error}");
     }
+    let mut lanes = VerifiedLanes::default();
+    sound.into_iter().for_each(|more| lanes.add(more));
     Ok((lanes, errors))
 }

@@ -1,17 +1,20 @@
 //! What the commands that read a backup share: finding it, and describing it.
 
+use std::sync::Mutex;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use backup::{BackupError, BackupSurvey, DateDoubt, RestorePlan, SlotSpan};
+use backup::{BackupError, BackupSurvey, DateDoubt, RestorePlan, SlotSpan, SlotsError};
 use backup_store::{BackupStore, StoreUrl};
 use cluster::ClusterId;
 use status::{ClusterStatus, format};
 
-use crate::print_line;
+use crate::{print_line, progress};
 
 /// The most errors that are spelled out.
 const MAX_ERRORS: usize = 40;
+/// How many lanes are read at once, each of which is held in memory.
+const MAX_READERS: usize = 8;
 const DOUBT_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// An open store, which may hold the backups of several clusters.
@@ -88,6 +91,36 @@ pub fn read_untrusted<T>(work: impl FnOnce() -> T) -> T {
         std::process::exit(1)
     };
     runtime::process::contain_panic(fail, work)
+}
+
+/// Reads a lane for each of the `items`, several at once, under a progress bar. Returns the results, and the errors.
+pub fn read_each<I: Send, T: Send>(
+    items: Vec<I>,
+    (title, units): (&'static str, &str),
+    read: impl Fn(I) -> Result<T, SlotsError> + Sync,
+) -> anyhow::Result<(Vec<T>, Vec<SlotsError>)> {
+    let bar = progress::bar(title, units)?;
+    bar.set_length(items.len() as u64);
+    let (items, outcomes) = (Mutex::new(items), Mutex::new((Vec::new(), Vec::new())));
+    let next_item = || items.lock().expect("nothing panics under this lock").pop();
+    let threads = std::thread::available_parallelism()?.get().min(MAX_READERS);
+    std::thread::scope(|scope| {
+        for _ in 0..threads {
+            scope.spawn(|| {
+                while let Some(item) = next_item() {
+                    let outcome = read_untrusted(|| read(item));
+                    let (results, errors) =
+                        &mut *outcomes.lock().expect("nothing panics under this lock");
+                    match outcome {
+                        Ok(result) => results.push(result),
+                        Err(error) => errors.push(error),
+                    }
+                    bar.inc(1);
+                }
+            });
+        }
+    });
+    Ok(outcomes.into_inner().expect("nothing panics under this lock"))
 }
 
 /// What a restore would bring back. If `until_us` is no longer kept, the error names the nearest that are.

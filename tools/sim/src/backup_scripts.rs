@@ -367,6 +367,34 @@ fn a_bucket_that_is_swapped_under_any_owner_is_noticed_long_before_the_next_list
     }
 }
 
+/// The copy has every checkpoint. Half a second is two and a half intervals between segments.
+#[test]
+fn a_store_that_is_swapped_for_an_older_copy_is_noticed_with_the_next_write() {
+    for (url, calm_ms) in
+        ["s3://simulated", "/simulated"].into_iter().flat_map(|it| [0, 300, 600].map(|ms| (it, ms)))
+    {
+        let mut world = backed_up_cluster_with(6, |it| it.backup_url = url);
+        world.backup_checked_at = TrueTime::MAX;
+        world.wait(5000 + calm_ms);
+        let copy = world.backup_store.objects.clone();
+        world.set("old");
+        world.wait(1000);
+        let ActorId::Node(owner) = world.key_owner() else { unreachable!() };
+        world.backup_store.unmounted = Some((owner, copy));
+        world.set("new");
+        let is_noticed = (0..50).any(|_| {
+            world.wait(10);
+            world.backup_status().uncopied_lanes > 0
+        });
+        assert!(is_noticed, "{url} after {calm_ms} ms: {:?}", world.backup_status());
+        for _ in 0..80 {
+            world.wait(100);
+            assert!(world.backup_status().uncopied_lanes > 0, "{url} is called current again");
+        }
+        world.assert_backup_recovers();
+    }
+}
+
 #[test]
 fn no_round_ends_in_a_store_that_has_just_been_swapped_for_a_copy() {
     assert!(cluster_with_a_swapped_store(4).finish_backup_round().is_err());

@@ -266,3 +266,28 @@ fn a_packed_set_loses_its_repeats_at_its_first_use_or_in_the_audit() {
         assert_eq!(clients.ask("get {b}other7"), "7");
     }
 }
+
+/// Release 0.2.0 begins a lane's header anew when it renames the only key.
+#[test]
+fn a_packed_set_loses_its_repeats_in_a_lane_that_shows_no_large_collection() {
+    const LAST_COLLECTION_OFFSET: u32 = size_of::<Superblock>() as u32 + 8;
+    for first in ["ping", "zcard {b}total"] {
+        let (mut clients, audit) = (clients_with(PACKED_LANE, b"{b}"), &mut AuditState::default());
+        clients.memory().set_suspect(false);
+        let (expected, entries) = clients.scan_scores("{b}total");
+        let names = clients.ask("keys *");
+        let others = names.split(['[', ']', ' ', ',']).filter(|it| !["", "{b}total"].contains(it));
+        others.for_each(|name| assert_eq!(clients.ask(&format!("del {name}")), "1"));
+        clients.ask("rename {b}total {b}aside");
+        clients.ask("rename {b}aside {b}total");
+        assert_eq!(clients.scan_scores("{b}total").1, entries);
+        clients.memory().write(LAST_COLLECTION_OFFSET, &[0; 4]).unwrap();
+        clients.memory().commit();
+
+        assert!(clients.maintain());
+        assert_ne!(clients.ask(first), entries.to_string());
+        clients.audit(audit);
+        assert_eq!(audit.take_repaired_keys(), [b"{b}total"]);
+        assert_eq!(clients.scan_scores("{b}total"), (expected.clone(), expected.len()), "{first}");
+    }
+}

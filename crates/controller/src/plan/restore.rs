@@ -27,14 +27,8 @@ pub(crate) fn begin_restore(
             RestoreScope::EverythingAfterTrial
         }
         // A trial that fails opens every lane, which it may not do to one that is half written.
-        (RestoreScope::EverythingAfterTrial, Some(job))
-            if job.is_loading() && job.is_of_all_lanes =>
-        {
-            RestoreScope::Everything
-        }
         (RestoreScope::EverythingAfterTrial, Some(job)) if job.is_loading() => {
-            let reason = "a restore of some slots is unfinished, so this one cannot be tried first. End that \
-                one with `stripewell restore --cancel`, or add --skip-trial";
+            let reason = "another restore has just begun to replace keys: see `stripewell status`";
             return Err(reason.to_owned().into());
         }
         _ => scope,

@@ -40,25 +40,34 @@ pub(super) fn judge(
         _ => None,
     });
     let Some(built) = built.collect::<Option<Vec<_>>>() else { return Verdict::Pending };
-    for (node, needs) in needs_by_node(map, &built) {
-        let Some(&RestoreStats { room, .. }) = stats_of(node) else { return Verdict::Pending };
-        for (what, needed, most) in [
+    let holders = needs_by_node(map, &built).into_keys();
+    let rooms = holders.map(|node| Some((node, stats_of(node)?.room)));
+    let Some(rooms) = rooms.collect::<Option<BTreeMap<_, _>>>() else { return Verdict::Pending };
+    restore_overflow(map, &built, |node| rooms[&node]).map_or(Verdict::CanFinish, Verdict::Obstacle)
+}
+
+/// Says which node could not hold its part of the data lanes that have been `built` to these lengths, if any.
+pub fn restore_overflow(
+    map: &ClusterMap,
+    built: &[(LaneId, u64)],
+    room_of: impl Fn(NodeId) -> RestoreRoom,
+) -> Option<String> {
+    needs_by_node(map, built).into_iter().find_map(|(node, needs)| {
+        let room = room_of(node);
+        let uses = [
             ("lanes", needs.total_bytes, room.total_bytes),
             ("parities", needs.parity_bytes, room.parity_bytes),
             ("longest lane", needs.lane_bytes, room.lane_bytes),
-        ] {
-            if needed > most {
-                return Verdict::Obstacle(format!(
-                    "{}: the {what} of the node at {} would take {}, and may take {}",
-                    status::KEYS_DO_NOT_FIT,
-                    address(node),
-                    format::bytes(needed),
-                    format::bytes(most)
-                ));
-            }
-        }
-    }
-    Verdict::CanFinish
+        ];
+        let (what, needed, most) = uses.into_iter().find(|(_, needed, most)| needed > most)?;
+        Some(format!(
+            "{}: the {what} of the node at {} would take {}, and may take {}",
+            status::KEYS_DO_NOT_FIT,
+            map.members[&node].profile.client_address,
+            format::bytes(needed),
+            format::bytes(most)
+        ))
+    })
 }
 
 /// The least room in which each node could hold its lanes. A parity is as long as its stripe's longest data lane.

@@ -2,7 +2,7 @@
 //!
 //! Each new owner makes one pass, and a panic starts another. In a
 //! [suspect](crate::header::KeyspaceHeader::is_suspect) lane, the pass also repairs the packed collections and frees
-//! the deleted ones. It then ends the suspicion, and only then can other maintenance run.
+//! the deleted ones. It then ends the suspicion. If the lane has had a large collection, other maintenance waits for that.
 
 use crate::block::RecordMeta;
 use crate::entry::MAX_KEY_BYTES;
@@ -100,7 +100,9 @@ impl HashTable<'_> {
         let verdicts = &mut self.heap.memory.free_map().verdicts;
         state.repaired.extend(std::mem::take(&mut verdicts.repaired_keys));
         let may_conclude = is_suspect && verdicts.covers_pass;
-        if self.heap.header.keys == 0 || self.heap.header.last_collection == 0 {
+        if self.heap.header.keys == 0
+            || !(is_suspect || self.heap.header.has_had_large_collection())
+        {
             *state = AuditState { is_wanted: false, ..AuditState::default() };
         } else if !state.pending.is_empty() {
             self.audit_next_collection(state)?;
@@ -127,7 +129,7 @@ impl HashTable<'_> {
     fn conclude_audit(&mut self) -> Result<(), TxnAbort> {
         (0..FREES_PER_STEP).try_for_each(|_| self.heap.free_deleted_blocks().map(drop))?;
         if self.heap.header.deleted_collection == 0 {
-            self.heap.header.end_suspicion();
+            self.heap.header.set_suspect(false);
         }
         Ok(())
     }

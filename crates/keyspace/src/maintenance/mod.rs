@@ -123,7 +123,7 @@ impl HashTable<'_> {
         maintenance: &mut MaintenanceState,
     ) -> Result<MaintenanceBacklog, TxnAbort> {
         // A sweep or a survey would follow the references of trees that have not been checked.
-        if self.heap.header.is_suspect() {
+        if self.heap.header.is_suspect() && self.heap.header.has_had_large_collection() {
             return Err(TxnAbort::Unchecked);
         }
         self.heap.memory.free_map().verdicts.collections.clear();

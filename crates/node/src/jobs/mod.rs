@@ -29,7 +29,7 @@ use self::restore::RestoreScheduler;
 use self::scrub::ScrubScheduler;
 use self::stand_ins::StandInCaches;
 use self::training::TrainingScheduler;
-pub use self::training::{TrainingJob, TrainingOutcome};
+pub use self::training::{TrainingJob, TrainingOutcome, codec_of};
 use crate::holding::Holding;
 use crate::lanes::LaneEvent;
 use crate::lanes::held::LaneRole;

@@ -92,6 +92,7 @@ impl TrainingJob {
     }
 }
 
+/// The codec with which a cluster in this `mode` compresses.
 pub fn codec_of(mode: CompressionMode) -> Option<Codec> {
     match mode {
         CompressionMode::None => None,

@@ -1,9 +1,9 @@
 //! The memory that lanes have set aside to grow into. A write runs only in room that its lane and
 //! every follower have reserved, so no follower has to refuse a delta.
 
-use cluster::{ClusterMap, LaneId, LaneSet, RestoreRoom, StripeId};
+use cluster::{ClusterMap, LaneId, LaneSet, NodeId, RestoreRoom, StripeId};
 
-use crate::memory::limits::GrowthLimits;
+use crate::memory::limits::{GrowthLimits, NodeLimits, growth_limits};
 
 /// A restore may go beyond the limits by one part in this many. A lane that is built anew can be a little
 /// longer than it was, and a backup must fit into the cluster that made it, however full that was.
@@ -13,6 +13,15 @@ const OVERDRAFT_DIVISOR: u64 = 64;
 /// A trial can only estimate what lanes will reserve. So it leaves one part in this many of the node's room free,
 /// and the restore that follows it is held to nothing but that room.
 const TRIAL_SLACK_DIVISOR: u64 = 32;
+
+/// How long a member's lanes may be in a restore that the nodes have not tried. Half of the allowance is left for
+/// what lanes reserve beyond their lengths.
+pub fn untried_restore_room(map: &ClusterMap, node: NodeId) -> RestoreRoom {
+    let room_bytes = NodeLimits::real(map.members[&node].profile.memory_bytes).lane_bytes;
+    let GrowthLimits { total_bytes, lane_bytes, parity_bytes } = growth_limits(map, node)
+        .raised(2 * RESTORE_ALLOWANCE_DIVISOR, room_bytes.unwrap_or(u64::MAX));
+    RestoreRoom { total_bytes, parity_bytes, lane_bytes }
+}
 
 pub struct MemoryReservations {
     limits: GrowthLimits,

@@ -63,6 +63,10 @@ pub async fn go_back(args: GoBackArgs) -> anyhow::Result<ExitCode> {
                 "the clients have not left {source}. To end the import, run `stripewell import --cancel`"
             )
         }
+        _ if handle.job.switch.is_after_finish => bail!(
+            "the move had finished, so no write is sent back. `stripewell go-back --lose-unsent-writes --from \
+             {source}` opens the source, and `stripewell import --cancel` opens this cluster again, with its keys"
+        ),
         _ if args.lose_unsent_writes => (give_writes_up(client, &mut handle, &args).await?, None),
         WayBack | GoingBack => {
             let (mut switch, compared) =

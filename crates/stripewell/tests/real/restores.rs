@@ -228,7 +228,10 @@ fn expect_all<'a>(cluster: &TestCluster, expected: impl Fn(u16) -> Option<&'a st
 
 /// A cluster whose keys were good at the moment that is returned, and have been spoilt since.
 fn spoilt_cluster(url: &str) -> Result<(TestCluster, String)> {
-    let cluster = start(plan(5, (3, 1), &["--backup", url]));
+    spoil(start(plan(5, (3, 1), &["--backup", url])))
+}
+
+fn spoil(cluster: TestCluster) -> Result<(TestCluster, String)> {
     set_all(&cluster, "good")?;
     cluster.run(&["backup"])?;
     let until = unix_seconds(SystemTime::now());

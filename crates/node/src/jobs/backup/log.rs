@@ -33,6 +33,10 @@ pub struct LogWriter {
     pub open_bytes: usize,
     closed_at: MonoTime,
     in_flight: Option<Vec<SentEntry>>,
+    /// The object of the segment that was closed last.
+    last_object: String,
+    /// That of the stored segment which is to be looked for next.
+    predecessor: Option<String>,
     /// Whether the interval has passed, and the leases have been waited for.
     is_due: bool,
     /// Whether the next segment is worth storing even if it has no deltas.
@@ -135,6 +139,11 @@ impl LogWriter {
                 data.backup_mut().0.handle_segment_stored(&sent);
             }
         }
+        if context.requests.count(|it| it == RequestPurpose::Predecessor) == 0
+            && let Some(object) = self.predecessor.replace(std::mem::take(&mut self.last_object))
+        {
+            context.send(RequestPurpose::Predecessor, StoreTask::Check(vec![object]));
+        }
     }
 
     fn close_segment(
@@ -152,6 +161,7 @@ impl LogWriter {
         self.has_news = lanes.iter().any(|(_, log)| log.iter().any(|piece| !piece.is_empty()));
         let name = SegmentName { log: context.target.log, number: self.open_segment, closed_at_us };
         let segment = NewObject::segment(context.target.cluster, name, lanes);
+        self.last_object = segment.name().to_owned();
         context.send(RequestPurpose::Segment, StoreTask::Put(segment));
         checkpoints.handle_segment_closed(closed_at_us);
         self.open_segment += 1;

@@ -101,6 +101,10 @@ impl MarkWatcher {
         self.sightings.values().map(|it| it.shared_at).fold(self.listed_at, MonoTime::min)
     }
 
+    pub fn have_most_written_since(&self, time: MonoTime) -> bool {
+        2 * self.sightings.values().filter(|it| it.shared_at >= time).count() > self.sightings.len()
+    }
+
     /// Whether every owner has written to this store since `round` began.
     pub fn have_all_reached(&self, round: u64) -> bool {
         self.sightings.values().all(|it| it.mark.is_some_and(|it| it.round >= round))

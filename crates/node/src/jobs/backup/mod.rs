@@ -276,7 +276,7 @@ impl BackupWriter {
             RequestPurpose::Segment => log.handle_segment_stored(context),
             RequestPurpose::Manifest(name) => checkpoints.handle_manifest_stored(name, context),
             RequestPurpose::Confirmation(name) => match checkpoints.finish(name, context) {
-                Some(_) if is_missing => surveyor.start_afresh(table),
+                Some(_) if is_missing => surveyor.start_afresh(table, now.instant),
                 Some((lane, checkpoint)) => {
                     let (data, _) = table.data_mut(lane).expect("it has a chain");
                     data.backup_mut().0.handle_checkpoint_stored(checkpoint);
@@ -297,7 +297,8 @@ impl BackupWriter {
                     surveyor.handle_probe(lacks_object, beacon, now.instant);
                 }
             }
-            RequestPurpose::Part(_) | RequestPurpose::Prune => {}
+            RequestPurpose::Predecessor if is_missing => surveyor.alert(),
+            RequestPurpose::Predecessor | RequestPurpose::Part(_) | RequestPurpose::Prune => {}
         }
     }
 

@@ -16,6 +16,8 @@ use crate::lanes::store_queue::StoreQueue;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum RequestPurpose {
     Segment,
+    /// A look for an earlier segment, which shows whether the latest went to the same store.
+    Predecessor,
     Part(CheckpointName),
     Manifest(CheckpointName),
     /// A check that a checkpoint is all there, once its manifest is stored.

@@ -9,7 +9,8 @@
 //!
 //! A bucket charges for a listing as for a write. So there a node lists the checkpoints of one of its lanes at a time,
 //! and far less often than it writes. In between it looks for one object, which shows a bucket that has been emptied,
-//! and at the `beacon`, which shows one that has been swapped, or that a rival writes to.
+//! and at the `beacon`, which shows one that has been swapped, or that a rival writes to. In any store, each segment
+//! is followed by a look for the one before it.
 //!
 //! The listing is repeated every few seconds, or in a bucket about every minute, and before each of the operator's rounds, until it shows
 //! that every owner has written there since the round began.
@@ -60,6 +61,8 @@ pub struct StoreSurveyor {
     /// Whether some slots have changed lanes, so that their older checkpoints are under other lanes' names.
     has_been_reshaped: bool,
     sharing: Sharing,
+    /// When objects were missed, until most owners have been seen to write since. An old copy has their checkpoints too.
+    missed_objects_at: Option<MonoTime>,
     marks: MarkWatcher,
     /// The latest round, and when this node learnt of it.
     latest_round: (u64, MonoTime),
@@ -74,7 +77,7 @@ pub struct StoreSurveyor {
     /// How many all its listings took.
     all_requests: u32,
     beacon: BeaconWatcher,
-    /// Whether a probe has seen something that only a survey of every lane can explain.
+    /// Whether a look at the store has shown something that only a survey of every lane can explain.
     is_alerted: bool,
     /// The lanes that have been outranked, with their incarnations. A successor has done it, unless the
     /// lease holds again.
@@ -103,6 +106,7 @@ impl StoreSurveyor {
             owners: BTreeSet::new(),
             has_been_reshaped: false,
             sharing: Sharing::Unknown,
+            missed_objects_at: None,
             surveys: 0,
             surveyed_at: now,
             requests: 0,
@@ -245,6 +249,11 @@ impl StoreSurveyor {
         self.is_alerted |= lacks_object || has_new_writer;
     }
 
+    /// Has a survey made at once, since an object is missing that may only have been pruned.
+    pub fn alert(&mut self) {
+        self.is_alerted = true;
+    }
+
     /// Acts on a survey that began in `round`, and looked for the `sought` checkpoint. Returns whether
     /// the lanes need a new moment: every lease that is asked for from now on is later than the listing.
     pub fn handle_survey(
@@ -261,7 +270,10 @@ impl StoreSurveyor {
         self.all_requests = (catalog.requests + mark_requests + 1) as u32;
         self.marks.record(marks, self.surveyed_at);
         self.missing_segment = self.missing_segment.max(*missing_segment);
-        if 2 * self.owners.intersection(&catalog.writers).count() > self.owners.len() {
+        self.missed_objects_at.take_if(|&mut at| self.marks.have_most_written_since(at));
+        let has_most_writers =
+            2 * self.owners.intersection(&catalog.writers).count() > self.owners.len();
+        if has_most_writers && self.missed_objects_at.is_none() {
             self.sharing = Sharing::Shared;
         }
         let is_any_outranked = self.compare_ranks(catalog, context);
@@ -274,7 +286,7 @@ impl StoreSurveyor {
         let lacking =
             Vec::from_iter(context.table.data_lanes().filter(lacks_something).map(|it| it.0));
         if lacking.iter().any(|&lane| !checkpoints.has_sent_manifest(lane)) {
-            self.start_afresh(context.table);
+            self.start_afresh(context.table, context.now.instant);
         } else if missing.is_some() || !lacking.is_empty() {
             // One that has been superseded may have been pruned, even before its successor is
             // confirmed. That says nothing of the others, so the round waits for another survey.
@@ -285,6 +297,7 @@ impl StoreSurveyor {
         }
         let is_new_round = round > self.round;
         self.round = self.round.max(round);
+        self.missed_objects_at.take_if(|_| is_new_round);
         is_any_outranked || is_new_round
     }
 
@@ -333,10 +346,10 @@ impl StoreSurveyor {
     }
 
     /// Starts every lane's backup again, because objects that one of them needs are gone.
-    pub fn start_afresh(&mut self, table: &mut JobTable<'_>) {
+    pub fn start_afresh(&mut self, table: &mut JobTable<'_>, now: MonoTime) {
         reach(RarePath::BackupFoundEmptied);
         tracing::warn!("objects have vanished from the backup's store: copying every lane again");
-        self.sharing = Sharing::Unknown;
+        (self.sharing, self.missed_objects_at) = (Sharing::Unknown, Some(now));
         for (_, data) in table.data_lanes_mut() {
             data.forget_backup();
             data.backup_mut().0.is_void = true;

@@ -34,6 +34,7 @@ fn a_source_that_is_reopened_after_the_move_closes_the_cluster_which_keeps_its_k
     source.call(0, "SET key theirs")?;
     let reply = ask_owner(&cluster, &["SET", "key", "both"])?;
     ensure!(reply.starts_with("-LOADING"), "the cluster said {reply}");
+    expect_refusal(&cluster, &["go-back", "--lose-unsent-writes"], &["again, with its keys"])?;
 
     cluster.run(&["import", "--cancel"])?;
     wait_for("the cluster to open", TEST_TIMEOUT, || {

@@ -1,23 +1,45 @@
 //! A restore that is to replace every key gives up none before it knows that it can finish.
 
+use std::path::Path;
 use std::time::SystemTime;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use redis::cmd;
-use testkit::ClusterPlan;
+use testkit::{ClusterPlan, TestCluster};
 
 use super::{
-    expect_all, interrupt, lose_first_lane, run_patiently, set_all, spoilt_cluster, unix_seconds,
-    while_truncated,
+    expect_all, interrupt, lose_first_lane, run_patiently, set_all, spoil, spoilt_cluster,
+    unix_seconds, while_truncated,
 };
 use crate::backup_load::{ask, client_of};
 use crate::backups::{backup_dir, expect_refusal, plan, start};
 use crate::fixture::{await_status, noise};
+use crate::program::{BINARY, stripewell};
 
 #[test]
 fn a_backup_that_does_not_fit_replaces_no_key() -> Result<()> {
+    check_backup_that_does_not_fit(Path::new(BINARY))
+}
+
+#[test]
+fn the_command_tries_a_backup_itself_for_nodes_of_0_2_0() -> Result<()> {
+    let Some(released) = crate::released::plan_of("0.2.0") else { return Ok(()) };
+    check_backup_that_does_not_fit(&released.binary)?;
+    check_damaged_backup(&released.binary)
+}
+
+/// Runs this build's `restore`, whatever the cluster's program is, and returns its error.
+fn restore(cluster: &TestCluster, words: &[&str]) -> Result<Option<String>> {
+    let mut command = stripewell(&format!("restore --at {}", cluster.address(0)));
+    let output = command.args(words).output()?;
+    let error = String::from_utf8(output.stderr)?;
+    Ok((!output.status.success()).then_some(error))
+}
+
+fn check_backup_that_does_not_fit(binary: &Path) -> Result<()> {
     let (_dir, url) = backup_dir();
-    let source = start(plan(3, (2, 1), &["--backup", &url]));
+    let source =
+        start(ClusterPlan { binary: binary.into(), ..plan(3, (2, 1), &["--backup", &url]) });
     let mut client = client_of(&source);
     for number in 0..1900 {
         let key = number.to_string();
@@ -27,48 +49,61 @@ fn a_backup_that_does_not_fit_replaces_no_key() -> Result<()> {
     drop(source);
 
     let small = start(ClusterPlan {
+        binary: binary.into(),
         node_flags: vec!["--memory".into(), "64MiB".into()],
         controller_flags: vec!["--stripes".into(), "6".into()],
         ..plan(4, (2, 1), &[])
     });
     set_all(&small, "present")?;
-    let printed =
-        expect_refusal(&small, &["restore", "--from", &url, "--replace"], "nothing was changed")?;
-    ensure!(printed.contains("the keys do not fit"), printed);
+    let error = restore(&small, &["--from", &url, "--replace"])?.context("it has succeeded")?;
+    ensure!(error.contains("nothing was changed") && error.contains("the keys do not fit"), error);
     expect_all(&small, |_| Some("present"))?;
     set_all(&small, "later")
 }
 
 #[test]
 fn a_backup_with_one_damaged_object_replaces_no_key() -> Result<()> {
+    check_damaged_backup(Path::new(BINARY))
+}
+
+fn check_damaged_backup(binary: &Path) -> Result<()> {
     let (_dir, url) = backup_dir();
-    let (cluster, until) = spoilt_cluster(&url)?;
-    let undo = ["restore", "--until", &until, "--replace"];
-    let printed =
-        while_truncated(&url, "/pages/00000-", || expect_refusal(&cluster, &undo, "is truncated"))?;
-    ensure!(printed.contains("nothing was changed"), printed);
+    let (cluster, until) = spoil(start(ClusterPlan {
+        binary: binary.into(),
+        ..plan(5, (3, 1), &["--backup", &url])
+    }))?;
+    let undo = ["--until", &until, "--replace"];
+    let error = while_truncated(&url, "/pages/00000-", || restore(&cluster, &undo))?;
+    let error = error.context("it has succeeded")?;
+    ensure!(error.contains("nothing was changed") && error.contains("is truncated"), error);
     expect_all(&cluster, |_| Some("mistake"))?;
-    cluster.run(&undo)?;
+    ensure!(restore(&cluster, &undo)?.is_none());
     expect_all(&cluster, |_| Some("good"))
+}
+
+fn tells_of_refusal(status: &status::ClusterStatus) -> bool {
+    status.warnings.iter().any(|it| it.contains("A restore was refused"))
+}
+
+/// Has a restore refused after its command has ended.
+fn refuse_unseen(cluster: &TestCluster, url: &str, until: &str) -> Result<()> {
+    let undo = ["restore", "--until", until, "--replace", "--stall-timeout", "0"];
+    while_truncated(url, "/pages/00000-", || {
+        // On a busy machine, the command may see the end of the trial at its first look.
+        testkit::wait_for("an interruption", testkit::TEST_TIMEOUT, || {
+            expect_refusal(cluster, &undo, "remains in effect")
+        })?;
+        await_status(cluster, "the warning", tells_of_refusal).map(drop)
+    })
 }
 
 #[test]
 fn status_tells_of_a_restore_that_was_refused_after_its_command_had_ended() -> Result<()> {
     let (_dir, url) = backup_dir();
     let (cluster, until) = spoilt_cluster(&url)?;
-    let tells = |status: &status::ClusterStatus| {
-        status.warnings.iter().any(|it| it.contains("A restore was refused"))
-    };
-    let undo = ["restore", "--until", &until, "--replace", "--stall-timeout", "0"];
-    while_truncated(&url, "/pages/00000-", || {
-        // On a busy machine, the command may see the end of the trial at its first look.
-        testkit::wait_for("an interruption", testkit::TEST_TIMEOUT, || {
-            expect_refusal(&cluster, &undo, "remains in effect")
-        })?;
-        await_status(&cluster, "the warning", tells)
-    })?;
+    refuse_unseen(&cluster, &url, &until)?;
     cluster.run(&["restore", "--cancel"])?;
-    await_status(&cluster, "the warning to end", |status| !tells(status))?;
+    await_status(&cluster, "the warning to end", |status| !tells_of_refusal(status))?;
     expect_all(&cluster, |_| Some("mistake"))
 }
 
@@ -86,6 +121,35 @@ fn a_refused_restore_leaves_the_record_of_a_finished_one() -> Result<()> {
 }
 
 #[test]
+fn a_finished_restore_is_not_repeated_after_a_refusal_that_nobody_has_seen() -> Result<()> {
+    let (_dir, url) = backup_dir();
+    let (cluster, until) = spoilt_cluster(&url)?;
+    let latest = ["restore", "--replace"];
+    interrupt(&cluster, &url, &latest)?;
+    set_all(&cluster, "newer")?;
+    refuse_unseen(&cluster, &url, &until)?;
+    ensure!(run_patiently(&cluster, &latest)?.contains("not repeated"));
+    expect_all(&cluster, |_| Some("newer"))
+}
+
+/// The first restore is held up by one lane, and the second would replace what the others have got since.
+#[test]
+fn a_restore_that_starts_over_is_tried_too() -> Result<()> {
+    let (_dir, url) = backup_dir();
+    let (cluster, until) = spoilt_cluster(&url)?;
+    while_truncated(&url, "/pages/00000-", || {
+        expect_refusal(&cluster, &["restore", "--replace", "--skip-trial"], "is truncated")?;
+        expect_refusal(
+            &cluster,
+            &["restore", "--replace", "--until", &until],
+            "nothing was changed",
+        )
+    })?;
+    run_patiently(&cluster, &["restore"])?;
+    expect_all(&cluster, |_| Some("mistake"))
+}
+
+#[test]
 fn the_trial_is_not_skipped_beside_an_unfinished_restore_of_lost_slots() -> Result<()> {
     let (_dir, url) = backup_dir();
     let (mut cluster, until) = spoilt_cluster(&url)?;
@@ -96,7 +160,7 @@ fn the_trial_is_not_skipped_beside_an_unfinished_restore_of_lost_slots() -> Resu
         expect_refusal(
             &cluster,
             &["restore", "--until", &until, "--replace"],
-            "cannot be tried first",
+            "nothing was changed, because the restore could not finish",
         )?;
         cluster.run(&["restore", "--cancel"])
     })?;
