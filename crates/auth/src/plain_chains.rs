@@ -21,7 +21,7 @@ const MAX_REPEATED_NAMES: usize = 1;
 #[derive(Debug)]
 pub struct PlainChains<V: ?Sized>(pub Arc<V>);
 
-fn check_plain(intermediates: &[CertificateDer<'_>]) -> Result<(), Error> {
+pub(crate) fn check_plain(intermediates: &[CertificateDer<'_>]) -> Result<(), Error> {
     let refuse = || {
         Err(Error::General(format!(
             "a chain may have {MAX_INTERMEDIATES} intermediates, and only two with the same subject"

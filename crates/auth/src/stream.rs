@@ -97,6 +97,7 @@ async fn authenticate(
         Some(tls) => {
             let stream =
                 TlsAcceptor::from(tls.server()).accept(socket).await.map_err(explain_tls_error)?;
+            tls.note_dialler(&stream)?;
             (channel_binding(stream.get_ref().1)?.into(), Box::new(stream))
         }
         None => (Vec::new(), Box::new(socket)),
@@ -188,7 +189,9 @@ pub async fn accept_client(
     credentials: &Credentials,
 ) -> io::Result<Box<dyn ClientStream>> {
     let Some(tls) = credentials.tls() else { return Ok(Box::new(socket)) };
-    Ok(Box::new(TlsAcceptor::from(tls.server_for_clients()).accept(socket).await?))
+    let stream = TlsAcceptor::from(tls.server_for_clients()).accept(socket).await?;
+    tls.note_dialler(&stream)?;
+    Ok(Box::new(stream))
 }
 
 async fn secure(

@@ -301,6 +301,9 @@ pub struct RestoreStats {
     /// How far the restore may fill this node.
     #[serde(default, with = "wire::AddedField::<3>")]
     pub room: RestoreRoom,
+    /// How many lanes `loaded_keys` is of.
+    #[serde(default, with = "wire::AddedField::<3>")]
+    pub loaded_lanes: u64,
 }
 
 /// Lengths of the lanes of one node, as a restore's bounds on them or as its needs.
@@ -327,4 +330,6 @@ pub enum LaneRestoreState {
     /// A trial has built the lane, and found it to be this long.
     #[serde(with = "wire::AddedVariant::<3>")]
     Built(u32),
+    /// The lane's restore was cancelled too late: it had been overwritten whole.
+    Replaced(#[serde(with = "wire::AddedVariant::<3>")] ()),
 }

@@ -40,9 +40,9 @@ pub struct SwitchRecord {
     /// Each shard's master as it was when it had every write of the lanes. It is empty unless `go-back` has closed
     /// the lanes for good, and has yet to open the source. The lanes may then have the only copy.
     pub unopened: Vec<MasterIdentity>,
-    /// Whether the job only keeps the lanes closed, because the clients have gone back after their move was finished.
-    /// The lanes have the only copy of the writes since then, so the end of such a job deletes no key.
-    pub is_after_finish: bool,
+    /// Whether the job only keeps the lanes closed: the clients have gone back after their move was finished, or a loss
+    /// has ended the way back. Each side may have the only copy of some keys, so none is sent, and none is deleted.
+    pub keeps_both_sides: bool,
 }
 
 /// What the operator allows, so that the source is still closed after a restart.

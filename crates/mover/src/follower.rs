@@ -41,6 +41,17 @@ const END_MARK_BYTES: usize = 40;
 const UNKNOWN_LAG: Duration = Duration::from_secs(1);
 const MAX_LAG_SAMPLES: usize = 1024;
 
+/// How a worker begins.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum FeedStart {
+    /// From the lanes' marks, if the master can go on from there.
+    Resume,
+    /// With a new copy, since the stream has a command that cannot be applied. The master must have lost nothing.
+    CopyAgain,
+    /// With a new copy, whatever the master has become.
+    ReplaceCopy,
+}
+
 /// What outlasts an attempt.
 struct Attempts {
     /// Whether the marks must not be resumed from.
@@ -53,10 +64,10 @@ struct Attempts {
 }
 
 /// Follows the shard until the node stops the worker, or the shard has something that cannot be applied.
-pub fn run(mut worker: Worker, is_copy_wanted: bool) {
+pub fn run(mut worker: Worker, start: FeedStart) {
     let mut attempts = Attempts {
-        must_copy: is_copy_wanted,
-        is_copy_wanted,
+        must_copy: start != FeedStart::Resume,
+        is_copy_wanted: start == FeedStart::ReplaceCopy,
         copy_delay: Duration::ZERO,
         caught_up_at: Instant::now().checked_sub(UNKNOWN_LAG).unwrap_or_else(Instant::now),
     };

@@ -31,7 +31,7 @@ pub use fence::{Fence, Unsaved};
 pub use guard::describe_stray_writes;
 pub use import::fence::{FenceClaim, ForeignFence};
 pub use lanes::count_keys;
-pub use login::{SourceArgs, SourceLogin};
+pub use login::{NAMED_SOURCE, SourceArgs, SourceLogin};
 pub use source::Source;
 pub use switch::Switch;
 pub use workers::ImportWorkers;

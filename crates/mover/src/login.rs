@@ -18,19 +18,23 @@ const FORMAT: u8 = 1;
 /// Every change of the cluster's settings carries the login.
 const MAX_BYTES: usize = 64 << 10;
 
+/// A group of only `--from`, for other flags to require. The parser waives a required flag, but no required group,
+/// if another is given that conflicts with it.
+pub const NAMED_SOURCE: &str = "named_source";
+
 /// Where the source's credentials are.
 #[derive(clap::Args, Clone, Debug, Default)]
 #[group(id = "source")]
 #[command(next_help_heading = "The source's security", about = None, long_about = None)]
 pub struct SourceArgs {
     /// The user to log in to the source as
-    #[arg(long, value_name = "NAME", requires = "from")]
+    #[arg(long, value_name = "NAME", requires = NAMED_SOURCE)]
     source_user: Option<String>,
     /// Holds that user's password (or set STRIPEWELL_SOURCE_PASSWORD)
-    #[arg(long, value_name = "FILE", requires = "from")]
+    #[arg(long, value_name = "FILE", requires = NAMED_SOURCE)]
     source_password_file: Option<PathBuf>,
     /// Speak TLS to the source, and trust the certificate authorities in this PEM file
-    #[arg(long, value_name = "FILE", requires = "from")]
+    #[arg(long, value_name = "FILE", requires = NAMED_SOURCE)]
     source_tls_ca: Option<PathBuf>,
     /// The certificate chain to show to the source
     #[arg(long, value_name = "FILE", requires_all = ["source_tls_key", "source_tls_ca"])]

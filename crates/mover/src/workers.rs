@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering;
 use auth::Credentials;
 use cluster::{ClusterMap, ImportJob, ImportStats, NodeId, ShardState};
 
+use crate::follower::FeedStart;
 use crate::lanes::{ClusterView, SharedView};
 use crate::watch::Watch;
 use crate::worker::{Worker, WorkerState};
@@ -77,10 +78,13 @@ impl ImportWorkers {
                 |it: &RunningWorker| it.state.update(|it| it.state == ShardState::Stopped);
             let mut running = match running {
                 Some(it) if it.retries != job.retries && has_stopped(&it) => {
-                    spawn(job, shard, direction, view, true)
+                    let keeps_copy = it.state.update(|it| it.keeps_copy);
+                    let start =
+                        if keeps_copy { FeedStart::ReplaceCopy } else { FeedStart::CopyAgain };
+                    spawn(job, shard, direction, view, start)
                 }
                 Some(it) => it,
-                None => spawn(job, shard, direction, view, false),
+                None => spawn(job, shard, direction, view, FeedStart::Resume),
             };
             running.retries = job.retries;
             self.by_shard.insert(shard, running);
@@ -103,13 +107,12 @@ impl ImportWorkers {
     }
 }
 
-/// A shard that `has_stopped` at some command would only meet it again, so it begins with a new copy.
 fn spawn(
     job: &ImportJob,
     shard: usize,
     direction: Direction,
     view: &SharedView,
-    has_stopped: bool,
+    start: FeedStart,
 ) -> RunningWorker {
     let state =
         Arc::new(WorkerState { budget_bytes: MIN_QUEUE_BYTES.into(), ..Default::default() });
@@ -119,7 +122,7 @@ fn spawn(
     let named = |name: &str| std::thread::Builder::new().name(name.to_owned());
     let thread = named("import watch").spawn(move || watch.run()).and_then(|_| {
         named("import").spawn(move || match direction {
-            Direction::In => follower::run(worker, has_stopped),
+            Direction::In => follower::run(worker, start),
             Direction::Back => sender::run(worker),
         })
     });

@@ -7,7 +7,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use cluster::{ImportPhase, ImportSource, ShardState, SwitchRecord};
 use controller::{AdminRequest, RestoreScope};
-use mover::{Fence, ForeignFence, Source, SourceArgs, SourceCheck, Switch, describe_stray_writes};
+use mover::{
+    Fence, ForeignFence, NAMED_SOURCE, Source, SourceArgs, SourceCheck, Switch,
+    describe_stray_writes,
+};
 use runtime::settings::values;
 use status::{ClusterStatus, format};
 use tokio::time::sleep;
@@ -28,13 +31,13 @@ const COMFORTABLE_FILL: f64 = 0.6;
 #[derive(clap::Args)]
 pub struct ImportArgs {
     /// The Redis or Valkey to follow, or any node of its cluster. Leave it out to go on with an import
-    #[arg(long, value_name = "HOST:PORT", value_parser = values::address)]
+    #[arg(long, value_name = "HOST:PORT", value_parser = values::address, group = NAMED_SOURCE)]
     from: Option<String>,
     /// Only check the source, and say what would not fit or cannot be held
-    #[arg(long, requires = "from")]
+    #[arg(long, requires = NAMED_SOURCE)]
     dry_run: bool,
     /// Start even if the keys fit only when they are compressed
-    #[arg(long, requires = "from")]
+    #[arg(long, requires = NAMED_SOURCE)]
     count_on_compression: bool,
     /// End an import before its cut-over, or after going back, and delete the keys that are here
     #[arg(long, conflicts_with_all = ["from", "finish"])]
@@ -116,7 +119,7 @@ async fn start(client: &mut ControllerClient, from: &str, args: &ImportArgs) -> 
         JobHandle::begin(client, ImportPhase::Checking, source, SwitchRecord::default()).await?;
     let shards = 0..handle.job.source.shards.len();
     begin_following(client, handle).await?;
-    follow(client, args, shards.collect()).await
+    follow(client, args, shards.map(|shard| (shard, false)).collect()).await
 }
 
 /// Says how large the source is, and adds what follows from the cluster's room.
@@ -222,11 +225,11 @@ async fn go_on(
 }
 
 /// Shows the progress until every shard has caught up. A shard that stops is copied anew, unless it is among
-/// those that this run has `copied` already. It may stop only later, if its worker has just been replaced.
+/// those that this run has `copied` already, each with whether its copy had been kept. It may stop only later, if its worker has just been replaced.
 async fn follow(
     client: &mut ControllerClient,
     args: &ImportArgs,
-    mut copied: BTreeSet<usize>,
+    mut copied: BTreeSet<(usize, bool)>,
 ) -> anyhow::Result<()> {
     let bar = progress::bar_with_message()?;
     let (start, mut unhindered_at, mut reported_at) =
@@ -258,7 +261,7 @@ async fn follow(
                     bail!("the import has stopped at {}: {problem}", shard.master);
                 }
                 let stopped = import.shards.iter().filter(|it| it.state == ShardState::Stopped);
-                let stopped = BTreeSet::from_iter(stopped.map(|it| it.shard));
+                let stopped = BTreeSet::from_iter(stopped.map(|it| (it.shard, it.keeps_copy)));
                 if !stopped.is_subset(&copied) {
                     copied.extend(stopped);
                     let mut handle = JobHandle::read(client).await?.context(NO_IMPORT)?;
@@ -309,7 +312,7 @@ async fn cancel(
         handle.job.switch.unopened.is_empty(),
         "`stripewell go-back` is unfinished, so this cluster may have the only copy of some writes: run it again"
     );
-    if handle.job.switch.is_after_finish {
+    if handle.job.switch.keeps_both_sides {
         handle.end(client).await?;
         print_line(format!(
             "This cluster has kept its keys, and is open again. It has no tie to {source} any more: see that no \

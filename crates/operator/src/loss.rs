@@ -173,6 +173,14 @@ impl Loss {
             ));
             flags += " --unverified-keys keep (or drop)";
         }
+        if status.import.as_ref().is_some_and(|it| it.phase.sends_back())
+            && self.restore_obstacle.is_none()
+        {
+            print_line(
+                "This would end the live move's way back, with both sides closed. Then `stripewell import --cancel` \
+                 opens this cluster, or `stripewell go-back --lose-unsent-writes --from` the source.\n",
+            );
+        }
         let restartable = status.restartable_nodes();
         if !restartable.is_empty() {
             print_line(format!(

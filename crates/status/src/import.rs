@@ -121,8 +121,8 @@ impl ImportStatus {
                  go-back` again.",
             ),
             ImportPhase::GoneBack => Some(
-                "The clients have gone back, so the keys here are out of date and refused. \
-                 `stripewell import --cancel` deletes them, unless the move had been finished, and opens the cluster.",
+                "Every key is refused, since the clients have gone back, or a loss has ended the way back. \
+                 `stripewell import --cancel` opens the cluster. After a plain `go-back`, it deletes the keys first.",
             ),
         };
         let problem = self.problem().map(|problem| match self.count(ShardState::Stopped) {

@@ -572,6 +572,35 @@ fn a_cancelled_restore_keeps_the_keys_of_the_lanes_that_it_has_not_begun_to_writ
     world.audit().unwrap();
 }
 
+/// The cancel comes at each moment of the restore, also between a lane's last step and its opening.
+#[test]
+fn a_cancelled_restore_tells_the_lanes_that_it_has_replaced_from_those_that_it_has_kept() {
+    let mut outcomes = std::collections::BTreeSet::new();
+    for delay in (0..60).map(|it| millis(it * it) / 10) {
+        let mut world = backed_up_cluster(7);
+        world.backup_checked_at = TrueTime::MAX;
+        world.set("old");
+        let until_us = world.quiet_moment_us();
+        world.set("new");
+        world.finish_backup_round().unwrap();
+        world.replace_everything(world.restore_source(Some(until_us)));
+        world.run_until(world.network.now + delay).unwrap();
+        if world.restore_job().closed.is_empty() {
+            break;
+        }
+        world.cancel_restore();
+        let (job, range) = (world.restore_job(), world.map().slots[0]);
+        let reply = match job.cancelled.contains(range.lane) {
+            _ if job.skipped.contains(&range) => "$-1",
+            true => "new",
+            false => "old",
+        };
+        world.assert_reads(reply);
+        outcomes.insert(reply);
+    }
+    assert!(outcomes.contains("old"), "{outcomes:?}");
+}
+
 /// The owner dies in the middle, so only the lane itself can tell its heir.
 #[test]
 fn a_cancelled_restore_empties_a_half_written_lane_and_names_it() {

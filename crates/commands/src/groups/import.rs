@@ -128,7 +128,11 @@ pub fn import(context: &mut RequestContext, args: RequestArgs) -> CommandResult 
         return fail("NOPERM only Stripewell's own processes may send this");
     }
     context.await_map()?;
-    let part = &Part::of(context.host.map().ok_or(NOT_FORMED)?, args)?;
+    let map = context.host.map().ok_or(NOT_FORMED)?;
+    let part = &Part::of(map, args)?;
+    // A sender with an old map must not take an emptied lane to the source.
+    let keeps_both_sides =
+        map.settings.import.as_ref().is_some_and(|it| it.switch.keeps_both_sides);
     context.host.note(RequestNote::Import);
     // Each answer must cover the writes that have run, even those that are not saved yet.
     context.host.forbid_look_back();
@@ -142,7 +146,7 @@ pub fn import(context: &mut RequestContext, args: RequestArgs) -> CommandResult 
         (b"apply", count @ 4..) if count % 2 == 0 && phase.holds_expiry() => {
             context.transact(slot, |txn| apply(txn, part, words))
         }
-        _ if phase == ImportPhase::Checking => fail(WRONG_PHASE),
+        _ if phase == ImportPhase::Checking || keeps_both_sides => fail(WRONG_PHASE),
         (b"keys", 1) => context.transact(slot, |txn| list_keys(txn, part, &words[0])),
         (b"read", count @ 2..) if count % 2 == 0 => context.transact(slot, |txn| read(txn, words)),
         (b"hold", 3) => read_under_lock(context, part, &words[0], number(&words[1])?, &words[2]),

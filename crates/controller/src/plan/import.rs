@@ -1,9 +1,12 @@
 //! The steps of a live import in the map. The operator's command decides each, and the controller only
 //! checks that it follows from the job that the command saw. It also records what nodes learn of the source.
 
-use cluster::{ClusterMap, ImportJob, ImportPhase, RestoreJob, ShardRecord};
+use cluster::{
+    ClusterMap, IMPORT_RECORDS_VERSION, ImportJob, ImportPhase, RestoreJob, ShardRecord,
+};
 
 use super::{MapBuilder, Objection, PlanInput, begin_flush};
+use crate::LossList;
 
 const OVERTAKEN: &str = "another command has changed the import meanwhile: see `stripewell status`";
 
@@ -14,7 +17,7 @@ pub(crate) fn set_import(builder: &mut MapBuilder, job: &ImportJob) -> Result<()
         return refuse("the source's shards must have each slot once");
     }
     let first_phase =
-        if job.switch.is_after_finish { ImportPhase::GoneBack } else { ImportPhase::Checking };
+        if job.switch.keeps_both_sides { ImportPhase::GoneBack } else { ImportPhase::Checking };
     let began = match &settings.import {
         None if job.revision != 0 || job.phase != first_phase => {
             return refuse(OVERTAKEN);
@@ -79,7 +82,7 @@ pub(crate) fn end_import(
     let Some(job) = job else { return refuse(OVERTAKEN) };
     match job.phase {
         ImportPhase::Checking | ImportPhase::WayBack => Ok(()),
-        _ if job.switch.is_after_finish => Ok(()),
+        _ if job.switch.keeps_both_sides => Ok(()),
         phase if (phase == ImportPhase::GoingBack) || !job.switch.unopened.is_empty() => {
             refuse("`stripewell go-back` is unfinished: run it again")
         }
@@ -90,7 +93,8 @@ pub(crate) fn end_import(
 /// Objects to a restore or a flush during an import. Either would undo what the import has written, or on the
 /// way back be copied to the source.
 pub(crate) fn check_no_import(map: &ClusterMap) -> Result<(), Objection> {
-    match map.import_phase() {
+    let job = map.settings.import.as_ref().filter(|job| !job.switch.keeps_both_sides);
+    match job.map(|job| job.phase) {
         None => Ok(()),
         Some(phase) if phase.sends_back() => refuse(
             "the same keys would be deleted or replaced in the cluster that this one has moved in \
@@ -101,16 +105,52 @@ pub(crate) fn check_no_import(map: &ClusterMap) -> Result<(), Objection> {
     }
 }
 
-/// Objects to giving lanes up while the source follows this cluster, since it may have the only copy of their
-/// keys. An import that is still following copies such lanes again by itself.
-pub(crate) fn check_no_way_back(map: &ClusterMap) -> Result<(), Objection> {
-    match map.import_phase() {
-        Some(phase) if phase.sends_back() => check_no_import(map),
-        Some(ImportPhase::CuttingOver) => {
-            refuse("`stripewell cut-over` is unfinished: run it again")
+/// Cuts the source off from lanes that are about to be given up, since it may have the only copy of their keys.
+///
+/// While the map can be changed, that is left to the operator, who can still send the other lanes' writes back.
+/// An import that is following copies such lanes again by itself.
+pub(crate) fn detach_source(
+    builder: &mut MapBuilder,
+    input: &PlanInput<'_>,
+    list: &LossList,
+) -> Result<(), Objection> {
+    let map = &mut builder.map;
+    let Some(job) = &mut map.settings.import else { return Ok(()) };
+    let changes_keys =
+        [&list.slots, &list.readable_slots, &list.unverified_slots].iter().any(|it| !it.is_empty());
+    match job.phase {
+        ImportPhase::CuttingOver if !input.lacks_quorum => {
+            return refuse("`stripewell cut-over` is unfinished: run it again");
         }
-        _ => Ok(()),
+        ImportPhase::CuttingOver => job.phase = ImportPhase::Following,
+        phase if phase.sends_back() && !input.lacks_quorum => return check_no_import(map),
+        phase if phase.sends_back() && map.settings.cluster_version < IMPORT_RECORDS_VERSION => {
+            return refuse(
+                "the source of the live move would lose the same keys. Stop every node and controller, and then open \
+                 the source with `stripewell go-back --lose-unsent-writes --from`, or restore into a new cluster",
+            );
+        }
+        phase if phase.sends_back() || (changes_keys && !job.switch.unopened.is_empty()) => {
+            job.phase = ImportPhase::GoneBack;
+            job.switch.unopened.clear();
+            job.switch.keeps_both_sides = true;
+        }
+        _ => return Ok(()),
     }
+    job.revision += 1;
+    Ok(())
+}
+
+/// The same for lanes that are to be restored, which no import may be following.
+pub(crate) fn detach_source_for_restore(
+    builder: &mut MapBuilder,
+    input: &PlanInput<'_>,
+    list: &LossList,
+) -> Result<(), Objection> {
+    detach_source(builder, input, list)?;
+    check_no_import(&builder.map).or_else(|_| {
+        refuse("an import is under way, whose source has the keys: run `stripewell accept-loss` instead")
+    })
 }
 
 fn is_unfinished(job: &RestoreJob) -> bool {

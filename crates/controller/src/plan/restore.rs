@@ -1,5 +1,6 @@
 //! The steps of a restore or a flush in the map: lanes are closed, checked for keys, and opened one by one.
 
+use cluster::LaneRestoreState::{Loaded, Replaced};
 use cluster::{
     ClusterMap, LaneId, LaneRestoreState, LaneSet, MapVersion, MemberState, MonoTime, RestoreJob,
     RestorePhase, RestoreSource, SlotRange,
@@ -83,6 +84,11 @@ pub(crate) fn obstacle_to_restoring_lost(
     list: &LossList,
 ) -> Option<String> {
     let list = LossList { unverified_keys: Some(UnverifiedKeys::Keep), ..list.clone() };
+    if let Err(Objection::Refused(reason)) =
+        super::detach_source_for_restore(&mut builder, input, &list)
+    {
+        return Some(reason);
+    }
     // An objection to the loss itself depends on the operator's word, and on the moment at which it is given.
     let slots = super::accept_loss(&mut builder, input, &list, MonoTime(0)).ok()?;
     match check_writable(&builder.map, &slots.iter().map(|range| range.lane).collect()) {
@@ -253,10 +259,13 @@ pub(crate) fn advance_restore(builder: &mut MapBuilder, input: &PlanInput) {
             }
         },
         RestorePhase::Loading | RestorePhase::Flushing
-            if states().any(|it| it == Some(LaneRestoreState::Loaded)) =>
+            if states().any(|it| matches!(it, Some(Loaded | Replaced(())))) =>
         {
-            let loaded = reports.iter().filter(|it| it.1 == Some(LaneRestoreState::Loaded));
-            let loaded: LaneSet = loaded.map(|&(lane, _)| lane).collect();
+            let lanes_in = |state| {
+                LaneSet::from_iter(reports.iter().filter(|it| it.1 == Some(state)).map(|it| it.0))
+            };
+            let loaded = lanes_in(Loaded).union(&lanes_in(Replaced(())));
+            job.cancelled = job.cancelled.difference(&lanes_in(Replaced(())));
             for (lane, stats) in loaded.iter().filter_map(|lane| Some((lane, stats_on(lane)?))) {
                 job.skipped.extend(stats.skipped_slots.iter().filter(|it| it.lane == lane));
             }

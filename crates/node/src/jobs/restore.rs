@@ -59,6 +59,9 @@ pub struct RestoreScheduler {
     skips_damage: bool,
     loaded_bytes: u64,
     loaded_keys: u64,
+    loaded_lanes: u64,
+    /// Whether every controller can read [`LaneRestoreState::Replaced`].
+    may_report_replaced: bool,
     skipped: Vec<String>,
     repaired_keys: Vec<Vec<u8>>,
     /// Whether the last turn wrote a step, so that the next may write one too.
@@ -124,7 +127,10 @@ impl RestoreScheduler {
                         }
                     });
                 }
-                None => data.progress_mut().restore = None,
+                None => {
+                    let progress = data.progress_mut();
+                    (progress.restore, progress.is_replaced) = (None, false);
+                }
             }
             data.set_closed(data.progress().restore.is_some());
         }
@@ -132,11 +138,11 @@ impl RestoreScheduler {
             // A job stays in the map after it has opened its last lane. A new loader has no caches.
             Some(it) if job.closed.is_empty() => Self { source: source_of(job, map, table), ..it },
             Some(it) => it,
-            None => Self::new(job, source_of(job, map, table)),
+            None => Self::new(job, map, source_of(job, map, table)),
         });
     }
 
-    fn new(job: &RestoreJob, source: Option<LaneSource>) -> Self {
+    fn new(job: &RestoreJob, map: &ClusterMap, source: Option<LaneSource>) -> Self {
         Self {
             job: job.id,
             phase: job.phase,
@@ -144,6 +150,8 @@ impl RestoreScheduler {
             skips_damage: job.source.as_ref().is_some_and(|it| it.skips_damage),
             loaded_bytes: 0,
             loaded_keys: 0,
+            loaded_lanes: 0,
+            may_report_replaced: map.settings.cluster_version >= RestorePhase::TRIAL_VERSION,
             skipped: Vec::new(),
             repaired_keys: Vec::new(),
             is_writing: true,
@@ -287,6 +295,7 @@ impl RestoreScheduler {
             }
             reach(RarePath::LaneRestored);
             self.loaded_keys += write.lane.keys;
+            self.loaded_lanes += 1;
             self.skipped.extend(write.lane.skipped.iter().map(ToString::to_string));
             self.skipped.truncate(MAX_REPORTED_ERRORS);
             for key in write.lane.repaired_keys {
@@ -312,6 +321,9 @@ impl RestoreScheduler {
                 self.loaded_bytes += bytes as u64;
                 self.is_writing = true;
                 write.refused_since = None;
+                let lengths = [write.written_bytes, lane.data().owner().length() as usize];
+                lane.data_mut().progress_mut().is_replaced =
+                    self.source.is_some() && lengths == [write.lane.bytes.len(); 2];
             }
             Err(TxnError::Pending) => {}
             Err(TxnError::Full)
@@ -346,6 +358,13 @@ impl RestoreScheduler {
         // A page that is absent has been requested, and a later turn will find it.
         let Ok(head) = read_head(lane) else { return RestoreStep::Inspecting };
         match OverwriteStage::of(&head) {
+            OverwriteStage::Intact
+                if lane.data().progress().is_replaced
+                    && !head.is_empty()
+                    && self.may_report_replaced =>
+            {
+                self.report(LaneRestoreState::Replaced(()), Vec::new())
+            }
             // A lane that was given up for this restore has no bytes, and the operator must not think that it has keys.
             OverwriteStage::Intact => {
                 let empty = head.is_empty().then(|| lane.data().superblock().slots().into());
@@ -354,6 +373,7 @@ impl RestoreScheduler {
             // An absent holder may have the first step, which takes effect if that holder returns. Once
             // the notice's withdrawal is saved, that cannot happen, and a later turn finds the lane intact.
             OverwriteStage::Announced => {
+                lane.data_mut().progress_mut().is_replaced = false;
                 if lane.data().is_writable() {
                     let _ = write_head(&OverwriteStage::without_notice(&head), lane);
                 }
@@ -400,6 +420,7 @@ impl RestoreScheduler {
             loaded_bytes,
             store_reads,
             loaded_keys,
+            loaded_lanes: self.loaded_lanes,
             errors,
             skipped: self.skipped.clone(),
             room: table

@@ -23,6 +23,8 @@ pub struct JobProgress {
     pub usage: KeyspaceUsage,
     /// Set while a restore keeps the lane closed.
     pub restore: Option<RestoreStep>,
+    /// Whether this owner has written a restore's last step since the lane was last open.
+    pub is_replaced: bool,
 }
 
 impl JobProgress {

@@ -6,7 +6,7 @@ use std::time::Instant;
 use anyhow::{Context, anyhow, bail, ensure};
 use cluster::ImportPhase::{Checking, CuttingOver, Following, GoingBack, GoneBack, WayBack};
 use cluster::{MasterIdentity, ShardProgress};
-use mover::{SourceArgs, Switch, describe_stray_writes};
+use mover::{NAMED_SOURCE, SourceArgs, Switch, describe_stray_writes};
 use runtime::settings::values;
 use status::format;
 
@@ -33,14 +33,14 @@ pub struct GoBackArgs {
     #[arg(long, conflicts_with = "lose_unsent_writes")]
     resend: bool,
     /// Go back at once, and lose the writes that the source has not been sent
-    #[arg(long, conflicts_with = "compare")]
+    #[arg(long, conflicts_with = "compare", group = "consent_to_loss")]
     lose_unsent_writes: bool,
     /// Let clients into this source again, as it is. This is for when the Stripewell cluster is gone, or has finished
     /// its move. A cluster that still runs is closed first
-    #[arg(long, value_name = "HOST:PORT", value_parser = values::address, requires = "lose_unsent_writes")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = values::address, requires = "consent_to_loss", group = NAMED_SOURCE)]
     from: Option<String>,
     /// With --from, take it that no node serves any more, though some of their addresses cannot show that
-    #[arg(long, requires = "from")]
+    #[arg(long, requires = NAMED_SOURCE)]
     pub(super) cluster_is_gone: bool,
     #[command(flatten)]
     pub(super) without: WithoutArgs,
@@ -63,8 +63,8 @@ pub async fn go_back(args: GoBackArgs) -> anyhow::Result<ExitCode> {
                 "the clients have not left {source}. To end the import, run `stripewell import --cancel`"
             )
         }
-        _ if handle.job.switch.is_after_finish => bail!(
-            "the move had finished, so no write is sent back. `stripewell go-back --lose-unsent-writes --from \
+        _ if handle.job.switch.keeps_both_sides => bail!(
+            "the way back has ended, so no write is sent back. `stripewell go-back --lose-unsent-writes --from \
              {source}` opens the source, and `stripewell import --cancel` opens this cluster again, with its keys"
         ),
         _ if args.lose_unsent_writes => (give_writes_up(client, &mut handle, &args).await?, None),

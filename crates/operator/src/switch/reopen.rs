@@ -36,7 +36,7 @@ pub async fn reopen_source(from: &str, args: &GoBackArgs) -> anyhow::Result<()> 
     check_cluster_is_gone(&mut fence, map.as_deref(), args).await.context("nothing was changed")?;
     let closes_cluster = match &map {
         Some(map) => {
-            map.settings.import.as_ref().is_none_or(|job| job.switch.is_after_finish)
+            map.settings.import.as_ref().is_none_or(|job| job.switch.keeps_both_sides)
                 && fence.may_be_closed_by(map)?
         }
         None => false,
@@ -70,11 +70,11 @@ async fn close_cluster(
     let client = &mut args.target.controller_client().await?;
     fence.check_no_dissent().context(UNCHANGED)?;
     check_cluster_version(&*read_map(client).await?).context(UNCHANGED)?;
-    let handle = match JobHandle::read(client).await?.filter(|it| it.job.switch.is_after_finish) {
+    let handle = match JobHandle::read(client).await?.filter(|it| it.job.switch.keeps_both_sides) {
         Some(handle) => handle,
         None => {
             let source = ImportSource { sealed_login: login.seal(client.credentials())?, ..source };
-            let record = SwitchRecord { is_after_finish: true, ..SwitchRecord::default() };
+            let record = SwitchRecord { keeps_both_sides: true, ..SwitchRecord::default() };
             JobHandle::begin(client, ImportPhase::GoneBack, source, record).await?
         }
     };

@@ -1,6 +1,7 @@
 //! Restores into real clusters: after a mistake or a loss, through faults, and from damaged backups.
 
 mod flushes;
+mod losses;
 mod trials;
 
 use std::collections::{BTreeMap, BTreeSet};

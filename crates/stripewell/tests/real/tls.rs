@@ -214,6 +214,24 @@ fn a_renewed_certificate_that_others_would_refuse_leaves_the_old_one_in_force() 
 }
 
 #[test]
+fn a_controller_keeps_its_certificate_if_the_new_one_lacks_its_name_or_repeats_its_chain()
+-> Result<()> {
+    let own = TestCertificates::naming("127.0.0.1")?;
+    let (cluster, key) = (own.cluster()?, KeyPair::from_pem(&own.read("key")?)?);
+    let misnamed =
+        CertificateParams::new(["elsewhere.example".into()])?.signed_by(&key, &own.authority)?;
+    let repeating = own.read("cert")? + &own.read("ca")?.repeat(4);
+    for (chain, complaint) in
+        [(misnamed.pem(), "must name 127.0.0.1"), (repeating, "chain that others refuse")]
+    {
+        std::fs::write(own.path("cert"), chain)?;
+        wait_to_print(cluster.supervised(ProcessId::Controller(0)).process(), complaint)?;
+        cluster.run(&["accept-loss"])?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_node_does_not_start_with_a_certificate_that_lacks_the_address_for_its_peers() -> Result<()> {
     let certificates = TestCertificates::naming("localhost")?;
     let node = "node --listen 0 --advertise localhost:7000 --controller 127.0.0.1:1";

@@ -307,7 +307,7 @@ impl BackupWriter {
         self.requests.size_bytes(|_| true) + self.checkpoints.buffer_bytes()
     }
 
-    /// Whether a lane has been copied, or has caught up, since the last call. Until the controllers hear of
+    /// Whether a lane has been copied, has caught up, or has been missed in the store since the last call. Until the controllers hear of
     /// that, they go by an older report, whose lag grows.
     pub fn take_news(&self, table: &mut JobTable<'_>, now: MonoTime) -> bool {
         let (is_shared, mut has_news) = (self.surveyor.is_shared(), false);
@@ -316,7 +316,8 @@ impl BackupWriter {
         for (id, data) in table.data_lanes_mut() {
             let is_current = is_shared
                 && data.backup().stats(id, now).is_some_and(|it| it.lag_ms <= calm_lag_ms);
-            has_news |= is_current && !data.backup().was_current;
+            has_news |=
+                (is_current || data.backup().is_void) && (is_current != data.backup().was_current);
             data.backup_mut().0.was_current = is_current;
         }
         has_news

@@ -3,6 +3,7 @@
 mod every_step;
 mod fence;
 mod interference;
+mod losses;
 mod no_harm;
 mod refusals;
 mod relay;

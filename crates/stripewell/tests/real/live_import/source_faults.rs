@@ -24,7 +24,7 @@ pub fn make_replica(source: &SourceServers, server: usize, master: usize) -> Res
 }
 
 /// Runs a switch until a relay holds its request. On a busy machine it may give up first, to keep its pause short.
-fn run_until_held(
+pub fn run_until_held(
     cluster: &TestCluster,
     command: &str,
     held: &Receiver<HeldRequest>,
