@@ -25,3 +25,5 @@ The path has gained the one exit of requests, the containment of panics, and che
 The runs differ by 13% and 15%, so this rules out only a large cost. `bench` names no library, so it does not pay for the guard against repeats. The gateway, memory, and latency in a rebuild were not measured again.
 
 **After the next fixes**, those four counts are 7,389, 5,286, 7,894 and 22,637. That is 5% over 0.2.0 for a lone read, and 2% for a pipelined write. Nearly all of the new cost is paid once in each turn.
+
+A later comparison, at ddbdad28, gave 240, 250, 232, 264 and 242 thousand requests a second, against 222, 227, 273, 261 and 252 for 0.2.0, in alternating runs. The ranges overlap.

@@ -32,6 +32,10 @@ impl Controller {
         self.turnout != Turnout::NoQuorum
     }
 
+    pub(crate) fn hears_majority(&self) -> bool {
+        self.turnout == Turnout::Majority
+    }
+
     /// See [`NodeSessions::electorate`](crate::sessions::NodeSessions::electorate).
     pub(crate) fn electorate<'a>(
         &'a self,

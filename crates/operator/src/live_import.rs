@@ -67,7 +67,9 @@ pub struct ImportArgs {
 pub async fn run(args: ImportArgs) -> anyhow::Result<ExitCode> {
     let client = &mut args.target.controller_client().await?;
     match (JobHandle::read(client).await?, &args.from) {
-        (Some(handle), _) if args.cancel => cancel(client, handle, &args).await?,
+        (Some(handle), _) if args.cancel || (args.finish && handle.job.switch.keeps_both_sides) => {
+            cancel(client, handle, &args).await?
+        }
         (Some(handle), _) if args.finish => finish(client, handle, &args.without).await?,
         (Some(handle), _) if args.differences => {
             list_differences(client, handle, &args.without).await?

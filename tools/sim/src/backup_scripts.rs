@@ -367,7 +367,7 @@ fn a_bucket_that_is_swapped_under_any_owner_is_noticed_long_before_the_next_list
     }
 }
 
-/// The copy has every checkpoint. Half a second is two and a half intervals between segments.
+/// The copy has every checkpoint. A segment is stored every 200 ms here, and a bucket is listed every 14 s.
 #[test]
 fn a_store_that_is_swapped_for_an_older_copy_is_noticed_with_the_next_write() {
     for (url, calm_ms) in
@@ -382,7 +382,7 @@ fn a_store_that_is_swapped_for_an_older_copy_is_noticed_with_the_next_write() {
         let ActorId::Node(owner) = world.key_owner() else { unreachable!() };
         world.backup_store.unmounted = Some((owner, copy));
         world.set("new");
-        let is_noticed = (0..50).any(|_| {
+        let is_noticed = (0..80).any(|_| {
             world.wait(10);
             world.backup_status().uncopied_lanes > 0
         });

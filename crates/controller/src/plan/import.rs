@@ -107,7 +107,7 @@ pub(crate) fn check_no_import(map: &ClusterMap) -> Result<(), Objection> {
 
 /// Cuts the source off from lanes that are about to be given up, since it may have the only copy of their keys.
 ///
-/// While the map can be changed, that is left to the operator, who can still send the other lanes' writes back.
+/// While a majority votes, that is left to the operator, who can still send the other lanes' writes back.
 /// An import that is following copies such lanes again by itself.
 pub(crate) fn detach_source(
     builder: &mut MapBuilder,
@@ -119,11 +119,11 @@ pub(crate) fn detach_source(
     let changes_keys =
         [&list.slots, &list.readable_slots, &list.unverified_slots].iter().any(|it| !it.is_empty());
     match job.phase {
-        ImportPhase::CuttingOver if !input.lacks_quorum => {
+        ImportPhase::CuttingOver if !input.lacks_majority => {
             return refuse("`stripewell cut-over` is unfinished: run it again");
         }
         ImportPhase::CuttingOver => job.phase = ImportPhase::Following,
-        phase if phase.sends_back() && !input.lacks_quorum => return check_no_import(map),
+        phase if phase.sends_back() && !input.lacks_majority => return check_no_import(map),
         phase if phase.sends_back() && map.settings.cluster_version < IMPORT_RECORDS_VERSION => {
             return refuse(
                 "the source of the live move would lose the same keys. Stop every node and controller, and then open \

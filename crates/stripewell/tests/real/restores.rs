@@ -157,7 +157,14 @@ fn a_restore_that_is_run_again_never_moves_on_past_the_mistake() {
             status.restore.as_ref().is_some_and(|job| job.closed_slots.is_empty())
         })?;
         expect_refusal(&cluster, &again, "has finished meanwhile")?;
-        ensure!(ask::<String>(&mut client, "key", cmd("GET").arg("key"))? == "right");
+        ensure!(
+            ask::<String>(&mut client, "key", cmd("GETSET").arg("key").arg("later"))? == "right"
+        );
+        let advice = expect_refusal(&cluster, &again, "has finished meanwhile")?;
+        let advised = advice.split('`').nth(1).context("no command is advised")?;
+        let advised = Vec::from_iter(advised.split(' ').skip(1));
+        ensure!(run_patiently(&cluster, &advised)?.contains("not repeated"));
+        ensure!(ask::<String>(&mut client, "key", cmd("GET").arg("key"))? == "later");
         cluster.run(&again).map(drop)
     };
     scene().unwrap();
