@@ -120,7 +120,8 @@ impl LaneBackup {
     /// Stops logging, and no longer counts on anything that has been stored.
     pub fn forget(&mut self, owner: &mut Owner) {
         self.end_chain(owner);
-        *self = Self { generation: self.generation, ..Self::default() };
+        *self =
+            Self { generation: self.generation, was_current: self.was_current, ..Self::default() };
     }
 
     /// The generation of the next checkpoint of an owner of this `incarnation`.
