@@ -549,6 +549,7 @@ What was decided.
 - [1325 Names of keys leaked to users who may not list them](1325-names-of-keys-leaked-to-users-who-may-not-list-them.md). Events follow the rules on keys, and a forbidden scan cannot be got round.
 - [1345 A client could send the gateway's own ping](1345-a-client-could-send-the-gateways-own-ping.md). The ping that needs no right now names its link's random number.
 - [1346 Beside old nodes, a gateway took no answer for yes](1346-beside-old-nodes-a-gateway-took-no-answer-for-yes.md). If a node of 0.2.0 does not know a question about rights, the gateway tries the thing itself.
+- [1811 Two more bad certificates were taken up](1811-two-more-bad-certificates-were-taken-up.md). A reload accepted a chain that repeats its bundle, and at a controller, a certificate without the controller's name.
 
 ## Backups, and moving in
 
@@ -649,6 +650,12 @@ What was decided.
 - [1276 Opening a source after the move has ended](1276-opening-a-source-after-the-move-has-ended.md). After `--finish`, `go-back --from` opens the source while Stripewell serves, and we have kept that.
 - [1277 A copy to another database took a detour](1277-a-copy-to-another-database-took-a-detour.md). An import skipped `COPY … DB 1` in silence, so the worker now stops at it.
 - [1451 A restore waited for hosts that were there](1451-a-restore-waited-for-hosts-that-were-there.md). `restore --lost` was refused for good if a lost lane had a stand-in, even after the missing hosts had come back empty.
+- [1804 A loss beside an unfinished restore was tied to its moment](1804-a-loss-beside-an-unfinished-restore-was-tied-to-its-moment.md). After a power cut beside an unfinished `restore --until`, the only way on discarded the writes that the backup had since.
+- [1805 A cancel did not name all that had been replaced](1805-a-cancel-did-not-name-all-that-had-been-replaced.md). `restore --cancel` said that slots still had their keys which the restore had just overwritten, or that nothing was changed when all were.
+- [1806 A restore was reported before the backup had it](1806-a-restore-was-reported-before-the-backup-had-it.md). A power cut 2.5 s after "Restored" brought the undone mistake back in a quarter of the slots, and lost their later writes.
+- [1807 Two more ways to forget a finished restore](1807-two-more-ways-to-forget-a-finished-restore.md). A finished restore was repeated over later writes, if a refused command had come in between.
+- [1808 The command tries a restore that the nodes cannot](1808-the-command-tries-a-restore-that-the-nodes-cannot.md). `restore --replace` made no trial at cluster version 2, or when it started over, so it could give keys up for a backup that was damaged or too large.
+- [1810 Each segment looks for the one before it](1810-each-segment-looks-for-the-one-before-it.md). `status` called a backup current for up to 35 s after its store was swapped for an older copy, and again once the node had filled that copy.
 
 ## Stored formats and upgrades
 
@@ -664,6 +671,7 @@ What was decided.
 - [1269 The way back asks for the layout of streams](1269-the-way-back-asks-for-the-layout-of-streams.md). A stream with a value of 16,378 bytes crashed a Redis 8 source on the way back, so the sender now has the master show its own layout.
 - [1408 The last map of the first release had no vote](1408-the-last-map-of-the-first-release.md). A map of 0.1.0 gets no successor while more than m whole places of some stripe are missing.
 - [1553 The payload of a queue suits Redis 7.0](1553-dump-of-a-queue-suits-redis-7-0.md). `DUMP` writes a stream in the format of Redis 7.0 at the newest, which reverses [1215](1215-the-version-of-a-streams-payload.md).
+- [1809 Every lane of an earlier release is audited](1809-every-lane-of-an-earlier-release-is-audited.md). A damaged packed set escaped the check if 0.2.0 had renamed it while it was its lane's only key.
 
 ## Operating
 
@@ -726,6 +734,10 @@ What was decided.
 - [1418 A drain took the room for rebuilds](1418-a-drain-took-the-room-for-rebuilds.md). A drain is refused if the lanes would then take over 95% of the room of all but two of the other hosts. *Open.*
 - [1450 No lanes are given up unlisted](1450-no-lanes-are-given-up-unlisted.md). If its controller knows of no list, `accept-loss --yes` or `restore --lost` now shows one and changes nothing.
 - [1455 Silence in a standstill is only a doubt](1455-silence-in-a-standstill-is-only-a-doubt.md). A controller with no quorum now lists a silent owner's slots as doubtful, and not as refused, if enough holders for a lease are silent with it. *Open.*
+- [1800 A dry run of import cancel was a real one](1800-a-dry-run-of-import-cancel-was-a-real-one.md). `import --cancel --dry-run` deleted every key, since the parser waives a required flag when another conflicts with it.
+- [1801 A power cut on the way back left no way out](1801-a-power-cut-on-the-way-back-left-no-way-out.md). With half of the votes lost after a cut-over, every command refused and named another that refused too.
+- [1802 Lanes that were given up were sent to the source](1802-lanes-that-were-given-up-were-sent-to-the-source.md). After an interrupted `go-back` and `accept-loss`, the advised `go-back --resend` deleted every key of the source.
+- [1803 A stopped import took any rerun for consent](1803-a-stopped-import-took-any-rerun-for-consent.md). If an import had stopped at a command, a plain `import` replaced its copy by a master that had restarted empty.
 
 ## Testing and measuring
 
