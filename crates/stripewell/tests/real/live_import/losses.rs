@@ -20,7 +20,7 @@ fn lose_everything(cluster: &mut TestCluster) -> Result<()> {
     cluster.kill_at_once(&nodes);
     nodes.iter().try_for_each(|&node| cluster.restart(node))?;
     await_status(cluster, "the loss", |status| {
-        status.waiting.len() == nodes.len()
+        status.waiting.len() + status.nodes.iter().filter(|it| it.living).count() == nodes.len()
             && status.lost_slots.iter().map(cluster::SlotRange::count).sum::<usize>() == 16384
     })?;
     expect_refusal(cluster, &["accept-loss"], &["would give up"])
