@@ -153,8 +153,10 @@ fn a_flush_breaks_a_watch_that_a_client_has_left_at_a_gateway() -> Result<()> {
     Ok(())
 }
 
-/// The ways in which a client can vanish.
-const DEATHS: [fn(RawClient) -> Result<Option<RawClient>>; 3] = [
+/// A way in which a client can vanish. It returns the connection if that must stay open.
+type Death = fn(RawClient) -> Result<Option<RawClient>>;
+
+const DEATHS: [Death; 3] = [
     |client| lose_all_input(&client.stream).map(|()| Some(client)),
     |_| Ok(None),
     |client| reset(client).map(|()| None),
