@@ -10,15 +10,16 @@
 //! one to a line. If members have state directories, the k is followed by `state-dirs`. Release 0.1.0 wrote the
 //! same without the format and the version.
 
-use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::fs;
+use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use cluster::{ClusterId, MapVersion};
 use controller::{Controller, FormerMembers, MembersRecord};
+use runtime::durable_file;
 use runtime::local_nodes::loopback_address;
 use runtime::user_state;
 use tokio::sync::watch;
@@ -177,14 +178,8 @@ fn save(path: &Path, members: &FormerMembers) -> io::Result<()> {
     let suffix = if *keeps_lanes { KEEPS_LANES } else { "" };
     let version = version.map_or(String::new(), |it| format!("{VERSION_PREFIX}{}\n", it.0));
     let addresses = String::from_iter(addresses.iter().flat_map(|it| [it, "\n"]));
-    let draft = path.with_added_extension("draft");
-    _ = fs::remove_file(&draft);
-    let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
-    file.write_all(
-        format!("{FORMAT_PREFIX}{FORMAT}\n{cluster}\n{k}{suffix}\n{version}{addresses}").as_bytes(),
-    )?;
-    file.sync_all()?;
-    fs::rename(draft, path)
+    let text = format!("{FORMAT_PREFIX}{FORMAT}\n{cluster}\n{k}{suffix}\n{version}{addresses}");
+    durable_file::replace(path, &path.with_added_extension("draft"), text.as_bytes())
 }
 
 #[cfg(test)]

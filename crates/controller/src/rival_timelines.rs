@@ -10,6 +10,7 @@
 use cluster::{
     ClockReading, ClusterId, ClusterMap, MapVersion, NodeId, NodeProfile, ToNode, Voters,
 };
+use status::ClusterStatus;
 
 use crate::formation::MEMBERS_FILE;
 use crate::voting::Turnout;
@@ -86,11 +87,21 @@ impl Controller {
             format!(
                 "the map has had version {version}, which neither the store nor the nodes that are heard \
                  know of, so their keys may be out of date. Start the nodes that ran last. Only to go back \
-                 to the older keys, stop the controllers and remove each one's {MEMBERS_FILE}, or with --etcd is \
-                 in ~/.local/state/stripewell. Also stop the nodes, and remove any file {cluster}.loss from \
-                 that folder on their hosts"
+                 to the older keys, stop the controllers and the nodes. Then remove each controller's \
+                 {MEMBERS_FILE}, and each node's file {cluster}.loss. That is in the folder \
+                 $XDG_STATE_HOME/stripewell or ~/.local/state/stripewell, as are the members files with --etcd"
             )
         })
+    }
+
+    /// Replaces the advice to bring nodes back, which are running on their old directories and only kept from joining.
+    pub(crate) fn advise_on_lost_version(&self, status: &mut ClusterStatus) {
+        if self.describe_lost_version().is_some() && !status.waiting.is_empty() {
+            status.summary =
+                "The nodes that wait to join are kept out, and serve no keys, because the cluster \
+                has since gone on without their state directories. Start the nodes that ran last."
+                    .to_owned();
+        }
     }
 
     /// Whether a node has `shown` the map of a later timeline than the store's, on which most voters run, while no

@@ -1,6 +1,7 @@
 //! The log of which keys have changed, in a lane that is being copied.
 
 use crate::memory::{KeyChange, TxnMemory};
+use crate::trim_copy::TrimmedRange;
 
 /// The changes of a lane's transactions, in order.
 #[derive(Clone, Debug, Default)]
@@ -47,6 +48,13 @@ impl MemberChange {
     pub fn begin(memory: &mut dyn TxnMemory, key: &[u8], names: Vec<Vec<u8>>) -> Option<Self> {
         let log_length = memory.change_log()?.len();
         Some(Self { log_length, key: key.to_vec(), names })
+    }
+
+    /// The entry for members that follows has the copy look whether the key is still large.
+    pub fn finish_trim(self, memory: &mut dyn TxnMemory, range: TrimmedRange) {
+        let log = memory.change_log().expect("a log lasts as long as its transaction");
+        log.push(KeyChange::Trimmed(self.key.clone(), range));
+        self.finish(memory);
     }
 
     pub fn finish(self, memory: &mut dyn TxnMemory) {

@@ -10,6 +10,7 @@ use crate::memory::TxnAbort;
 use crate::meter::{Unmetered, ValueError};
 use crate::operations::Keyspace;
 use crate::sequence_copy::{SequenceLag, SequencePatch, SequenceProgress};
+use crate::trim_copy::TrimmedRange;
 use crate::value::{Value, ValuePiece};
 use crate::watch_marks::{MarkSet, WatchMarks};
 
@@ -46,9 +47,17 @@ enum CopyStep {
     /// Part of a list or a stream, or of what has changed in it.
     #[serde(with = "wire::AddedVariant::<3>")]
     Sequence(Box<SequencePatch>),
+    /// A sorted set has lost this range.
+    #[serde(with = "wire::AddedVariant::<3>")]
+    Trim(TrimmedRange),
 }
 
 impl KeyCopy {
+    /// The step that follows a [`KeyChange::Trimmed`](crate::KeyChange::Trimmed).
+    pub fn of_trim(key: Vec<u8>, range: TrimmedRange) -> Self {
+        Self { key, step: CopyStep::Trim(range) }
+    }
+
     /// About how much there is to send.
     pub fn size_bytes(&self) -> usize {
         const ITEM_BYTES: usize = 8;
@@ -56,6 +65,7 @@ impl KeyCopy {
         let step_bytes = match &self.step {
             CopyStep::Remove | CopyStep::LostWatches { .. } => 0,
             CopyStep::Sequence(patch) => patch.items().map(|it| ITEM_BYTES + it.len()).sum(),
+            CopyStep::Trim(range) => range.size_bytes(),
             CopyStep::Piece { value, .. } => value_bytes(value),
             CopyStep::Members { present, absent, .. } => {
                 value_bytes(present) + absent.iter().map(|it| ITEM_BYTES + it.len()).sum::<usize>()
@@ -162,6 +172,7 @@ impl Keyspace<'_> {
         let (key, keys_before) = (&copy.key[..], self.open()?.heap.header.keys);
         match &copy.step {
             CopyStep::Sequence(patch) => patch.apply(self, key)?,
+            CopyStep::Trim(range) => range.apply(self, key)?,
             CopyStep::Remove => _ = self.remove(key)?,
             CopyStep::LostWatches { bits, expires_at_s } => {
                 let stored = self.watch_marks()?;

@@ -97,9 +97,12 @@ pub enum KeyChange {
     /// This key holds a large collection. Its expiry and the members with these names may have changed, and
     /// fields may have expired.
     Members(Vec<u8>, Vec<Vec<u8>>),
-    /// This key held a large list or stream, which has been edited so. Unlike the others, such an entry is right
-    /// only if its transaction commits.
+    /// This key held a large list or stream, which has been edited so. Such an entry is right only if
+    /// its transaction commits.
     Sequence(Vec<u8>, SequenceChange),
+    /// This key held a large sorted set, which has lost every member of this range. The entry is right only if its
+    /// transaction commits, and a copy must follow it before it takes anything later.
+    Trimmed(Vec<u8>, crate::TrimmedRange),
     /// Every key may have been removed.
     All,
 }

@@ -9,7 +9,7 @@ use std::{fs, io, process};
 
 use anyhow::Context;
 use cluster::{ClusterId, MapVersion};
-use runtime::user_state;
+use runtime::{durable_file, user_state};
 use tracing::{info, warn};
 
 const EXTENSION: &str = "loss";
@@ -33,7 +33,7 @@ fn load(path: &Path) -> anyhow::Result<(ClusterId, MapVersion)> {
     Ok((cluster, MapVersion(fs::read_to_string(path)?.trim().parse()?)))
 }
 
-/// Records `version`. A node that cannot must still serve, so a failure is only logged.
+/// Records `version`, unless the host has a later one. A node that cannot must still serve, so a failure is only logged.
 pub fn save(cluster: ClusterId, version: MapVersion) {
     let saved = user_state::make_dir().and_then(|dir| {
         let path = dir.join(format!("{cluster}.{EXTENSION}"));
@@ -47,8 +47,10 @@ pub fn save(cluster: ClusterId, version: MapVersion) {
 }
 
 fn replace(path: &Path, version: MapVersion) -> io::Result<()> {
+    if load(path).is_ok_and(|(_, recorded)| recorded >= version) {
+        return Ok(());
+    }
     // The host's other nodes write the same file at the same moment.
     let draft = path.with_added_extension(process::id().to_string());
-    fs::write(&draft, format!("{}\n", version.0))?;
-    fs::rename(draft, path)
+    durable_file::replace(path, &draft, format!("{}\n", version.0).as_bytes())
 }

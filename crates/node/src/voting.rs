@@ -16,16 +16,21 @@ impl Node {
         self
     }
 
-    /// A version to record on this host, outside the state directory. The node has joined in it, in the place of
-    /// voters whose directories may yet come back.
+    /// A version to record on this host, outside the state directory. The map has reached it without voters whose
+    /// directories may yet come back here.
     #[inline]
     pub fn take_host_record(&mut self) -> Option<(ClusterId, MapVersion)> {
-        if !self.membership.owes_host_record {
-            return None;
-        }
-        let record = self.membership.map().map(|map| (map.cluster, map.version()))?;
-        self.membership.owes_host_record = false;
-        Some(record)
+        self.membership.host_record.take()
+    }
+
+    /// Decides what a node that has just joined must record. Below cluster version 3 the map does not say that
+    /// voters were given up, so only the newcomers that voted in their place know of it.
+    pub(crate) fn prepare_host_record(&mut self) {
+        let has_voted = std::mem::take(&mut self.membership.has_voted_as_newcomer);
+        let is_newcomer = self.settings.profile.vote_id == self.id.0;
+        let Some(map) = self.membership.map().filter(|_| is_newcomer) else { return };
+        let version = has_voted.then(|| map.version()).or(map.settings.voters_given_up_at);
+        self.membership.host_record = version.map(|version| (map.cluster, version));
     }
 
     /// Handles a controller's proposal to `voter`, which is this node or a peer.
@@ -82,7 +87,7 @@ impl Node {
         self.take_up_later_saved_map(proposal.base);
         let answer = self.membership.answer(proposal)?;
         let profile = &self.settings.profile;
-        self.membership.owes_host_record |=
+        self.membership.has_voted_as_newcomer |=
             profile.keeps_lanes && profile.vote_id == self.id.0 && self.membership.map().is_none();
         if follows_rule(Rule::SaveVote) {
             self.save_vote();

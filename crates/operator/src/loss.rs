@@ -174,7 +174,14 @@ impl Loss {
             flags += " --unverified-keys keep (or drop)";
         }
         let restartable = status.restartable_nodes();
-        if !restartable.is_empty() {
+        // With most votes heard, the nodes are running on their directories, and something else keeps them out.
+        if let Some(reason) = status
+            .suspended_reason
+            .as_ref()
+            .filter(|_| status.voters.has_quorum && !status.waiting.is_empty())
+        {
+            print_line(format!("First see why no node can join: {reason}.\n"));
+        } else if !restartable.is_empty() {
             print_line(format!(
                 "First restart these nodes on their state directories, which may hold the keys:\n  {}\n",
                 format::addresses(&restartable)

@@ -4,14 +4,14 @@
 //! disk delays changes, but not reads.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
 use cluster::{ClusterId, ClusterMap, MapChange, MapVersion};
+use runtime::durable_file;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout_at};
 use tracing::warn;
@@ -147,14 +147,7 @@ fn load(dir: &Path) -> anyhow::Result<Option<Arc<ClusterMap>>> {
     }
 }
 
-/// Replaces a file atomically: a crash at any point leaves either the old file or the new.
+/// Only the user may read the map, since it holds the secret key of the index's hash.
 fn save(dir: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
-    let draft = dir.join(format!("{name}.draft"));
-    // Only the user may read the map, since it holds the secret key of the index's hash.
-    let mut file =
-        File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-    file.write_all(bytes)?;
-    file.sync_all()?;
-    fs::rename(draft, dir.join(name))?;
-    File::open(dir)?.sync_all()
+    durable_file::replace(&dir.join(name), &dir.join(format!("{name}.draft")), bytes)
 }

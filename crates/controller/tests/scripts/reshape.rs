@@ -213,3 +213,22 @@ fn a_parity_can_be_moved_beside_a_stripe_of_a_narrower_code() {
     assert_eq!(map.settings.reshape, None);
     assert!(map.stripes.iter().flat_map(Stripe::nodes).all(|it| !map.members[&it].draining));
 }
+
+/// An heir would otherwise copy its lane into targets that already have the former owner's keys (`journal/1600`).
+#[test]
+fn the_version_that_replaces_a_holder_cancels_its_batch_in_a_cluster_of_several_pods() {
+    let mut cluster = form(FOUR_TWO, 60);
+    assert!(BTreeSet::from_iter(cluster.map().members.values().map(|it| it.pod)).len() > 1);
+    cluster.nodes.iter_mut().for_each(|node| node.closed_copy_state = CopyState::CaughtUp);
+    cluster.admin_request(AdminRequest::Reshape { code: Some(SIX_TWO), stripes: None });
+    cluster.until("a batch is closed", |it| it.map().stripes.iter().any(Stripe::is_closed));
+    let map = cluster.map();
+    let (id, source) = map.stripes_with_ids().find(|(_, it)| it.is_closed()).unwrap();
+    cluster.set([source.places[0].unwrap().node.0 as usize], ProcessState::Killed);
+    cluster.until("the stripe changes", |it| it.map().stripe(id).epoch > source.epoch);
+    let mut versions =
+        cluster.stored.iter().map(|(_, it)| it).filter(|it| it.version() > map.version());
+    let changed = versions.find(|it| it.stripe(id).epoch > source.epoch).unwrap().stripe(id);
+    assert_ne!(changed.places, source.places);
+    assert_eq!(changed.stage.batch(), None);
+}

@@ -21,6 +21,7 @@ use crate::meter::{ValueError, WorkMeter};
 use crate::operations::Keyspace;
 use crate::packed::pairs;
 use crate::pairs::Pair;
+use crate::trim_copy::TrimmedRange;
 
 /// About what it takes to reclaim a few fields, or to free a branch with its leaves.
 const GARBAGE_STEP_NS: usize = 32 * SEARCH_NS;
@@ -313,12 +314,18 @@ impl Keyspace<'_> {
         meter: &M,
     ) -> Result<(), M::Error> {
         let (key, kind) = (key.into(), ValueKind::SortedSet);
-        let Content::Large(large, ..) = self.collection(key, kind, meter)?.content else {
+        let narrowed = MemberChange::begin(self.memory, key.bytes(), Vec::new());
+        let view = self.collection(key, kind, meter)?;
+        let range = narrowed.as_ref().map(|_| TrimmedRange::of(&view, &ranks)).transpose()?;
+        let Content::Large(large, ..) = view.content else {
             panic!("a packed collection is not trimmed")
         };
         self.write_large(key, (kind, Some(large)), 0, None, meter, |large, heap| {
             large.trim(heap, ranks, |heap| charge_step(heap, GARBAGE_STEP_NS, meter))
         })?;
+        if let Some((change, range)) = narrowed.zip(range) {
+            change.finish_trim(self.memory, range);
+        }
         self.require_format_of(RecordKind::TrimmedSortedSet)?;
         Ok(self.expect_expiry(key, self.now_ms)?)
     }

@@ -219,7 +219,8 @@ impl<M: WorkMeter> Sequence<'_, '_, M> {
     pub(crate) fn set_state(&mut self, state: &[u8]) -> Result<(), M::Error> {
         assert_eq!(state.last().map(|it| usize::from(*it)), Some(state.len()));
         let (before, old) = self.value_parts()?;
-        self.splice_record(before.len()..before.len() + old.len(), state, self.len)
+        let place = before.len()..before.len() + old.len();
+        self.log_as(|| Some(SequenceChange::State), |it| it.splice_record(place, state, it.len))
     }
 
     /// Adds an element at the back of a stream, and replaces its state. The record is counted as changed only once.

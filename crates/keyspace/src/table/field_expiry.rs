@@ -115,10 +115,13 @@ impl HashTable<'_> {
         }
         self.heap.store_anchor(&large.anchor)?;
         if large.record_kind() != record.meta.kind {
+            let log_length = self.heap.memory.change_log().map_or(0, |log| log.len());
             self.is_expiring_fields = true;
             let changed = self.change_kind(hash, record, large.record_kind());
             self.is_expiring_fields = false;
             record = changed?;
+            // Only the form has changed, so a copy need not begin again.
+            self.heap.memory.change_log().into_iter().for_each(|log| log.truncate(log_length));
         }
         self.list_bulky(hash, Some(record))?;
         self.pack_if_small(hash, record)?;

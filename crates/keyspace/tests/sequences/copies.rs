@@ -1,8 +1,9 @@
-//! A copy follows a list or a stream through random edits, some of which are rolled back.
+//! A copy follows a list, a stream or a sorted set through random edits, some of which are rolled back.
 
 use fastrand::Rng;
 use stripewell_keyspace::{
-    ChangeLog, End, KeyChange, Keyspace, SequenceLag, StreamValue, Unmetered, Value, ValueError,
+    ChangeLog, End, KeyChange, KeyCopy, Keyspace, SequenceLag, StreamValue, Unmetered, Value,
+    ValueError, ValueKind,
 };
 
 use crate::streams::{edit_entries, edit_groups};
@@ -32,7 +33,7 @@ impl Copier {
                     self.lag.as_mut().is_some_and(|it| it.note(change))
                 }
                 KeyChange::Members(..) => true,
-                KeyChange::Whole(_) | KeyChange::All => false,
+                KeyChange::Whole(_) | KeyChange::Trimmed(..) | KeyChange::All => false,
             };
             self.lag.take_if(|_| !is_followed);
         }
@@ -150,9 +151,13 @@ fn follow(seed: u64, mut model: Value, edit: Edit) -> Copier {
     copier
 }
 
+fn seed_count() -> u64 {
+    std::env::var("COPY_SEEDS").map_or(SEEDS, |it| it.parse().unwrap())
+}
+
 fn assert_follows(empty: &Value, edit: Edit) {
     let (mut beginnings, mut patches) = (0, 0);
-    for seed in 0..std::env::var("COPY_SEEDS").map_or(SEEDS, |it| it.parse().unwrap()) {
+    for seed in 0..seed_count() {
         let copier = follow(seed, empty.clone(), edit);
         beginnings += copier.beginnings;
         patches += copier.patches;
@@ -169,4 +174,71 @@ fn a_copy_follows_a_list() {
 #[test]
 fn a_copy_follows_a_stream_and_its_groups() {
     assert_follows(&Value::Stream(StreamValue::default().into()), edit_stream);
+}
+
+#[test]
+fn no_edit_of_a_long_stream_makes_its_copy_begin_again() {
+    let is_long = |lane: &mut Lane| lane.run(|keys| Ok(keys.footprint(KEY)?)) > Some(8 << 10);
+    for seed in 0..seed_count() {
+        let (random, mut lane) = (&mut Rng::with_seed(seed), Lane::default());
+        let mut model = Value::Stream(StreamValue::default().into());
+        lane.memory.changes = Some(ChangeLog::default());
+        for _ in 0..200 {
+            let was_long = is_long(&mut lane);
+            lane.run(|keys| edit_stream(keys, &mut model, random));
+            let changes = lane.memory.changes.as_mut().unwrap().take();
+            if was_long && is_long(&mut lane) {
+                assert!(!changes.contains(&KeyChange::Whole(KEY.into())), "{seed}");
+            }
+        }
+    }
+}
+
+/// The copy takes each trim at once, and the changed members only later, as in a reshape.
+#[test]
+fn a_copy_follows_the_trims_of_a_sorted_set_and_their_sweeps() {
+    for seed in 0..seed_count() {
+        let (random, [mut source, mut target]) =
+            (&mut Rng::with_seed(seed), <[Lane; 2]>::default());
+        let members = |random: &mut Rng, count| {
+            let member = |_| (random.u32(..9000).to_string().into(), f64::from(random.i8(..)));
+            Value::SortedSet((0..count).map(member).collect())
+        };
+        let first = members(random, 9000);
+        for lane in [&mut source, &mut target] {
+            lane.run(|keys| keys.write_piece(KEY, &first, None, &Unmetered));
+        }
+        source.memory.changes = Some(ChangeLog::default());
+        let mut stale = Vec::new();
+        for _ in 0..10 {
+            let (added, rank) = (members(random, 200), random.usize(..2000));
+            source.run(|keys| keys.write_piece(KEY, &added, None, &Unmetered));
+            source.run(|keys| {
+                let len = keys.collection(KEY, ValueKind::SortedSet, &Unmetered)?.len();
+                let start = random.choice([0, rank, len - 300]).unwrap();
+                keys.trim(KEY, start..start + 300, &Unmetered)
+            });
+            if random.bool() {
+                source.settle();
+            }
+            for change in source.memory.changes.as_mut().unwrap().take() {
+                match change {
+                    KeyChange::Members(_, names) => stale.extend(names),
+                    KeyChange::Trimmed(key, range) => {
+                        target.run(|keys| keys.apply_copy(&KeyCopy::of_trim(key, range)));
+                    }
+                    _ => panic!("the copy must begin again with seed {seed}"),
+                }
+            }
+        }
+        while !stale.is_empty() {
+            let names = stale.iter().map(Vec::as_slice);
+            let (copy, count) =
+                source.run(|keys| keys.copy_members(KEY.as_bytes(), names)).unwrap();
+            target.run(|keys| keys.apply_copy(&copy));
+            stale.drain(..count);
+        }
+        target.check();
+        assert!(target.value(KEY) == source.value(KEY), "{seed}");
+    }
 }

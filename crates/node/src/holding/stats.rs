@@ -24,6 +24,8 @@ pub struct LaneView<'a> {
     pub quiescent: bool,
     /// Whether the lane would be recovered if the process ended now.
     pub recoverable: bool,
+    /// Whether the lane is still empty, and takes no message, because its files have never had room.
+    pub awaits_files: bool,
     /// What its pages take, if it is a stand-in that keeps only a cache.
     pub cache_bytes: u64,
 }
@@ -156,6 +158,7 @@ impl Holding {
                     && lane.data().is_none_or(|_| self.leases.is_established(id)),
                 quiescent,
                 recoverable: lane.is_recoverable(),
+                awaits_files: lane.awaits_files(),
                 cache_bytes: lane.data().map_or(0, |data| data.owner().on_demand_bytes()),
             }
         });

@@ -244,44 +244,106 @@ fn an_etcd_that_is_restored_or_emptied_takes_no_node_backwards() {
     forgetful_store(on_etcd(2));
 }
 
-/// Four of five old state directories are a majority of the old store's map, and know of no later one.
+/// Four of five nodes. Their old state directories are a majority of the old store's map, and know of no later one.
+const LOST: [ProcessId; 4] =
+    [ProcessId::Node(0), ProcessId::Node(1), ProcessId::Node(2), ProcessId::Node(3)];
+const CONTROLLER: ProcessId = ProcessId::Controller(0);
+
+fn start_lost_nodes(cluster: &mut TestCluster) -> Result<()> {
+    LOST.iter().try_for_each(|&node| cluster.restart(node))
+}
+
+/// Hides the directories of the [`LOST`] nodes while `accept` runs, which finds those nodes and the controller
+/// stopped. Then stops all nodes and the controller, and puts the directories and the store back as they were.
+fn undo_a_loss(
+    cluster: &mut TestCluster,
+    accept: impl FnOnce(&mut TestCluster) -> Result<()>,
+) -> Result<()> {
+    let dirs = Vec::from_iter((0..LOST.len()).filter_map(|node| cluster.state_dir(node)));
+    cluster.kill(CONTROLLER);
+    cluster.kill_at_once(&LOST);
+    tamper(cluster, back_up)?;
+    dirs.iter().try_for_each(|dir| fs::rename(dir, dir.with_extension("old")))?;
+    accept(cluster)?;
+
+    cluster.kill(CONTROLLER);
+    cluster.kill_at_once(&Vec::from_iter(cluster.nodes().map(ProcessId::Node)));
+    tamper(cluster, restore)?;
+    dirs.iter().try_for_each(|dir| restore(dir))
+}
+
+fn remove_records(cluster: &TestCluster, extensions: &[&str]) -> Result<()> {
+    for entry in fs::read_dir(cluster.dir().join("stripewell"))? {
+        let path = entry?.path();
+        if extensions.iter().any(|it| path.extension() == Some(it.as_ref())) {
+            fs::remove_file(path)?;
+        }
+    }
+    Ok(())
+}
+
+fn is_suspended(status: &status::ClusterStatus) -> bool {
+    status
+        .suspended_reason
+        .as_ref()
+        .is_some_and(|it| it.contains("neither the store nor the nodes"))
+}
+
+/// Those nodes took no part in the vote that accepted the loss (`journal/1601`).
+#[test]
+fn a_host_remembers_a_loss_that_was_accepted_before_its_node_was_started() -> Result<()> {
+    let mut cluster =
+        TestCluster::start(ClusterPlan { nodes: 5, keeps_lanes: true, ..on_etcd(1) })?;
+    undo_a_loss(&mut cluster, |cluster| {
+        cluster.restart(CONTROLLER)?;
+        let others = LOST.iter().map(|_| cluster.add_node(&[])).collect::<Result<Vec<_>>>()?;
+        wait_for("the loss to be accepted", TEST_TIMEOUT, || {
+            cluster.run(&["accept-loss"]).ok();
+            let words = "accept-loss --yes --unverified-keys drop --silent-nodes-are-stopped";
+            cluster.run(&Vec::from_iter(words.split(' ')))?;
+            cluster.check_health("protected")
+        })?;
+        // The nodes that have voted stand for other machines, whose records the lost hosts never see.
+        remove_records(cluster, &["loss"])?;
+        start_lost_nodes(cluster)?;
+        await_status(cluster, "the empty nodes to join", |status| {
+            let with_lanes = status.nodes.iter().filter(|node| node.living && node.lanes() > 0);
+            with_lanes.count() > others.len() + 1
+        })
+        .map(drop)
+    })?;
+    remove_records(&cluster, &["members"])?;
+    start_lost_nodes(&mut cluster)?;
+    cluster.restart(CONTROLLER)?;
+    let status = await_status(&cluster, "the old directories to be turned down", is_suspended)?;
+    ensure!(status.summary.contains("Start the nodes that ran last"), "{}", status.summary);
+    let listing = format!("{:?}", cluster.run(&["accept-loss"]));
+    ensure!(!listing.contains("restart these nodes"), "{listing}");
+    Ok(())
+}
+
 #[test]
 fn a_controller_on_etcd_remembers_an_accepted_loss_with_no_flag() -> Result<()> {
     /// It is down while the loss is accepted, so it can learn of that only from the other's record.
     const ABSENTEE: ProcessId = ProcessId::Controller(1);
-    const CONTROLLER: ProcessId = ProcessId::Controller(0);
     let mut cluster =
         TestCluster::start(ClusterPlan { nodes: 5, keeps_lanes: true, ..on_etcd(2) })?;
     cluster.kill(ABSENTEE);
-    let lost = Vec::from_iter((0..4).map(ProcessId::Node));
-    let dirs = Vec::from_iter((0..4).filter_map(|node| cluster.state_dir(node)));
     let start = |cluster: &mut TestCluster| {
-        lost.iter().chain([&CONTROLLER]).try_for_each(|&part| cluster.restart(part))
+        start_lost_nodes(cluster)?;
+        cluster.restart(CONTROLLER)
     };
-    cluster.kill(CONTROLLER);
-    cluster.kill_at_once(&lost);
-    tamper(&mut cluster, back_up)?;
-    dirs.iter().try_for_each(|dir| fs::rename(dir, dir.with_extension("old")))?;
-    start(&mut cluster)?;
-    wait_for("the loss to be accepted", TEST_TIMEOUT, || {
-        // The list grows as the controller hears the nodes. Listing exits with an error, since it changes nothing.
-        cluster.run(&["accept-loss"]).ok();
-        cluster.run(&["accept-loss", "--yes", "--unverified-keys", "drop"])?;
-        // Until the controller has heard the empty nodes, it knows of no loss.
-        cluster.check_health("protected")
+    undo_a_loss(&mut cluster, |cluster| {
+        start(cluster)?;
+        wait_for("the loss to be accepted", TEST_TIMEOUT, || {
+            // The list grows as the controller hears the nodes. Listing exits with an error, since it changes nothing.
+            cluster.run(&["accept-loss"]).ok();
+            cluster.run(&["accept-loss", "--yes", "--unverified-keys", "drop"])?;
+            // Until the controller has heard the empty nodes, it knows of no loss.
+            cluster.check_health("protected").map(drop)
+        })
     })?;
-
-    cluster.kill(CONTROLLER);
-    cluster.kill_at_once(&Vec::from_iter(cluster.nodes().map(ProcessId::Node)));
-    tamper(&mut cluster, restore)?;
-    dirs.iter().try_for_each(|dir| restore(dir))?;
     start(&mut cluster)?;
-    let is_suspended = |status: &status::ClusterStatus| {
-        status
-            .suspended_reason
-            .as_ref()
-            .is_some_and(|it| it.contains("neither the store nor the nodes"))
-    };
     await_status(&cluster, "the old directories to be turned down", is_suspended)?;
 
     cluster.kill(CONTROLLER);
@@ -290,13 +352,8 @@ fn a_controller_on_etcd_remembers_an_accepted_loss_with_no_flag() -> Result<()> 
 
     // With no controller's record, the nodes' hosts still have theirs. Without those, the cluster goes back.
     let restart_without = |cluster: &mut TestCluster, extensions: &[&str]| {
-        cluster.kill_at_once(&[&lost[..], &[CONTROLLER, ABSENTEE]].concat());
-        for entry in fs::read_dir(cluster.dir().join("stripewell"))? {
-            let path = entry?.path();
-            if extensions.iter().any(|it| path.extension() == Some(it.as_ref())) {
-                fs::remove_file(path)?;
-            }
-        }
+        cluster.kill_at_once(&[&LOST[..], &[CONTROLLER, ABSENTEE]].concat());
+        remove_records(cluster, extensions)?;
         start(cluster)
     };
     restart_without(&mut cluster, &["members"])?;

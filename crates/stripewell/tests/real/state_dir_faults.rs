@@ -18,7 +18,7 @@ use testkit::{
     ClusterClient, ClusterPlan, ProcessId, RequestError, Slot, TEST_TIMEOUT, TestCluster, wait_for,
 };
 
-use crate::fixture::{await_status, noise, with_cluster};
+use crate::fixture::{await_status, member, noise, with_cluster};
 use crate::loaded::{await_writes, under_load, under_workload};
 use crate::program::{small_plan, stripewell};
 use crate::returns::{await_rest, kill_at_once, plan, small_writes, start};
@@ -495,6 +495,84 @@ fn a_process_with_no_inode_left_tells_the_next_that_a_scrub_is_due() -> Result<(
         ensure!(open()?.0.is_scrub_due() == is_due);
     }
     Ok(())
+}
+
+#[test]
+fn a_new_lane_awaits_its_files_until_its_tmpfs_has_inodes_again() -> Result<()> {
+    use stripe::{Contents, Epoch, HolderEntry, HolderId, Incarnation, LaneLabel, StripeConfig};
+    if !has_own_small_tmpfs() {
+        return Ok(());
+    }
+    let path = testkit::tmpfs_dir()?;
+    mount_tmpfs(path.path(), "mode=700,nr_inodes=20")?;
+    let open = || stripe::StateDir::open(path.path(), stripe::Geometry::MINIATURE, "boot");
+    let (mut dir, _) = open()?;
+    let ballast = take_inodes(path.path(), 2)?;
+    ensure!(dir.free_bytes() == 0);
+
+    let [owners, parities] = [0, 1].map(|place| {
+        let id = HolderId { node: place.into(), place, incarnation: Incarnation(1) };
+        vec![HolderEntry { id, contents: Contents::Whole }]
+    });
+    let config =
+        StripeConfig { epoch: Epoch(1), owners, parities, incoming: None, provisional: Vec::new() };
+    let label = LaneLabel { cluster: 1, stripe: 0, place: 0, origin: 1 };
+    let mut lane = dir.create_lane(label)?.begin(0, true, &config);
+    lane.tick();
+    ensure!(lane.awaits_files());
+    fs::remove_dir_all(ballast)?;
+    lane.tick();
+    ensure!(!lane.awaits_files());
+    drop((lane, dir));
+    ensure!(open()?.1.lanes.len() == 1);
+    Ok(())
+}
+
+/// Takes all but `left` of the inodes of the tmpfs at `dir`, and returns the folder that has them.
+fn take_inodes(dir: &Path, left: usize) -> Result<PathBuf> {
+    let ballast = dir.join("ballast");
+    fs::create_dir(&ballast)?;
+    _ = (0..).try_for_each(|n| File::create(ballast.join(n.to_string())).map(drop));
+    (0..left).try_for_each(|n| fs::remove_file(ballast.join(n.to_string())))?;
+    Ok(ballast)
+}
+
+/// If such lanes lived in the process's own memory, its restart would be a third failure (`journal/1602`).
+#[test]
+fn lanes_that_a_node_gets_while_its_tmpfs_has_no_inode_left_survive_its_restart() {
+    if !has_own_small_tmpfs() {
+        return;
+    }
+    // Each stripe has one spare host, so the first node must inherit several lanes.
+    let controller_flags = vec!["--stripes".into(), "35".into()];
+    with_cluster(ClusterPlan { nodes: 7, controller_flags, ..plan() }, |cluster, oracle| {
+        let (dir, address) = (dir_of(cluster, 0), cluster.address(0));
+        kill_at_once(cluster, 0..1);
+        mount_tmpfs(&dir, "mode=700,nr_inodes=200")?;
+        start(cluster, [0])?;
+        await_status(cluster, "the node to get lanes", |status| {
+            member(status, &address).is_some_and(|node| node.living && node.lanes() > 0)
+        })?;
+        await_rest(cluster)?;
+
+        // With inodes for one lane, the node does not look full.
+        let ballast = take_inodes(&dir, 4)?;
+        cluster.kill_machine(1)?;
+        // The controller may hear that the node is full before it has placed a second lane.
+        await_status(cluster, "lanes with no files or no host", |status| {
+            status.nodes.iter().any(|node| node.unkept_lanes() > 0)
+                || status.summary.contains("No host with room")
+        })?;
+        fs::remove_dir_all(ballast)?;
+        await_status(cluster, "the rebuild to end", ClusterStatus::has_all_parity)?;
+
+        kill_at_once(cluster, [0, 2, 3].into_iter());
+        [2, 3].into_iter().try_for_each(|node| fs::remove_dir_all(dir_of(cluster, node)))?;
+        start(cluster, 0..4)?;
+        await_rest(cluster)?;
+        oracle.disconnect();
+        oracle.check()
+    });
 }
 
 #[test]

@@ -9,6 +9,7 @@ use probes::Rule;
 
 use super::{CONTROLLERS, cluster, play_seeds};
 use crate::actor::{ActorId, NodeAddress};
+use crate::checks::Violation;
 use crate::clients::LoadLevel;
 use crate::direct_client::DirectClient;
 use crate::faults::Fault;
@@ -315,4 +316,54 @@ fn closed_slots_are_reopened_on_one_timeline_whatever_fails_meanwhile() {
         world.wait(3000);
         world.assert_reaches("6+2");
     });
+}
+
+#[test]
+fn a_wrong_value_in_a_copy_is_caught_though_no_client_reads_it() {
+    let mut world = cluster("3+2", 7, |_| {});
+    world.stop_clients().unwrap();
+    let key = world.key_at(0);
+    assert_eq!(world.ask_owner(&key, &["SET", &key, "old"]), "+OK\r\n");
+    // The watch keeps the batch open.
+    world.leave_watch_open(1);
+    world.begin_reshape("4+2", 1);
+    world.wait(1000);
+    probes::plant_bug(Some(Rule::ReshapeFollowsWrites));
+    assert_eq!(world.ask_owner(&key, &["SET", &key, "new"]), "+OK\r\n");
+    let outcome = world.run_until(world.network.now + millis(10_000));
+    probes::plant_bug(None);
+    assert!(matches!(outcome, Err(Violation::BadCopy(..))), "{outcome:?}");
+}
+
+/// Members come into each range just after it has been trimmed. The check of copies judges the result.
+#[test]
+fn a_large_sorted_set_that_keeps_being_trimmed_is_copied_before_its_slots_close() {
+    const LENGTH: usize = 8000;
+    let mut world = cluster("3+2", 7, |_| {});
+    world.stop_clients().unwrap();
+    let client = DirectClient::connect(&mut world, "window");
+    let add = |member: usize| {
+        let (score, name) = ((member % LENGTH).to_string(), format!("{member:x>40}"));
+        vec!["ZADD".to_owned(), "window".to_owned(), score, name]
+    };
+    for first in (0..LENGTH).step_by(10) {
+        client.exchange(&mut world, (first..first + 10).map(add), ":", 10);
+    }
+    world.begin_reshape("4+2", 1);
+    for first in (0..LENGTH / 2).step_by(100) {
+        let [low, high] = [first, first + 99].map(|it| it.to_string());
+        client.send_and_forget(&mut world, &["ZREMRANGEBYSCORE", "window", &low, &high]);
+        client.send_and_forget(&mut world, &["ZADD", "window", &high, &low]);
+        world.wait(1);
+        if STEPS[1](&world.map()) {
+            break;
+        }
+    }
+    world.wait_until(|it| STEPS[1](&it.map()));
+    let closed_at = world.network.now;
+    world.wait_until(|it| STEPS[2](&it.map()));
+    let closed_for = world.network.now - closed_at;
+    assert!(closed_for < millis(6), "the slots were closed for {closed_for:?}");
+    world.assert_reaches("4+2");
+    assert_eq!(world.ask_owner("window", &["ZCOUNT", "window", "0", "299"]), ":3\r\n");
 }

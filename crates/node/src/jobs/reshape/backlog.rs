@@ -1,6 +1,6 @@
 //! What a source lane has yet to send: the keys that its scan has not reached, and those that have changed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 
 use keyspace::{DraftKey, KeyChange, KeyCopy, SequenceChange, SequenceLag};
@@ -42,9 +42,11 @@ pub struct CopyBacklog {
     unfinished: Cursors,
     /// The same for stale keys, whose pieces are not held to the rate.
     unfinished_stale: Cursors,
-    /// Whether the targets know the patches by which a copy follows a list or a stream.
+    /// Whether the targets know the patches by which a copy follows a list, a stream or a trim.
     sends_patches: bool,
     sequences: FollowedSequences,
+    /// They go before all else, or they would remove the members that have come into their ranges since.
+    trims: VecDeque<KeyCopy>,
     stale: BTreeMap<Name, Staleness>,
     stale_bytes: usize,
     /// The stale keys take turns, from the one after this.
@@ -97,6 +99,7 @@ impl CopyBacklog {
             scanned: Vec::new(),
             unfinished: BTreeMap::new(),
             unfinished_stale: BTreeMap::new(),
+            trims: VecDeque::new(),
             stale: BTreeMap::new(),
             stale_bytes: 0,
             last_refreshed: Name::new(),
@@ -118,7 +121,7 @@ impl CopyBacklog {
     }
 
     pub fn has_stale_keys(&self) -> bool {
-        !self.stale.is_empty() || !self.unfinished_stale.is_empty()
+        !self.trims.is_empty() || !self.stale.is_empty() || !self.unfinished_stale.is_empty()
     }
 
     pub fn is_amid_a_stale_key(&self) -> bool {
@@ -138,9 +141,17 @@ impl CopyBacklog {
         match change {
             _ if !follows_rule(Rule::ReshapeFollowsWrites) => {}
             KeyChange::All => unreachable!("a flush ends the copy"),
-            KeyChange::Whole(key) | KeyChange::Members(key, _) | KeyChange::Sequence(key, _)
+            KeyChange::Whole(key)
+            | KeyChange::Members(key, _)
+            | KeyChange::Sequence(key, _)
+            | KeyChange::Trimmed(key, _)
                 if self.deferred.contains(&key) => {}
-            KeyChange::Whole(key) => self.mark_stale(key),
+            KeyChange::Trimmed(key, range) if self.sends_patches && !DraftKey::matches(&key) => {
+                let trim = KeyCopy::of_trim(key, range);
+                self.stale_bytes += ENTRY_BYTES + trim.size_bytes();
+                self.trims.push_back(trim);
+            }
+            KeyChange::Whole(key) | KeyChange::Trimmed(key, _) => self.mark_stale(key),
             KeyChange::Sequence(key, change) => self.note_edit(key, change),
             // A sequence has no members, so this is a change of its expiry.
             KeyChange::Members(key, _) if self.sequences.lag(&key).is_some() => {
@@ -182,6 +193,9 @@ impl CopyBacklog {
         lane: &mut LaneHandle<'_>,
         options: TxnOptions,
     ) -> Result<Option<KeyCopy>, TxnDenial> {
+        if let Some(trim) = self.take_trim() {
+            return Ok(Some(trim));
+        }
         if self.stale.is_empty() {
             return take_next_piece(&mut self.unfinished_stale, lane, options);
         }
@@ -213,6 +227,9 @@ impl CopyBacklog {
         lane: &mut LaneHandle<'_>,
         options: TxnOptions,
     ) -> Result<Option<KeyCopy>, TxnDenial> {
+        if let Some(trim) = self.take_trim() {
+            return Ok(Some(trim));
+        }
         if !self.unfinished.is_empty() {
             return take_next_piece(&mut self.unfinished, lane, options);
         }
@@ -234,6 +251,10 @@ impl CopyBacklog {
         self.scan_cursor = next;
         self.scanned = found;
         Ok(None)
+    }
+
+    fn take_trim(&mut self) -> Option<KeyCopy> {
+        self.trims.pop_front().inspect(|trim| self.stale_bytes -= ENTRY_BYTES + trim.size_bytes())
     }
 
     fn take_first_piece(

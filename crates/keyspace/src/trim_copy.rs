@@ -1,0 +1,74 @@
+//! How the copy of a large sorted set follows a trim, which removes members without reading their names.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::collection::{CollectionView, MemberUpdate};
+use crate::entry::ValueKind::SortedSet;
+use crate::member::Direction;
+use crate::meter::{Unmetered, ValueError, WorkMeter};
+use crate::operations::Keyspace;
+
+/// A stretch of a sorted set's order in which a trim has left no member.
+///
+/// A copy that lags may have other members there than the original had. Each of those has changed, and so is sent
+/// again in any case.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrimmedRange {
+    start: Bound,
+    /// It is not part of the range.
+    end: Bound,
+}
+
+/// The bits of a score, and a name. `None` is beyond every member.
+type Bound = Option<(u64, Vec<u8>)>;
+
+impl TrimmedRange {
+    /// The range that the members with these `ranks` have before they are trimmed.
+    pub(crate) fn of<M: WorkMeter>(
+        set: &CollectionView<'_, M>,
+        ranks: &Range<usize>,
+    ) -> Result<Self, M::Error> {
+        let bound_at = |rank: usize| {
+            let mut bound = None;
+            set.for_each_in(rank..set.len().min(rank + 1), Direction::Ascending, |member| {
+                bound = Some((member.score.to_bits(), member.name.to_vec()));
+                Ok(())
+            })
+            .map(|()| bound)
+        };
+        Ok(Self { start: bound_at(ranks.start)?, end: bound_at(ranks.end)? })
+    }
+
+    pub(crate) fn size_bytes(&self) -> usize {
+        self.start
+            .iter()
+            .chain(&self.end)
+            .map(|(score, name)| size_of_val(score) + name.len())
+            .sum()
+    }
+
+    /// Removes the range from the copy in `key`. A copy of another type is yet to be replaced, and is left alone.
+    pub(crate) fn apply(&self, keys: &mut Keyspace<'_>, key: &[u8]) -> Result<(), ValueError> {
+        let set = match keys.collection(key, SortedSet, &Unmetered) {
+            Err(ValueError::WrongKind) => return Ok(()),
+            set => set?,
+        };
+        let rank_of = |bound: &Bound| match bound {
+            Some((score, name)) => set.rank_of(f64::from_bits(*score), name),
+            None => Ok(set.len()),
+        };
+        let ranks = rank_of(&self.start)?..rank_of(&self.end)?;
+        if !set.is_packed() && !ranks.is_empty() {
+            return keys.trim(key, ranks, &Unmetered);
+        }
+        let mut names = Vec::new();
+        set.for_each_in(ranks, Direction::Ascending, |member| {
+            names.push(member.name.to_vec());
+            Ok(())
+        })?;
+        let removals = names.iter().map(|name| (&name[..], MemberUpdate::Remove));
+        keys.update_members(key, SortedSet, removals, &Unmetered, |_, it| Ok(it)).map(drop)
+    }
+}
