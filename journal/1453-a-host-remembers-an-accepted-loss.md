@@ -22,8 +22,7 @@ A node that restarts on a state directory reads those files, and passes the vers
 
 **What is left.** The loss may have been accepted on the operator's word, with the newer nodes on other machines, or the nodes may run in containers that keep no state folder. If no controller has a record either, nothing that the old nodes can reach has changed, and the argument of 931 holds: they must be served after a restart beside one dead machine, and this is the same to them.
 
-A tester of this fix (a model) showed one more gap, as second-core-3: a node that is started only after `accept-loss` never votes in the last resort, and so writes no record. That one can be mended, and is not yet. The map would have to keep the version of its latest last resort, for every later newcomer to record.
-The same tester saw that the status's summary still advises restarting the nodes while a record stops the map. Only its `suspended_reason` tells why.
+A tester of this fix (a model) showed one more gap, as second-core-3: a node that is started only after `accept-loss` never votes in the last resort, and so writes no record. [1601](1601-a-late-newcomer-kept-no-record-of-a-loss.md) mends that, and the status's advice.
 
 **Tests.** The end of `a_controller_on_etcd_remembers_an_accepted_loss_with_no_flag` removes every controller's record. The simulator's hosts keep such records too, so a seed fails if one stops a map needlessly. `known_bug_an_accepted_loss_is_undone_if_no_trace_of_it_can_be_reached` shows the rest.
 

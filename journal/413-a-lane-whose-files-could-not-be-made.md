@@ -9,7 +9,7 @@ It counts as a failure.
 
 **Fix.** Such a lane counts like one [whose files are lost](470-protected-with-a-lost-state-directory.md): the cluster is `degraded` until its node has been drained or restarted.
 
-A lane that waited for its files would serve no key meanwhile. To move it into files later would spare the operator the drain, and is not done.
+A lane that waited for its files would serve no key meanwhile. To move it into files later would spare the operator the drain, and is not done. Since [1602](1602-a-lane-waits-for-its-files.md) a lane does wait in a shortage, and this entry holds only for other errors.
 
 **Cost.** None.
 

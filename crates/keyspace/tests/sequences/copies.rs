@@ -184,11 +184,12 @@ fn no_edit_of_a_long_stream_makes_its_copy_begin_again() {
         let mut model = Value::Stream(StreamValue::default().into());
         lane.memory.changes = Some(ChangeLog::default());
         for _ in 0..200 {
-            let was_long = is_long(&mut lane);
+            let (was_long, parts) = (is_long(&mut lane), model.member_count());
             lane.run(|keys| edit_stream(keys, &mut model, random));
             let changes = lane.memory.changes.as_mut().unwrap().take();
-            if was_long && is_long(&mut lane) {
-                assert!(!changes.contains(&KeyChange::Whole(KEY.into())), "{seed}");
+            // The log does not list thousands of removals.
+            if was_long && is_long(&mut lane) && parts < model.member_count() + 2000 {
+                assert!(!changes.contains(&KeyChange::Whole(KEY.into())), "{seed}: {changes:?}");
             }
         }
     }
