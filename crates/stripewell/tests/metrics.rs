@@ -111,6 +111,13 @@ fn every_series_that_an_alert_names_exists() {
 }
 
 #[test]
+fn the_chart_names_the_jobs_that_the_alerts_look_for() {
+    assert!(deployed("alerts.yml").contains(r#"up{job=~"stripewell-(node|controller)"}"#));
+    let label = r#"targetLabel: job, replacement: stripewell-{{ ternary "node" "controller""#;
+    assert!(deployed("helm/stripewell/templates/common.yaml").contains(label));
+}
+
+#[test]
 fn a_controller_reports_the_cluster_as_it_is() {
     let scraped = troubled_cluster();
     for line in [
