@@ -738,6 +738,7 @@ What was decided.
 - [1801 A power cut on the way back left no way out](1801-a-power-cut-on-the-way-back-left-no-way-out.md). With half of the votes lost after a cut-over, every command refused and named another that refused too.
 - [1802 Lanes that were given up were sent to the source](1802-lanes-that-were-given-up-were-sent-to-the-source.md). After an interrupted `go-back` and `accept-loss`, the advised `go-back --resend` deleted every key of the source.
 - [1803 A stopped import took any rerun for consent](1803-a-stopped-import-took-any-rerun-for-consent.md). If an import had stopped at a command, a plain `import` replaced its copy by a master that had restarted empty.
+- [1812 Four leads in the chart](1812-four-leads-in-the-chart.md). The chart's alerts never saw a process that was down, and a rolling switch to TLS would have stalled with keys out.
 
 ## Testing and measuring
 
