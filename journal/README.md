@@ -131,6 +131,7 @@ What was decided.
 - [1409 Two bugs that need a redesign](1409-two-bugs-that-need-a-redesign.md). A zone whose lanes were rebuilt cannot help after a second is lost, and a few large keys in each lane take too much parity. *Open.*
 - [1456 A zone with one host stopped repairs](1456-a-zone-with-one-host-stopped-repairs.md). With `lost-rack rebuild`, a zone now counts for as many lanes as it has living hosts, up to m, where one host used to count for m.
 - [1458 Writes in two zones cannot outlast one of them](1458-no-memory-can-outlast-two-zones.md). No design keeps every key through a second zone's loss under `lost-rack rebuild` within the promised memory, and the partial ones save too little. *Open.*
+- [1605 Why a zone that was away cannot help](1605-two-zones-that-write-cannot-outlast-one.md). Under `lost-rack rebuild`, no design within the promised memory keeps every key through a second zone's loss, and the best partial one would save almost nothing. *Open.*
 
 ## State directories
 
@@ -154,6 +155,7 @@ What was decided.
 - [646 A commit hid an old log from the next start](646-a-commit-hid-an-old-log-from-the-next-start.md). A header that was found old keeps its old count.
 - [784 Old bytes beyond a lane's end](784-old-bytes-beyond-a-lanes-end.md). A lane zeroes its reserved room as it grows into it.
 - [851 A redo cursor](851-a-redo-cursor.md). Owners and parities commit a delta first and then add it behind a cursor, so a write no longer copies and hashes its old bytes into the undo file.
+- [1602 A lane waits for its files](1602-a-lane-waits-for-its-files.md). A new lane whose files cannot be made for a shortage takes no message until they can, so a full tmpfs never makes a restart a failure.
 
 ## Rebuilding
 
@@ -261,6 +263,10 @@ What was decided.
 - [1454 Protected once the nodes know it](1454-protected-once-the-nodes-know-it.md). `status` calls a rebuild or a drain finished only once most voters have the version that ends it, so m further failures then always leave a quorum.
 - [1580 A reshape follows a queue](1580-a-reshape-follows-a-queue.md). The copy of a list or a stream follows its edits, so a long queue in use no longer keeps its slots closed while it is copied.
 - [1581 Every setback lengthened a closure](1581-every-setback-lengthened-a-closure.md). Only a batch that stayed closed for too long now gives later batches more time.
+- [1600 A failover left its batch open](1600-a-failover-left-its-batch-open.md). In a cluster of several pods, the version that replaces a holder now also cancels that stripe's batch of a reshape, and the simulator compares the contents of every copy.
+- [1601 A late newcomer kept no record of a loss](1601-a-late-newcomer-kept-no-record-of-a-loss.md). The map now names the version that gave voters up, and every later newcomer records it on its host's disk.
+- [1603 `XDEL` made a stream's copy begin again](1603-xdel-made-a-copy-begin-again.md). A change of a long stream's state is now logged as that alone, so deleting finished jobs no longer keeps slots closed in a reshape.
+- [1604 A copy follows a trim](1604-a-copy-follows-a-trim.md). A trim of a large sorted set is sent to a reshape's targets as its two bounds, so a sliding window no longer keeps its slots closed.
 
 ## Memory
 
