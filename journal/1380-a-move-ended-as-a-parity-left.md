@@ -1,6 +1,6 @@
 # 1380 A move ended as a parity left
 
-Subject: clients. State: open.
+Subject: clients. State: current.
 
 A write can get `UNCERTAIN` in a planned restart, if one version of the map both ends its lane's move and replaces a stopping parity.
 
@@ -12,3 +12,5 @@ A write can get `UNCERTAIN` in a planned restart, if one version of the map both
 
 **What was tried.** A stopping node announces itself 30 ms before it hands over. A change had the controller end no move of a data lane, and give none back by choice, while a parity of its stripe was stopping.
 A script for the simulator stopped a parity at each of 50 moments in a move, under writes. It passed without that change too, so the cause may need more than the logs show, such as a node that reads its map late. The change was not kept, and this is a known issue.
+
+[1761](1761-no-move-ends-beside-a-stopping-parity.md) has since shown it in the simulator, and fixed it.

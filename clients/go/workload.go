@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -82,15 +81,12 @@ type worker struct {
 	counters [keysPerWorker]int64
 }
 
-func (w *worker) run(isCalm bool) error {
+func (w *worker) run() error {
 	for number := range w.counters {
 		key := fmt.Sprintf("go-redis:%s:%d", w.name, number)
 		values, err := w.work(context.Background(), w.cluster, key)
 		if err != nil {
 			return fmt.Errorf("%s: %w", key, err)
-		}
-		if !isCalm {
-			slices.Sort(values)
 		}
 		for _, value := range values {
 			if w.counters[number]++; value != w.counters[number] {
@@ -113,7 +109,7 @@ func runWorkload(addresses []string) {
 	outcomes := make(chan error)
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
 		for _, worker := range all {
-			go func() { outcomes <- worker.run(lines.Text() == "calm") }()
+			go func() { outcomes <- worker.run() }()
 		}
 		var err error
 		for range all {

@@ -59,13 +59,13 @@ const counters = new Map();
 /**
  * @param {string} prefix
  * @param {Work} work
- * @param {boolean} isCalm
+ * @param {boolean} maySwap
  */
-async function run(prefix, work, isCalm) {
+async function run(prefix, work, maySwap) {
   for (let number = 0; number < KEYS; number++) {
     const key = `${prefix}:${number}`;
     const values = await work(key);
-    if (!isCalm) values.sort((one, other) => Number(one) - Number(other));
+    if (maySwap) values.sort((one, other) => Number(one) - Number(other));
     for (const value of values) {
       const expected = (counters.get(key) ?? 0) + 1;
       if (value !== expected) throw new Error(`${key} is ${value}, not ${expected}`);
@@ -77,8 +77,10 @@ async function run(prefix, work, isCalm) {
 async function main() {
   const works = Object.entries(await (library === "ioredis" ? withIoredis() : withNodeRedis()));
   for await (const line of readline.createInterface({ input: process.stdin })) {
+    /** @param {string} name */
+    const maySwap = (name) => library === "node-redis" && name === "pipeline" && line !== "calm";
     const runs = works.flatMap(([name, work]) =>
-      Array.from({ length: WORKERS }, (_, worker) => run(`${library}:${name}:${worker}`, work, line === "calm")),
+      Array.from({ length: WORKERS }, (_, worker) => run(`${library}:${name}:${worker}`, work, maySwap(name))),
     );
     const errors = (await Promise.allSettled(runs)).flatMap((it) => (it.status === "rejected" ? [it.reason] : []));
     console.log(errors.length > 0 ? `ERROR ${errors.join("; ")}` : "OK");

@@ -35,16 +35,29 @@ function report(error) {
   console.error(error.message);
 }
 
-/** How many messages ioredis has sent again, less the events that have come again. */
-let unmatchedResends = 0;
+/** The room and round that are being sent. */
+let currentEvent = "";
+/** @type {Map<string, number>} How often ioredis has written each event to a socket. */
+const timesSent = new Map();
+
+/** @type {(counts: Map<string, number>, event: string) => number} */
+function countOnceMore(counts, event) {
+  const count = (counts.get(event) ?? 0) + 1;
+  counts.set(event, count);
+  return count;
+}
 
 /** ioredis sends a PUBLISH again if its connection breaks, though the message may have gone out. */
 function countResends() {
-  const sent = new WeakSet();
+  const events = new WeakMap();
+  const { sendCommand } = Cluster.prototype;
+  Cluster.prototype.sendCommand = function (command, ...rest) {
+    if (command.name === "publish" && !events.has(command)) events.set(command, currentEvent);
+    return sendCommand.call(this, command, ...rest);
+  };
   const { toWritable } = Command.prototype;
   Command.prototype.toWritable = function (socket) {
-    if (this.name === "publish" && sent.has(this)) unmatchedResends++;
-    sent.add(this);
+    if (events.has(this)) countOnceMore(timesSent, events.get(this));
     return toWritable.call(this, socket);
   };
 }
@@ -101,20 +114,30 @@ async function main() {
   process.on("unhandledRejection", (error) => console.error(`${error}`));
   /** @type {Map<string, number>} */
   const latest = new Map();
+  /** @type {Map<string, number>} */
+  const timesReceived = new Map();
   let wrong = "";
   /** @type {Receiver} */
   const receive = (room, round) => {
-    if (round > (latest.get(room) ?? 0)) latest.set(room, round);
-    else if (--unmatchedResends < 0) wrong = `WRONG event ${round} of ${room} came again`;
-    else console.error(`event ${round} of ${room} came again, after ioredis had sent a message again`);
+    const event = `${round} of ${room}`;
+    const sent = timesSent.get(event) ?? 1;
+    if (countOnceMore(timesReceived, event) > sent) wrong = `WRONG event ${event} came again`;
+    else if (round > (latest.get(room) ?? 0)) latest.set(room, round);
+    else if (sent === 1) wrong = `WRONG event ${event} came after a later one`;
+    else console.error(`event ${event} came again or late, after ioredis had sent it again`);
   };
   const makeAdapter = library === "socket.io-sharded" ? shardedAdapter : plainAdapter;
   const rooms = await (library === "colyseus" ? colyseus(receive) : socketIo(makeAdapter, receive));
 
   /** @param {number} round */
   const play = async (round) => {
+    const sends = ROOMS.map((room) => {
+      currentEvent = `${round} of ${room}`;
+      return rooms.send(room, round);
+    });
+    currentEvent = "";
     // A send that fails does not end the round, or the next round's events could pass this one's on other connections.
-    await Promise.allSettled(ROOMS.map((room) => rooms.send(room, round)));
+    await Promise.allSettled(sends);
     const lacking = () => ROOMS.filter((room) => latest.get(room) !== round);
     for (const deadline = Date.now() + PATIENCE_MS; lacking().length > 0; await sleep(2)) {
       if (Date.now() > deadline) throw new Error(`no event has come in ${lacking()}`);

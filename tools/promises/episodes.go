@@ -613,15 +613,23 @@ func (r *run) pods() {
 	}
 }
 
-// What only an operator can know of a loss. No episode with a loss sets the store back, so the keys that
-// survive are current, and they are held to that.
-var operatorsWord = []string{"--silent-nodes-are-stopped", "--unverified-keys", "keep"}
+// operatorsWord is what only an operator can know of the loss of so many hosts. Keys may be unverified only if
+// those are most hosts, and at least k. No episode with a loss sets the store back, so the keys that survive are
+// current, and they are held to that.
+func (r *run) operatorsWord(lostHosts int) []string {
+	words := []string{"--silent-nodes-are-stopped"}
+	if 2*lostHosts > r.layout.hosts && lostHosts >= r.k {
+		words = append(words, "--unverified-keys", "keep")
+	}
+	return words
+}
 
 func (r *run) beyond() {
 	r.round([]string{"pause", "restart", "cut"}, r.rng.Intn(3))
 	r.rec.BeyondAt = now()
 	r.rec.tested("P5")
-	r.destroySome(r.someHosts(r.m+oneOf(r.rng, 1, 1, 2)), oneOf(r.rng, 0, 0, 0.2))
+	lostHosts := r.m + oneOf(r.rng, 1, 1, 2)
+	r.destroySome(r.someHosts(lostHosts), oneOf(r.rng, 0, 0, 0.2))
 	sleep(3)
 	r.round([]string{"pause", "restart", "cut"}, r.rng.Intn(3))
 	survivors := r.liveHosts()
@@ -648,7 +656,7 @@ func (r *run) beyond() {
 			sleep(3)
 		}
 		if !ok {
-			out, ok = r.operate(2*time.Minute, append(words, operatorsWord...)...)
+			out, ok = r.operate(2*time.Minute, append(words, r.operatorsWord(lostHosts)...)...)
 		}
 		if !ok {
 			r.rec.breach("P21", "the lost slots could not be reopened", "%v: %.400s", words, out)

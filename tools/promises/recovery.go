@@ -117,7 +117,7 @@ func (r *run) restoreAgain() {
 		each(r.deadHosts(), r.revive)
 		sleep(5)
 		r.operate(20*time.Second, "accept-loss") // This only lists the loss.
-		r.operate(time.Minute, append([]string{"accept-loss", "--yes"}, operatorsWord...)...)
+		r.operate(time.Minute, append([]string{"accept-loss", "--yes"}, r.operatorsWord(len(hosts))...)...)
 		r.settle(false)
 	case 2:
 		awaitEnd()

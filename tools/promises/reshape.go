@@ -29,11 +29,10 @@ func reshapes(kinds ...string) func(*run) {
 	}
 }
 
-// prepareReshapes keeps hosts for the widest code, and allows memory for the narrowest.
+// prepareReshapes keeps hosts for the widest code.
 func (r *run) prepareReshapes() {
 	r.rec.tested("P82")
 	r.k = r.layout.hosts - 2*r.m
-	r.rec.locked(func() { r.rec.K = r.m + 1 })
 }
 
 // drawShape gives the command that asks for some code, or some number of stripes.
@@ -43,6 +42,8 @@ func (r *run) drawShape(rng *rand.Rand) []string {
 	if rng.Intn(3) == 0 {
 		return []string{"set", "stripes", fmt.Sprint(oneOf(rng, 40, 100, 300, 600))}
 	}
+	// Memory is allowed for the narrowest code that any stripe may have had.
+	r.rec.locked(func() { r.rec.K = min(r.rec.K, k) })
 	return []string{"set", "code", fmt.Sprint(k, "+", r.m)}
 }
 

@@ -95,9 +95,9 @@ func (r *run) judgeAdviceOnWait(late *machine) {
 	if out, _ := r.operate(20*time.Second, "accept-loss"); strings.Contains(out, "would give up") {
 		r.rec.breach("P38", "accept-loss listed a loss with only m hosts away", "%.300s", out)
 	}
-	// Whatever these say, every key is read back at the end.
+	// The operator takes every host for lost. Whatever these say, every key is read back at the end.
 	words := oneOf(r.rng, []string{"accept-loss", "--yes"}, []string{"restore", "--lost"})
-	r.operate(20*time.Second, append(words, operatorsWord...)...)
+	r.operate(20*time.Second, append(words, r.operatorsWord(r.layout.hosts)...)...)
 }
 
 func (r *run) awaitResumption() {

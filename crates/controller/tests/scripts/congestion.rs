@@ -260,6 +260,16 @@ fn known_bug_a_queue_that_forms_at_once_is_taken_for_silence() {
     assert_eq!(cluster.ever_away(), [0_u64; 0], "a living node was replaced");
 }
 
+/// The queues may be those of other programs on the two hosts, whose traffic no node counts.
+#[test]
+#[should_panic(expected = "a living node was replaced")]
+fn known_bug_congestion_at_two_hosts_alone_is_taken_for_their_failure() {
+    let mut cluster = congested_at(2, 1);
+    cluster.cut(0, 2);
+    cluster.run(ms(5000));
+    assert!(cluster.ever_away().is_empty(), "a living node was replaced");
+}
+
 #[test]
 fn a_host_whose_links_stall_under_no_more_than_its_share_is_faulty() {
     let mut cluster = congested_at(1, 1);

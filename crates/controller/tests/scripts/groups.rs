@@ -242,6 +242,7 @@ fn follow_drains_and_joins(draw: u64) {
         assert_even(&pod.cluster.map());
         assert_few_peers_alone("after a drain", &pod.cluster, most);
     }
+    let drain_moves = moves(&pod.cluster).len();
     for (host, most) in (24..30).zip([PEERS_AT_HOME, 4.5].into_iter().cycle()) {
         let earlier = moves(&pod.cluster).len();
         pod.start(host..host + 1);
@@ -250,6 +251,8 @@ fn follow_drains_and_joins(draw: u64) {
         let moved = (moves(&pod.cluster).len() - earlier) as f64;
         assert!(moved <= 2.4 * 4.0 * 23.0, "{moved} moves, where a host has 4 x 23 lanes");
     }
+    let moved = moves(&pod.cluster).len() - drain_moves;
+    assert!(moved <= 6 * 2 * 4 * 23, "{moved} moves are over twice the lanes of six hosts");
     let mut maps = pod.cluster.stored.iter().map(|(_, map)| ClusterStatus::of_map(map));
     assert!(maps.all(|status| status.health == Health::Protected));
 }

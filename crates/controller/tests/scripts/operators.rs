@@ -97,8 +97,12 @@ fn lost_lanes_are_not_given_up_for_a_restore_until_there_are_hosts_to_write_them
     assert_eq!((&cluster.map().stripes, &cluster.map().settings.restore), (&before.stripes, &None));
 
     cluster.join();
+    assert_loss_can_be_restored(&mut cluster);
+}
+
+fn assert_loss_can_be_restored(cluster: &mut TestCluster) {
     cluster.run(ms(5000));
-    assert_eq!(restore_obstacle(&mut cluster), None);
+    assert_eq!(restore_obstacle(cluster), None);
     let [_, restore] = requests(&cluster.list_loss());
     assert!(matches!(cluster.admin_request(restore), AdminReply::LossAccepted(_)));
 }
@@ -113,10 +117,7 @@ fn lost_lanes_that_had_stand_ins_are_restored_on_the_hosts_that_have_joined_sinc
         cluster.run(ms(5000));
     }
     (0..3).for_each(|node| _ = cluster.restart(node));
-    cluster.run(ms(5000));
-    assert_eq!(restore_obstacle(&mut cluster), None);
-    let [_, restore] = requests(&cluster.list_loss());
-    assert!(matches!(cluster.admin_request(restore), AdminReply::LossAccepted(_)));
+    assert_loss_can_be_restored(&mut cluster);
 }
 
 #[test]

@@ -263,6 +263,25 @@ fn in_a_saturated_pod_only_a_node_that_stays_the_slowest_is_named() {
 }
 
 #[test]
+fn on_noisy_machines_a_node_that_is_slow_between_its_bursts_too_is_named() {
+    for (is_always_slow, slow_nodes) in [(true, vec![3]), (false, vec![])] {
+        let mut cluster = TestCluster::of(8);
+        cluster.make_noisy(90);
+        cluster.nodes.iter_mut().for_each(|node| node.client_bytes_per_s = 1_000_000);
+        cluster.run(ms(1000));
+        for is_burst in [true, false].repeat(3) {
+            cluster.nodes[3].client_bytes_per_s = if is_burst { 3_000_000 } else { 1_000_000 };
+            cluster.speed_up();
+            if is_burst || is_always_slow {
+                cluster.report_wait(0..8, 3, ms(150));
+            }
+            cluster.run(ms(5000));
+        }
+        assert_eq!(cluster.slow_nodes(), slow_nodes);
+    }
+}
+
+#[test]
 fn on_noisy_machines_a_node_is_named_only_for_waits_that_the_others_do_not_have() {
     for (slow_ms, named_after_s) in [(37, None), (70, Some(20)), (120, Some(0))] {
         let mut cluster = TestCluster::of(10);

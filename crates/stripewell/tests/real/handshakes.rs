@@ -7,6 +7,7 @@ use std::net::Shutdown;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use testkit::raw_client::{connect, read_until_closed};
 use testkit::{ClusterPlan, ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
 
@@ -105,17 +106,35 @@ fn stripe_peers(cluster: &TestCluster) -> Result<BTreeSet<Pair>> {
     Ok(pairs)
 }
 
-#[test]
-fn a_failover_uses_the_connections_that_were_opened_ahead_of_it() -> Result<()> {
+/// A cluster in which every two nodes are connected, and those connections.
+fn meshed_cluster() -> Result<(TestCluster, BTreeSet<(Pair, String)>)> {
     const NODES: usize = 12;
     let env = vec![("STRIPEWELL_SECRET".into(), "the secret of the cluster".into())];
-    let mut cluster = TestCluster::start(ClusterPlan { nodes: NODES, env, ..small_plan() })?;
-    let earlier = wait_for("every two nodes to be connected", TEST_TIMEOUT, || {
+    let cluster = TestCluster::start(ClusterPlan { nodes: NODES, env, ..small_plan() })?;
+    let mesh = wait_for("every two nodes to be connected", TEST_TIMEOUT, || {
         let connections = connections(&cluster)?;
         let pairs = BTreeSet::from_iter(connections.iter().map(|(pair, _)| pair)).len();
         ensure!(pairs == NODES * (NODES - 1) / 2, "{pairs} pairs are");
         Ok(connections)
     })?;
+    Ok((cluster, mesh))
+}
+
+#[test]
+fn a_failover_needs_no_new_connection() -> Result<()> {
+    let (mut cluster, _) = meshed_cluster()?;
+    // From now on no node can dial or accept, but for the first, which `status` asks.
+    for node in cluster.nodes().skip(1) {
+        let pid = Pid::from_raw(process_id(&cluster, node) as i32);
+        prlimit(pid, Resource::Nofile, Rlimit { current: Some(3), maximum: Some(3) })?;
+    }
+    cluster.kill(ProcessId::Node(1));
+    cluster.wait_until("protected")
+}
+
+#[test]
+fn a_failover_uses_the_connections_that_were_opened_ahead_of_it() -> Result<()> {
+    let (mut cluster, earlier) = meshed_cluster()?;
     let earlier_peers = stripe_peers(&cluster)?;
 
     cluster.kill(ProcessId::Node(0));

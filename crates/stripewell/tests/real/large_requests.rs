@@ -5,6 +5,7 @@ use std::net::Shutdown;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
+use testkit::known_bug::{Outcome, expect_failure};
 use testkit::raw_client::RawClient;
 use testkit::{ClusterPlan, ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
 
@@ -119,4 +120,38 @@ fn a_small_node_restores_a_set_that_fits_and_names_the_limit_for_one_that_does_n
     ensure!(refusal.starts_with("-ERR") && refusal.contains("memory"), "RESTORE gave {refusal}");
     assert_eq!(ask(&mut client, &["SCARD", &key])?, "80000");
     Ok(())
+}
+
+#[test]
+fn known_bug_a_small_node_does_not_restore_all_that_it_dumps() -> Result<()> {
+    expect_failure(|| {
+        let (cluster, mut client, key) = start(&["--memory", "128MiB"])?;
+        for batch in 0..250 {
+            let members = (0..1000).map(|it| format!("m{batch:03}{it:03}"));
+            let words = Vec::from_iter(["SADD".into(), key.clone()].into_iter().chain(members));
+            wait_for(
+                "an addition",
+                TEST_TIMEOUT,
+                || Ok(ask(&mut client, &words)?.parse::<u64>()?),
+            )?;
+        }
+        let mut reader = redis::Client::open(format!("redis://{}", cluster.address(0)))?;
+        let payload: Vec<u8> = wait_for("the payload", TEST_TIMEOUT, || {
+            Ok(redis::cmd("DUMP").arg(&key).query(&mut reader)?)
+        })?;
+        let reply = ask(&mut client, &[b"RESTORE", key.as_bytes(), b"0", &payload, b"REPLACE"])?;
+        Ok(if reply == "OK" { Outcome::Held } else { Outcome::Shown(reply) })
+    })
+}
+
+#[test]
+fn known_bug_a_small_node_closes_the_client_of_a_long_request_with_no_error() -> Result<()> {
+    expect_failure(|| {
+        let (_cluster, mut client, key) = start(&["--memory", "128MiB"])?;
+        let list = rdb::Value::List((0..15_000).map(|it| noise(it, 1000)).collect());
+        Ok(match ask(&mut client, &[b"RESTORE", key.as_bytes(), b"0", &rdb::dump(&list)]) {
+            Ok(_) => Outcome::Held,
+            Err(error) => Outcome::Shown(error.to_string()),
+        })
+    })
 }

@@ -5,9 +5,9 @@
 //! each meets old connections. Every counter has one writer, which checks each value that it is given. The
 //! program prints `OK`, or `ERROR` and what went wrong.
 //!
-//! The order within a pipeline is checked only if the line is `calm`, which says that the client's map is up
-//! to date. Clients route each command by itself, so a refresh can send one key's commands to two nodes.
-//! redis-py's program sees where each command goes, and so always checks the order of those that went to one node.
+//! The order within a pipeline is checked too. But node-redis and Lettuce route and redirect each command by itself, so
+//! theirs is checked only if the line is `calm`, which says that the client's map is up to date. A refresh can also
+//! make redis-py send one key's commands to two nodes. Its program sees that, and checks the order of all others.
 
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -192,9 +192,15 @@ fn a_stopping_node_says_so_when_it_gives_up_on_a_client_that_never_reads() -> Re
     Ok(())
 }
 
-/// Sends pipelines until `is_over`, checks each count, and returns those that may be stored. Only `UNCERTAIN` leaves a
-/// choice. Like redis-py and go-redis, it takes a pipeline for failed as a whole if its connection ends.
-fn increment(seed: &str, key: &str, depth: usize, is_over: &AtomicBool) -> RangeInclusive<usize> {
+/// Sends pipelines until `is_over`, checks each count, and returns those that may be stored, with how many replies were
+/// `UNCERTAIN`. Like redis-py and go-redis, it takes a pipeline for failed as a whole if its connection ends.
+fn increment(
+    seed: &str,
+    key: &str,
+    depth: usize,
+    is_over: &AtomicBool,
+) -> (RangeInclusive<usize>, usize) {
+    let mut ever_uncertain = 0;
     let (mut acknowledged, mut uncertain, mut address) = (0, 0, seed.to_owned());
     while !is_over.load(Ordering::Relaxed) {
         let Ok(mut client) = RawClient::connect(std::mem::replace(&mut address, seed.into()))
@@ -215,7 +221,7 @@ fn increment(seed: &str, key: &str, depth: usize, is_over: &AtomicBool) -> Range
                     assert!(allowed.contains(&count), "{key} became {count}, not {allowed:?}");
                     // A saved write settles the uncertain ones before it, so they excuse nothing later.
                     acknowledged = count;
-                    uncertain = 0;
+                    ever_uncertain += std::mem::take(&mut uncertain);
                 }
                 uncertain += usize::from(reply.starts_with("-UNCERTAIN"));
             }
@@ -226,7 +232,7 @@ fn increment(seed: &str, key: &str, depth: usize, is_over: &AtomicBool) -> Range
             }
         }
     }
-    acknowledged..=acknowledged + uncertain
+    (acknowledged..=acknowledged + uncertain, ever_uncertain + uncertain)
 }
 
 #[test]
@@ -244,8 +250,12 @@ fn thirty_restarts_double_no_increment() -> Result<()> {
         let restarts = (0..15).try_for_each(|round| restart_host(&mut cluster, round % 4));
         is_over.store(true, Ordering::Relaxed);
         restarts?;
+        // A node that a crowded machine holds up is replaced as in a failure, which is no planned stop.
+        let log = cluster.supervised(ProcessId::Controller(0)).process().log();
+        let has_failed_over = log.contains(" is silent");
         for (writer, (key, address, _)) in writers.into_iter().zip(&counters) {
-            let allowed = writer.join().expect("a writer does not panic");
+            let (allowed, uncertain) = writer.join().expect("a writer does not panic");
+            assert!(uncertain == 0 || has_failed_over, "{key} got UNCERTAIN {uncertain} times");
             let stored = stored_count(address, key)?;
             assert!(allowed.contains(&stored), "{key} is {stored}, not in {allowed:?}");
         }

@@ -40,6 +40,17 @@ impl World {
         self.wait_until(|it| it.network.machine_state(node) == MachineState::Stopped);
     }
 
+    /// Does the real driver's part of a stop, at the point where a simulated process would simply end.
+    fn leave_cluster(&mut self, node: ActorId) {
+        self.processes.nodes.get_mut(&address(node)).unwrap().is_told_to_stop = false;
+        self.wait_until(|it| {
+            let process = &it.processes.nodes[&address(node)];
+            process.node.is_ready_to_leave(process.clock.read(it.network.now).instant)
+        });
+        let process = self.processes.nodes.get_mut(&address(node)).unwrap();
+        process.node.leave_cluster(process.clock.read(self.network.now).instant);
+    }
+
     fn count_of(&self, path: RarePath) -> u64 {
         self.reached[path as usize]
     }
@@ -204,9 +215,37 @@ fn a_stopping_node_that_is_given_its_lane_back_begins_no_watch() {
     world.wait(750);
     assert_eq!(client.ask_briefly(&mut world, &["EXISTS", &key], millis(100)), ":0\r\n");
     client.send_and_forget(&mut world, &["WATCH", &key]);
-    world.await_end(node);
-    // A simulated process ends where a real one would redirect the requests that wait.
-    assert_eq!(client.take_replies(&mut world), "");
+    world.leave_cluster(node);
+    world.wait(100);
+    let reply = client.take_replies(&mut world);
+    assert!(reply.starts_with("-MOVED"), "{reply}");
+}
+
+/// A controller that is held up learns at one moment that the move can end, and that the parity is quiet.
+#[test]
+fn no_write_is_uncertain_if_a_parity_stops_just_as_a_move_ends() {
+    for (stop_ms, pause_ms) in (10..70).flat_map(|it| [(it, 0), (it, 40)]) {
+        let mut world = loaded_cluster(8);
+        let (owner, parity, key) = (world.holder(0), world.holder(3), world.key_at(0));
+        let client = DirectClient::connect(&mut world, &key);
+        world.begin_drain(owner);
+        for elapsed_ms in 0..150 {
+            if elapsed_ms == stop_ms {
+                world.terminate(parity);
+                world.inject(Fault::Pause(vec![CONTROLLERS[0]], millis(pause_ms)));
+            }
+            client.send_and_forget(&mut world, &["INCR", &key]);
+            world.wait(1);
+        }
+        assert_ne!(world.holder(3), parity, "the parity has not handed over");
+        world.await_end(parity);
+        world.inject(Fault::Start(parity));
+        world.wait(1500);
+        world.wait_until(|it| it.holder(0) != owner);
+        let uncertain = world.count_of(RarePath::WriteUncertain);
+        assert_eq!(uncertain, 0, "with a stop at {stop_ms} ms, and a pause of {pause_ms} ms");
+        world.assert_linearizable();
+    }
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use cluster::timeouts::SHORTEST_CLIENT_TIMEOUT;
 
-use super::{CONTROLLERS, cluster};
+use super::cluster;
 use crate::actor::{ActorId, PortKind};
 use crate::direct_client::DirectClient;
 use crate::network::SocketId;
@@ -201,12 +201,12 @@ fn a_burst_a_pause_and_a_failover_are_not_refused() {
         assert_eq!(crowd.offer(4 * CAPACITY, 400).refused, 0);
         crowd.assert_serves_all(CAPACITY / 4, 8000);
 
-        // The crowd follows no redirect, so the controllers must sleep through the pause of its node.
-        let with_controllers = [&CONTROLLERS[..], &[crowd.node]].concat();
-        for (actors, ms) in [(with_controllers, 400), (vec![crowd.world.holder(3)], 5000)] {
-            for actor in actors {
-                crowd.world.network.scheduler.pause(actor, crowd.world.network.now + millis(ms));
-            }
+        // The crowd follows no redirect. A node that has had a watch keeps its lanes through so short a pause.
+        let (watcher, key) =
+            (DirectClient::connect_to(&mut crowd.world, crowd.node), crowd.world.key_at(0));
+        assert_eq!(watcher.ask(&mut crowd.world, &["WATCH", &key]), "+OK\r\n");
+        for (actor, ms) in [(crowd.node, 400), (crowd.world.holder(3), 5000)] {
+            crowd.world.network.scheduler.pause(actor, crowd.world.network.now + millis(ms));
             crowd.assert_serves_all(CAPACITY / 2, 8000);
         }
     }

@@ -347,12 +347,14 @@ fn a_repair_yields_for_as_long_as_clients_are_refused_and_still_advances() {
 
 #[test]
 fn a_stripe_with_no_slack_does_not_yield_to_such_a_delay() {
-    let mut link = SharedLink { is_urgent: true, ..SharedLink::new(100.0, MS, 2) };
-    link.run(1000 * MS);
-    link.delay = 8 * MS;
-    // The link is idle while the window grows to the new round trip.
-    let (used, _) = link.run(1000 * MS);
-    assert!(used > 0.95, "{used}");
+    // With the time that a span takes to send, 8 ms is the very edge of what such a repair bears.
+    for (delay, time, least) in [(7 * MS, 10_000 * MS, 0.99), (8 * MS, 1000 * MS, 0.95)] {
+        let mut link = SharedLink { is_urgent: true, ..SharedLink::new(100.0, MS, 2) };
+        link.run(1000 * MS);
+        link.delay = delay;
+        let (used, _) = link.run(time);
+        assert!(used > least, "{delay:?}: {used}");
+    }
 }
 
 #[test]
