@@ -249,17 +249,17 @@ fn grow_through_a_return(
     leave: fn(&mut TestCluster, ProcessId),
     come_back: fn(&mut TestCluster, ProcessId) -> Result<()>,
 ) -> Result<()> {
-    let mut client = ClusterClient::new(&cluster.target(), TEST_TIMEOUT);
+    let client = &mut ClusterClient::new(&cluster.target(), TEST_TIMEOUT);
     let batches = |percent: Range<u64>| {
         (capacity * percent.start / 100..capacity * percent.end / 100).map(Batch::spread)
     };
-    let mut write = |percent| {
+    let write = |client: &mut ClusterClient, percent| {
         batches(percent).try_for_each(|batch| {
-            ensure!(batch.write(&mut client)?, "OOM at {} of {capacity}", batch.index);
+            ensure!(batch.write(client)?, "OOM at {} of {capacity}", batch.index);
             Ok(())
         })
     };
-    write(0..40)?;
+    write(client, 0..40)?;
     await_rest(cluster)?;
     // The client would wait for a paused node that served any keys.
     let has_only_parities = |it: &&NodeStatus| it.data_lanes == 0 && it.parity_lanes > 0;
@@ -268,15 +268,19 @@ fn grow_through_a_return(
     })?;
     let parity = status.nodes.iter().find(has_only_parities).context("no parity node")?;
     let node = ProcessId::Node(cluster.node_at(&parity.address).context("no such node")?);
+    // It would wait as long if it asked that node for routes, or had old routes that named it (`journal/1762`).
+    let mut others = cluster.target();
+    others.addresses.retain(|it| *it != parity.address);
+    let client = &mut ClusterClient::new(&others, TEST_TIMEOUT);
     with_slow_repair(cluster, |cluster| {
         leave(cluster, node);
-        write(40..80)?;
+        write(client, 40..80)?;
         come_back(cluster, node)?;
-        write(80..90)
+        write(client, 80..90)
     })?;
     await_rest(cluster)?;
     ensure!(cluster.lanes_taken_back() > 0, "no lane was taken back");
-    batches(0..90).try_for_each(|batch| batch.check(&mut client))?;
+    batches(0..90).try_for_each(|batch| batch.check(client))?;
     check_memory(cluster)
 }
 
