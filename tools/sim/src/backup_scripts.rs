@@ -367,6 +367,34 @@ fn a_bucket_that_is_swapped_under_any_owner_is_noticed_long_before_the_next_list
     }
 }
 
+/// The copy has every checkpoint. A segment is stored every 200 ms here, and a bucket is listed every 14 s.
+#[test]
+fn a_store_that_is_swapped_for_an_older_copy_is_noticed_with_the_next_write() {
+    for (url, calm_ms) in
+        ["s3://simulated", "/simulated"].into_iter().flat_map(|it| [0, 300, 600].map(|ms| (it, ms)))
+    {
+        let mut world = backed_up_cluster_with(6, |it| it.backup_url = url);
+        world.backup_checked_at = TrueTime::MAX;
+        world.wait(5000 + calm_ms);
+        let copy = world.backup_store.objects.clone();
+        world.set("old");
+        world.wait(1000);
+        let ActorId::Node(owner) = world.key_owner() else { unreachable!() };
+        world.backup_store.unmounted = Some((owner, copy));
+        world.set("new");
+        let is_noticed = (0..80).any(|_| {
+            world.wait(10);
+            world.backup_status().uncopied_lanes > 0
+        });
+        assert!(is_noticed, "{url} after {calm_ms} ms: {:?}", world.backup_status());
+        for _ in 0..80 {
+            world.wait(100);
+            assert!(world.backup_status().uncopied_lanes > 0, "{url} is called current again");
+        }
+        world.assert_backup_recovers();
+    }
+}
+
 #[test]
 fn no_round_ends_in_a_store_that_has_just_been_swapped_for_a_copy() {
     assert!(cluster_with_a_swapped_store(4).finish_backup_round().is_err());
@@ -542,6 +570,35 @@ fn a_cancelled_restore_keeps_the_keys_of_the_lanes_that_it_has_not_begun_to_writ
     world.assert_reads("kept");
     assert_eq!(world.restore_job().skipped, []);
     world.audit().unwrap();
+}
+
+/// The cancel comes at each moment of the restore, also between a lane's last step and its opening.
+#[test]
+fn a_cancelled_restore_tells_the_lanes_that_it_has_replaced_from_those_that_it_has_kept() {
+    let mut outcomes = std::collections::BTreeSet::new();
+    for delay in (0..60).map(|it| millis(it * it) / 10) {
+        let mut world = backed_up_cluster(7);
+        world.backup_checked_at = TrueTime::MAX;
+        world.set("old");
+        let until_us = world.quiet_moment_us();
+        world.set("new");
+        world.finish_backup_round().unwrap();
+        world.replace_everything(world.restore_source(Some(until_us)));
+        world.run_until(world.network.now + delay).unwrap();
+        if world.restore_job().closed.is_empty() {
+            break;
+        }
+        world.cancel_restore();
+        let (job, range) = (world.restore_job(), world.map().slots[0]);
+        let reply = match job.cancelled.contains(range.lane) {
+            _ if job.skipped.contains(&range) => "$-1",
+            true => "new",
+            false => "old",
+        };
+        world.assert_reads(reply);
+        outcomes.insert(reply);
+    }
+    assert!(outcomes.contains("old"), "{outcomes:?}");
 }
 
 /// The owner dies in the middle, so only the lane itself can tell its heir.
