@@ -15,9 +15,9 @@ A reader of the history (a model) made the list. Each verdict is by a fixer (a m
 |5|Thirty restarts allowed any number of `UNCERTAIN` replies.|Restored, and [the bug is fixed](1761-no-move-ends-beside-a-stopping-parity.md). Only a run in which a node was found silent may have one.|
 |6|The test of rooms turned ioredis's resends off.|Restored. Both forms run. An event may now come only as often as that very event was written to a socket, and late only if it was sent again. Before, any resend excused any repeat. A round still awaits all its sends, since order is promised only for one connection.|
 |7†|The test of a floor's release lost its stalls.|Restored.|
-|8|The suite runs fewer tests at once.|Stays, and `starvation.rs` starves nodes on purpose. See [1760](1760-a-burst-ended-a-slow-nodes-time-as-a-suspect.md) and [1762](1762-a-tests-client-waited-for-the-paused-node.md).|
+|8|The suite runs fewer tests at once.|Stays, and `starvation.rs` starves nodes on purpose. See [1760](1760-a-burst-ended-a-slow-nodes-time-as-a-suspect.md) and [1762](1762-four-ways-for-one-test-to-fail.md).|
 |9†|A round of slow requests is void after 50 ms without a core.|Made up for: a turn's CPU time is bounded in void rounds too.|
-|10|The recorded check's ioredis was not stock.|Restored. At its defaults it has no handler of ours.|
+|10†|The recorded check's ioredis was not stock.|Restored. At its defaults it has no handler of ours.|
 |11|The order in a pipeline was checked only in calm.|Restored for go-redis, for ioredis, and for node-redis's transactions. redis-py's is checked unless the library has split it. The "pipelines" of node-redis and Lettuce are separate commands, each routed and redirected by itself, so they stay checked only in calm.|
 |12|The controllers slept through the pause of an overloaded node.|Restored. One `WATCH` makes the node keep its lane through that pause, as every node did when the test was written.|
 |13†|Subscribers could miss messages around any fault.|Restored. The checker has no such excuse.|
@@ -31,7 +31,7 @@ A reader of the history (a model) made the list. Each verdict is by a fixer (a m
 |21|The recorded check allowed three things in reshapes and losses.|Its operator now says `--unverified-keys` only if most hosts, and at least k, were destroyed. It allows the memory of the narrowest code that the episode has asked for, in place of the narrowest there is. `CLUSTERSCAN`'s error stays: it is one exact text, only for a scan that overlaps a reshape, and no wrong answer.|
 |22†|`OVERLOADED` and `ASK` count as harmless refusals.|Stays. The checkers hold both to "not applied".|
 |23†|No torture run had I/O threads.|Restored, as `nodes_that_use_io_threads_break_no_promise`.|
-|24|Failing seeds, and goals of the reshape, became tests that are expected to fail.|ITEM24|
+|24|Failing seeds, and goals of the reshape, became tests that are expected to fail.|Two seeds [are fixed](1454-protected-once-the-nodes-know-it.md) as far as the promise goes. The third and both goals are still known bugs with their assertions. A reshape's longest lane may be 1.5 times a new cluster's only in the step to 14 hosts, and 1.1 in the others.|
 |25|The bounds on a rebuild's pace were widened.|The model of the link became harsher. See below.|
 |26|A stopping node's held `WATCH` expected no reply.|Restored. The script takes the node on as the real driver does, and gets `MOVED`.|
 |27|A failover may dial, and a join may move 2.4 times its lanes.|`a_failover_needs_no_new_connection` is restored. Of 48 joins, 16 move over twice their lanes, and the most is 2.29. That is the price of [a small slot map](783-a-small-slot-map.md), and no promise. The old factor of 2 now bounds each run's six joins together, which take 1.73 to 1.76.|

@@ -221,19 +221,16 @@ fn grow_through_deaths(cluster: &mut TestCluster, capacity: u64) -> Result<()> {
 #[test]
 fn a_nearly_full_cluster_takes_new_keys_while_a_paused_parity_node_takes_its_lanes_back() {
     let capacity = batches_until_refused(&cluster_of_pairs());
-    grow_through_a_return(&mut cluster_of_pairs(), capacity, TestCluster::pause, resume).unwrap();
+    let (cluster, node) = &mut partly_filled_with_a_parity_node(capacity).unwrap();
+    grow_through_a_return(cluster, *node, capacity, TestCluster::pause, resume).unwrap();
 }
 
 #[test]
 fn a_nearly_full_cluster_takes_new_keys_while_a_restarted_parity_node_takes_its_lanes_back() {
     let capacity = batches_until_refused(&cluster_of_pairs());
-    grow_through_a_return(
-        &mut cluster_of_pairs(),
-        capacity,
-        TestCluster::kill,
-        TestCluster::restart,
-    )
-    .unwrap();
+    let (cluster, node) = &mut partly_filled_with_a_parity_node(capacity).unwrap();
+    grow_through_a_return(cluster, *node, capacity, TestCluster::kill, TestCluster::restart)
+        .unwrap();
 }
 
 fn cluster_of_pairs() -> TestCluster {
@@ -241,46 +238,54 @@ fn cluster_of_pairs() -> TestCluster {
     TestCluster::start(plan).unwrap()
 }
 
-/// Writes 90% of the batches that such a cluster takes. A parity node misses so many that it gets its
-/// lanes back a few at a time, while the last are written.
+fn batches_of(capacity: u64, percent: Range<u64>) -> impl Iterator<Item = Batch> {
+    (capacity * percent.start / 100..capacity * percent.end / 100).map(Batch::spread)
+}
+
+fn write_share(client: &mut ClusterClient, capacity: u64, percent: Range<u64>) -> Result<()> {
+    batches_of(capacity, percent).try_for_each(|batch| {
+        ensure!(batch.write(client)?, "OOM at {} of {capacity}", batch.index);
+        Ok(())
+    })
+}
+
+/// A cluster that has 40% of the batches that it takes, and a node of it that serves no keys. Whether there is
+/// such a node depends on the cluster's random id, and nearly every cluster has one (`journal/1762`).
+fn partly_filled_with_a_parity_node(capacity: u64) -> Result<(TestCluster, usize)> {
+    for _ in 0..3 {
+        let mut cluster = cluster_of_pairs();
+        write_share(&mut ClusterClient::new(&cluster.target(), TEST_TIMEOUT), capacity, 0..40)?;
+        let has_only_parities = |it: &NodeStatus| it.data_lanes == 0 && it.parity_lanes > 0;
+        if let Some(parity) = await_rest(&mut cluster)?.nodes.into_iter().find(has_only_parities) {
+            let node = cluster.node_at(&parity.address).context("no such node")?;
+            return Ok((cluster, node));
+        }
+    }
+    bail!("no cluster had a parity node")
+}
+
+/// Writes on to 90% of the batches. The parity node misses so many that it gets its lanes back a few at a time,
+/// while the last are written.
 fn grow_through_a_return(
     cluster: &mut TestCluster,
+    node: usize,
     capacity: u64,
     leave: fn(&mut TestCluster, ProcessId),
     come_back: fn(&mut TestCluster, ProcessId) -> Result<()>,
 ) -> Result<()> {
-    let client = &mut ClusterClient::new(&cluster.target(), TEST_TIMEOUT);
-    let batches = |percent: Range<u64>| {
-        (capacity * percent.start / 100..capacity * percent.end / 100).map(Batch::spread)
-    };
-    let write = |client: &mut ClusterClient, percent| {
-        batches(percent).try_for_each(|batch| {
-            ensure!(batch.write(client)?, "OOM at {} of {capacity}", batch.index);
-            Ok(())
-        })
-    };
-    write(client, 0..40)?;
-    await_rest(cluster)?;
-    // The client would wait for a paused node that served any keys.
-    let has_only_parities = |it: &&NodeStatus| it.data_lanes == 0 && it.parity_lanes > 0;
-    let status = await_status(cluster, "a parity node", |status| {
-        status.nodes.iter().any(|it| has_only_parities(&it))
-    })?;
-    let parity = status.nodes.iter().find(has_only_parities).context("no parity node")?;
-    let node = ProcessId::Node(cluster.node_at(&parity.address).context("no such node")?);
-    // It would wait as long if it asked that node for routes, or had old routes that named it (`journal/1762`).
+    // A client that asked the paused node for its routes would wait out its whole timeout.
     let mut others = cluster.target();
-    others.addresses.retain(|it| *it != parity.address);
+    others.addresses.retain(|it| *it != cluster.address(node));
     let client = &mut ClusterClient::new(&others, TEST_TIMEOUT);
     with_slow_repair(cluster, |cluster| {
-        leave(cluster, node);
-        write(client, 40..80)?;
-        come_back(cluster, node)?;
-        write(client, 80..90)
+        leave(cluster, ProcessId::Node(node));
+        write_share(client, capacity, 40..80)?;
+        come_back(cluster, ProcessId::Node(node))?;
+        write_share(client, capacity, 80..90)
     })?;
     await_rest(cluster)?;
     ensure!(cluster.lanes_taken_back() > 0, "no lane was taken back");
-    batches(0..90).try_for_each(|batch| batch.check(client))?;
+    batches_of(capacity, 0..90).try_for_each(|batch| batch.check(client))?;
     check_memory(cluster)
 }
 
