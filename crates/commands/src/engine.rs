@@ -14,6 +14,7 @@ use crate::lost_watches::{LostWatches, WatchKind};
 use crate::meter::RequestMeter;
 use crate::pubsub::{Message, PubSubAction, Subscriptions};
 use crate::random::SplitMix64;
+use crate::recent_writes::RecentWrites;
 use crate::request::{ClientId, ClientSession, SharedState};
 use crate::settings::CommandSettings;
 use crate::tracking::InvalidationTracker;
@@ -224,9 +225,10 @@ impl CommandEngine {
         self.shared.sessions.get(&client).is_some_and(|session| session.queue.is_some())
     }
 
-    /// Whether the client's next request will get a reply.
-    pub fn has_replies_on(&self, client: ClientId) -> bool {
-        self.shared.sessions[&client].reply_mode == crate::request::ReplyMode::On
+    /// The node tells this of the time, and of the keys that come to it from elsewhere.
+    #[inline]
+    pub fn recent_writes(&mut self) -> &mut RecentWrites {
+        &mut self.shared.observers.recent_writes
     }
 
     /// The name that a client has given for its library, or an empty one.

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use auth::ClientStream;
 use bytes::{Buf, Bytes, BytesMut};
-use cluster::timeouts::{ACKNOWLEDGE_SLACK, MAX_PROBE_TIME};
+use cluster::timeouts::{ACKNOWLEDGE_DELAY, ACKNOWLEDGE_SLACK, MAX_PROBE_TIME};
 use runtime::client_path::{self, FIRST_LOOK_DELAY};
 use runtime::send_queue::unacknowledged_bytes;
 use runtime::tcp_info::{shortest_round_trip, tcp_info};
@@ -222,6 +222,39 @@ impl ClientIo {
         Ok(())
     }
 
+    /// When the silence began that the latest input has ended, if that was long enough to hide a loss. It is told once.
+    #[inline]
+    pub fn take_silence(&mut self) -> Option<Instant> {
+        self.hangup.take_silence()
+    }
+
+    /// Leaves the input unacknowledged for a moment, and then sees whether the client's kernel has been waiting for that.
+    pub async fn test_for_loss(&mut self) -> io::Result<()> {
+        if self.await_arrival(Instant::now() + ACKNOWLEDGE_DELAY).await? {
+            return Ok(());
+        }
+        let socket = self.stream.socket().as_fd();
+        let window = client_path::acknowledge_lone_packet(socket, self.input.len())?;
+        if !window.is_empty() {
+            let now = Instant::now();
+            self.hangup.handle_acknowledged(now + window.start..now + window.end);
+            self.await_arrival(now + window.end).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether more input or a hangup has come by `deadline`.
+    async fn await_arrival(&mut self, deadline: Instant) -> io::Result<bool> {
+        let input_bytes = self.input.len();
+        while !self.has_hung_up() && (self.input.len() == input_bytes) {
+            match timeout_at(deadline, self.transfer(Reading::InDoubt)).await {
+                Ok(outcome) => outcome?,
+                Err(_) => return Ok(false),
+            }
+        }
+        Ok(true)
+    }
+
     /// Whether a write must wait for [`Self::probe`].
     #[inline]
     pub fn is_suspect(&self) -> bool {
@@ -392,7 +425,6 @@ impl ClientIo {
             self.hangup.handle_input(
                 now,
                 self.pauses.aftermath(now),
-                self.forwarded.reads_every_reply(),
             );
         }
         Ok(true)

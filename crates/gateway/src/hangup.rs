@@ -9,14 +9,15 @@
 //! are then answered with errors, which it can read if it was only half-closed.
 //!
 //! So has one whose hangup comes just behind *suspect* input, which the network may have held up. The evidence is a
-//! node's: a broken path, or a silence of a library that reads every reply (journal/1372).
+//! node's: a broken path, or a kernel that has waited for an acknowledgement (journal/1640).
 //!
 //! A node also sends a byte of urgent data, to spare a half-closed client. That does not work through a load balancer
 //! (journal/1336).
 
+use std::ops::Range;
 use std::time::Duration;
 
-use cluster::timeouts::PAUSE_THRESHOLD;
+use cluster::timeouts::{MIN_SILENCE_OF_LOSS, PAUSE_THRESHOLD};
 use tokio::time::Instant;
 
 /// A request that takes this long is held up.
@@ -40,8 +41,10 @@ pub struct Hangup {
     stale_until: Option<Instant>,
     /// Until when input is suspect since the path has been broken.
     broken_until: Instant,
-    /// The same for a silence, which only hides a delay until a probe has found the client present.
-    unprobed_until: Instant,
+    /// When the silence began that the latest input has ended, if that may have hidden a loss.
+    silent_since: Option<Instant>,
+    /// What arrives first within these times has waited for an acknowledgement.
+    kept_back: Range<Instant>,
     /// Whether the latest input is suspect, and has had no probe.
     is_suspect: bool,
 }
@@ -53,22 +56,19 @@ impl Hangup {
             working_since: None,
             stale_until: None,
             broken_until: now,
-            unprobed_until: now,
+            silent_since: None,
+            kept_back: now..now,
             is_suspect: false,
         }
     }
 
     /// `aftermath` is when that of a pause ends, if one has just ended.
-    pub fn handle_input(
-        &mut self,
-        now: Instant,
-        aftermath: Option<Instant>,
-        reads_every_reply: bool,
-    ) {
-        if reads_every_reply && !self.is_talking(now) {
-            self.unprobed_until = now + MIN_WAIT;
+    pub fn handle_input(&mut self, now: Instant, aftermath: Option<Instant>) {
+        if std::mem::replace(&mut self.kept_back, now..now).contains(&now) {
+            self.handle_broken_path(now + MIN_WAIT);
         }
-        self.is_suspect = now < self.broken_until.max(self.unprobed_until);
+        self.silent_since = Some(self.heard_at).filter(|&at| now - at >= MIN_SILENCE_OF_LOSS);
+        self.is_suspect = now < self.broken_until;
         self.heard_at = now;
         self.stale_until = self.stale_until.max(aftermath);
     }
@@ -78,6 +78,14 @@ impl Hangup {
         self.broken_until = self.broken_until.max(until);
     }
 
+    pub fn take_silence(&mut self) -> Option<Instant> {
+        self.silent_since.take()
+    }
+
+    pub fn handle_acknowledged(&mut self, kept_back: Range<Instant>) {
+        self.kept_back = kept_back;
+    }
+
     pub fn is_suspect(&self) -> bool {
         self.is_suspect
     }
@@ -85,7 +93,6 @@ impl Hangup {
     /// No hangup has followed the suspect input in time to have been held up with it.
     pub fn handle_probe_end(&mut self) {
         self.is_suspect = false;
-        self.unprobed_until = self.heard_at;
     }
 
     pub fn stale_until(&self) -> Option<Instant> {
@@ -114,7 +121,8 @@ impl Hangup {
     /// Judges a hangup that has just been read.
     pub fn judge(&self, now: Instant, follows_pause: bool) -> Presence {
         let is_held_up = self.held_up_at().is_some_and(|at| at <= now);
-        if follows_pause || self.stale_until.is_some() || is_held_up || self.is_suspect {
+        let is_suspect = self.is_suspect || self.kept_back.contains(&now);
+        if follows_pause || self.stale_until.is_some() || is_held_up || is_suspect {
             Presence::GivenUp
         } else if self.is_talking(now) {
             Presence::HungUp

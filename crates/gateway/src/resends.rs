@@ -176,11 +176,6 @@ impl ForwardedWrites {
         lock(&self.pipeline).socket = self.siblings.get().and_then(|_| socket());
     }
 
-    /// Whether the client's library closes without a reply only when it has given up.
-    pub fn reads_every_reply(&self) -> bool {
-        self.siblings.get().is_some()
-    }
-
     pub fn handle_input(&self, bytes: usize) {
         let mut pipeline = lock(&self.pipeline);
         let begins_piece = !std::mem::replace(&mut pipeline.awaits_replies, true);

@@ -19,6 +19,7 @@ use crate::budget::{Account, Holding};
 use crate::caller::{Caller, Via};
 use crate::client_io::{ClientIo, Reading};
 use crate::connection::{self, Connection};
+use crate::late_input::may_undo_write;
 use crate::nodes::Nodes;
 use crate::part::{Part, Publishing};
 use crate::split::{Joining, split};
@@ -191,6 +192,13 @@ impl Session {
         self.io.settle_doubt().await?;
         if self.io.is_output_full() {
             return Ok(Some(Reading::Ahead));
+        }
+        if let Some(since) = self.io.take_silence()
+            && let Some(caller) = &self.commands.connection.caller
+            && !self.io.has_hung_up()
+            && Box::pin(may_undo_write(caller, &mut self.parser, self.io.input(), since)).await
+        {
+            Box::pin(self.io.test_for_loss()).await?;
         }
         let next = self.gather_wave();
         if self.io.is_suspect() && self.may_write(&next) {

@@ -2,14 +2,20 @@
 //!
 //! A request that TCP sends again after an outage looks like any other that follows a silence. So nodes and gateways
 //! have TCP test each idle client with keepalives, and note when one goes unanswered.
+//!
+//! A shorter outage shows in the client's kernel. After a timeout that sends one packet, and keeps the rest back, even
+//! a close, until the packet is acknowledged (journal/1640).
 
 use std::io;
+use std::ops::Range;
 use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
+use cluster::timeouts::{ACKNOWLEDGE_SLACK, MAX_PROBE_TIME};
 use socket2::{SockRef, TcpKeepalive};
 
-use crate::tcp_info::tcp_info;
+use crate::clock;
+use crate::tcp_info::{shortest_round_trip, tcp_info};
 
 /// How long after a connection is made its path is first looked at. One that ends sooner costs no system call.
 pub const FIRST_LOOK_DELAY: Duration = Duration::from_millis(500);
@@ -22,6 +28,8 @@ const KEEPALIVE_SLACK: Duration = Duration::from_millis(125);
 const ANSWER_SLACK: Duration = Duration::from_millis(30);
 /// Linux waits no longer than this to send a lost packet again.
 const MAX_RESEND_DELAY: Duration = Duration::from_secs(120);
+
+const TCP_ESTABLISHED: u8 = 1;
 
 /// What one look at a client's connection has found. Its times count from the look.
 pub struct PathReport {
@@ -51,6 +59,32 @@ pub fn look(socket: BorrowedFd<'_>, is_first: bool) -> io::Result<PathReport> {
     let longest_wait = MAX_RESEND_DELAY.min(silence + next_look_in);
     let suspect_for = (is_keepalive_lost || is_reply_lost).then(|| next_look_in + longest_wait);
     Ok(PathReport { next_look_in, suspect_for })
+}
+
+/// Acknowledges the `bytes` that have ended a client's silence, and that nothing has followed for a while.
+///
+/// Returns when more input or a close must arrive, counted from now, to have been kept back for that acknowledgement.
+/// The range is empty if the client's kernel cannot have been waiting for it.
+pub fn acknowledge_lone_packet(socket: BorrowedFd<'_>, bytes: usize) -> io::Result<Range<Duration>> {
+    let (began, before) = (clock::instant(), tcp_info(&socket)?);
+    let is_alone = (before.tcpi_state == TCP_ESTABLISHED)
+        && (bytes <= before.tcpi_rcv_mss as usize)
+        && (rustix::io::ioctl_fionread(socket)? == 0);
+    if !is_alone {
+        return Ok(Range::default());
+    }
+    SockRef::from(&socket).set_tcp_quickack(true)?;
+    let (after, took) = (tcp_info(&socket)?, clock::instant() - began);
+    let round_trip = shortest_round_trip(&before);
+    let longest = MAX_PROBE_TIME.min(2 * round_trip + ACKNOWLEDGE_SLACK);
+    Ok(if after.tcpi_segs_out == before.tcpi_segs_out {
+        Range::default()
+    } else if after.tcpi_bytes_received > before.tcpi_bytes_received {
+        // Within one machine, the answer arrives during the call. A close counts as a byte.
+        Duration::ZERO..MAX_PROBE_TIME
+    } else {
+        (round_trip * 3 / 4).saturating_sub(took)..longest.saturating_sub(took)
+    })
 }
 
 fn start_keepalives(socket: BorrowedFd<'_>) -> io::Result<()> {

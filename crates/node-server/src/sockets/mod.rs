@@ -8,6 +8,7 @@ mod opening;
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
+use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 
 use arrayvec::ArrayVec;
@@ -21,6 +22,7 @@ use mio::{Events, Registry, Token, Waker};
 use node::{
     CloseReason, ConnId, ConnKind, IoAction, MIN_PATIENCE, Node, Probe, Slab, SocketBacklog,
 };
+use runtime::client_path::acknowledge_lone_packet;
 use runtime::clock;
 use rustc_hash::FxHashMap;
 use stripe::PrefetchQueue;
@@ -266,6 +268,10 @@ impl SocketTable {
         while let Some((id, probe)) = node.poll_probe() {
             self.probe(id, probe, node);
         }
+        while let Some((id, bytes)) = node.poll_lone_packet() {
+            let window = self.socket_of(id).and_then(|it| acknowledge_lone_packet(it, bytes).ok());
+            node.handle_acknowledged(id, window.unwrap_or_default(), clock::instant());
+        }
         while let Some(id) = node.poll_wanted_receipt() {
             if let Some(bytes) = self.unacknowledged_bytes(id) {
                 node.handle_receipt(id, bytes);
@@ -308,9 +314,12 @@ impl SocketTable {
         });
     }
 
+    fn socket_of(&self, id: ConnId) -> Option<BorrowedFd<'_>> {
+        Some(self.connections.get(self.tokens.get(&id)?)?.channel.socket())
+    }
+
     fn unacknowledged_bytes(&self, id: ConnId) -> Option<u64> {
-        let connection = self.connections.get(self.tokens.get(&id)?)?;
-        runtime::send_queue::unacknowledged_bytes(connection.channel.socket()).ok()
+        runtime::send_queue::unacknowledged_bytes(self.socket_of(id)?).ok()
     }
 
     /// Tells the node of the clients to which the path is broken.

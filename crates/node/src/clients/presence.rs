@@ -1,4 +1,4 @@
-//! Whether a client still waits for the write that it has sent (journal/732, journal/1350 and journal/1372).
+//! Whether a client still waits for the write that it has sent (journal/732, journal/1350 and journal/1640).
 //!
 //! A client that times out closes its connection, and goes on with another. If its write ran after that, it would
 //! undo later ones. But a client may also write and close at once, and that write must run. Neither a close nor a
@@ -6,7 +6,7 @@
 //!
 //! - its client waited for it, and hung up while it had yet to run;
 //! - the driver has seen the path to the client broken, so that the request may be an old one that TCP sends again; or
-//! - it follows a silence, and comes from a library that closes without a reply only when it has given up.
+//! - the client's kernel behaves as it does after a loss, by [`super::loss_test`].
 //!
 //! Such a write waits for a [`Probe`], and runs if its client is still there. That rests on the client's kernel
 //! getting what the node sends, so the write does not run while an earlier reply is being sent again (journal/923).
@@ -21,6 +21,8 @@ pub use commands::MIN_PATIENCE;
 const URGENT_BYTE_SLACK: Duration = Duration::from_millis(20);
 /// TCP doubles what it sends in each round trip, so a few of them bring any pipeline that a node buffers.
 const MAX_PROBE_EXTENSIONS: u8 = 8;
+/// One round trip can bring many reads of this size, so they use no extension up.
+const BULK_INPUT_BYTES: usize = 1 << 10;
 
 /// What the driver sends a client to learn whether it is still there. Its program sees neither.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,11 +50,7 @@ pub struct Presence {
     heard_at: MonoTime,
     /// Until when input, or a hangup, may come from a client that has given up.
     suspect_until: MonoTime,
-    /// The same for a silence, which only hides a delay until a probe has found the client present.
-    unprobed_until: MonoTime,
     may_have_given_up: bool,
-    /// Whether the hangup came with more evidence than a silence.
-    has_seen_delay: bool,
     state: State,
 }
 
@@ -68,6 +66,7 @@ enum State {
         until: MonoTime,
         wait: Duration,
         extensions_left: u8,
+        latest_end: MonoTime,
     },
 }
 
@@ -81,29 +80,18 @@ impl Presence {
         self.suspect_until = self.suspect_until.max(until);
     }
 
-    /// Whether the client has been silent for long enough to have timed out on a request.
     #[inline]
-    pub fn is_silent(&self, now: MonoTime) -> bool {
-        now - self.heard_at >= MIN_PATIENCE
-    }
-
-    /// Input or a hangup ends the silence of a client that reads every reply. If that input is late, the rest of
-    /// its pipeline is just behind.
-    pub fn handle_silence_end(&mut self, now: MonoTime) {
-        self.unprobed_until = now + MIN_PATIENCE;
-        // A probe from before the silence proves nothing.
-        if self.deadline().is_some() && !self.may_have_given_up {
-            self.state = State::Present;
-        }
+    pub fn heard_at(&self) -> MonoTime {
+        self.heard_at
     }
 
     #[inline]
     fn is_suspect(&self, now: MonoTime) -> bool {
-        now < self.suspect_until.max(self.unprobed_until)
+        now < self.suspect_until
     }
 
     #[inline]
-    pub fn handle_input(&mut self, now: MonoTime) {
+    pub fn handle_input(&mut self, bytes: usize, now: MonoTime) {
         self.heard_at = now;
         let is_suspect = self.is_suspect(now);
         match &mut self.state {
@@ -111,9 +99,9 @@ impl Presence {
                 self.state = State::InDoubt(Probe::Acknowledge);
             }
             // A hangup would be behind this input too.
-            State::Probing { until, wait, extensions_left } if *extensions_left > 0 => {
-                *until = now + *wait;
-                *extensions_left -= 1;
+            State::Probing { until, wait, extensions_left, latest_end } if *extensions_left > 0 => {
+                *until = (now + *wait).min(*latest_end);
+                *extensions_left -= u8::from(bytes < BULK_INPUT_BYTES);
             }
             _ => {}
         }
@@ -122,13 +110,10 @@ impl Presence {
     /// Every request that has arrived has run.
     #[inline]
     pub fn handle_input_drained(&mut self) {
-        match self.state {
-            // The socket may still hold input from before the hangup.
-            State::Present | State::InDoubt(Probe::UrgentByte) => return,
-            State::Probing { .. } => self.unprobed_until = MonoTime::default(),
-            _ => {}
+        // The socket may still hold input from before the hangup.
+        if !matches!(self.state, State::Present | State::InDoubt(Probe::UrgentByte)) {
+            self.state = State::Present;
         }
-        self.state = State::Present;
     }
 
     /// If a complete request has yet to run, `unanswered_since` is when the oldest unanswered one arrived.
@@ -138,16 +123,10 @@ impl Presence {
         if has_waited {
             self.handle_delay(now + MIN_PATIENCE);
         }
-        self.has_seen_delay |= now < self.suspect_until;
         if self.is_suspect(now) {
             self.may_have_given_up = true;
             self.state = State::InDoubt(Probe::UrgentByte);
         }
-    }
-
-    /// Whether any doubt rests only on the client reading every reply.
-    pub fn has_only_been_silent(&self) -> bool {
-        !self.has_seen_delay && (self.suspect_until <= self.heard_at)
     }
 
     /// Whether the client's hangup came with evidence that its requests were held up.
@@ -188,8 +167,9 @@ impl Presence {
             State::Requested(_) => wait_with(ACKNOWLEDGE_SLACK),
             _ => return,
         };
+        let latest_end = now + wait.max(MAX_PROBE_TIME);
         self.state =
-            State::Probing { until: now + wait, wait, extensions_left: MAX_PROBE_EXTENSIONS };
+            State::Probing { until: now + wait, wait, extensions_left: MAX_PROBE_EXTENSIONS, latest_end };
     }
 }
 
@@ -204,7 +184,7 @@ mod tests {
     fn a_write_behind_a_broken_path_waits_for_a_hangup_that_is_a_round_trip_behind_it() {
         let (mut presence, arrival) = (Presence::new(MonoTime(0)), MonoTime(5_000_000));
         presence.handle_delay(arrival + Duration::from_secs(1));
-        presence.handle_input(arrival);
+        presence.handle_input(1, arrival);
         assert_eq!(presence.request_probe(), Some(Probe::Acknowledge));
         presence.handle_probe_sent(CLEAR, arrival);
         assert!(presence.is_in_doubt(arrival + ROUND_TRIP));
@@ -220,9 +200,9 @@ mod tests {
         for (gap, is_doubtful) in [(ROUND_TRIP, true), (MIN_PATIENCE, false)] {
             let (mut presence, arrival) = (Presence::new(MonoTime(7)), MonoTime(5_000_000));
             presence.handle_delay(arrival + MIN_PATIENCE);
-            presence.handle_input(arrival);
+            presence.handle_input(1, arrival);
             presence.handle_input_drained();
-            presence.handle_input(arrival + gap);
+            presence.handle_input(1, arrival + gap);
             assert_eq!(presence.is_in_doubt(arrival + gap), is_doubtful);
         }
     }
@@ -232,7 +212,7 @@ mod tests {
         for has_waiting_request in [false, true] {
             let (mut presence, later) = (Presence::new(MonoTime(0)), MonoTime(5_000_000));
             presence.handle_hangup(has_waiting_request.then_some(later), later);
-            presence.handle_input(later);
+            presence.handle_input(1, later);
             assert_eq!(presence.is_in_doubt(later), has_waiting_request);
         }
     }

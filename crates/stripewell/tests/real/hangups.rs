@@ -14,16 +14,11 @@ use testkit::{TEST_TIMEOUT, TestCluster, wait_for};
 
 use crate::gateway::TestGateway;
 use crate::program::small_plan;
+use crate::short_outages::set_output_lost;
 
 const SILENCES: [Duration; 2] = [Duration::from_millis(600), Duration::from_millis(1500)];
-const OUTAGES: [Outage; 5] = [
-    // This is long enough for two keepalives.
-    Outage { library: "", spares_keepalives: false, length: Duration::from_millis(2500) },
-    Outage { library: "redis-py", spares_keepalives: false, length: SILENCES[0] },
-    Outage { library: "valkey-py", spares_keepalives: false, length: SILENCES[1] },
-    Outage { library: "go-redis(,go1.24)", spares_keepalives: true, length: SILENCES[0] },
-    Outage { library: "jedis", spares_keepalives: true, length: SILENCES[1] },
-];
+/// This is long enough for two keepalives. `short_outages.rs` has those that fall between two.
+const OUTAGE: Duration = Duration::from_millis(2500);
 /// Requests that each make the key `@`.
 const WRITES: [&str; 7] = [
     "SET @ v EX 100",
@@ -36,7 +31,7 @@ const WRITES: [&str; 7] = [
 ];
 
 /// Leaves a request in the client's kernel, which sends it in one packet with the hangup.
-fn write_with_hangup(mut socket: &TcpStream, request: &str) -> Result<()> {
+pub fn write_with_hangup(mut socket: &TcpStream, request: &str) -> Result<()> {
     set_tcp_cork(socket, true)?;
     Ok(socket.write_all(request.as_bytes())?)
 }
@@ -47,37 +42,22 @@ fn used_connection(cluster: &TestCluster) -> Result<TcpStream> {
     Ok(client.stream)
 }
 
-/// How a client's packets are lost, and for how long.
-#[derive(Clone, Copy, Debug)]
-struct Outage {
-    /// The name that the client has given.
-    library: &'static str,
-    spares_keepalives: bool,
-    length: Duration,
-}
-
-impl Outage {
-    /// Used connections that have just been through the outage.
-    fn connections(self, address: &str, count: usize) -> Result<Vec<TcpStream>> {
-        let mut sockets = Vec::new();
-        for _ in 0..count {
-            let mut client = RawClient::connect(address)?;
-            assert_eq!(client.call(&["CLIENT", "SETINFO", "LIB-NAME", self.library])?, "OK");
-            sockets.push(client.stream);
-        }
-        sockets.iter().try_for_each(if self.spares_keepalives {
-            lose_replies
-        } else {
-            lose_all_input
-        })?;
-        sleep(self.length);
-        sockets.iter().try_for_each(|it| SockRef::from(it).detach_filter())?;
-        Ok(sockets)
+/// Used connections that have just been through an outage.
+fn connections_after_outage(address: &str, count: usize) -> Result<Vec<TcpStream>> {
+    let mut sockets = Vec::new();
+    for _ in 0..count {
+        let mut client = RawClient::connect(address)?;
+        client.call(&["PING"])?;
+        sockets.push(client.stream);
     }
+    sockets.iter().try_for_each(lose_all_input)?;
+    sleep(OUTAGE);
+    sockets.iter().try_for_each(|it| SockRef::from(it).detach_filter())?;
+    Ok(sockets)
 }
 
 /// Runs `test` with the address of a node and then with that of a gateway, and with a key of that node.
-fn at_a_node_and_a_gateway(test: impl Fn(&str, &str) -> Result<()>) -> Result<()> {
+pub fn at_a_node_and_a_gateway(test: impl Fn(&str, &str) -> Result<()>) -> Result<()> {
     let cluster = TestCluster::start(small_plan())?;
     let key = RawClient::connect(cluster.address(0))?.own_key()?;
     test(&cluster.address(0), &key)?;
@@ -88,19 +68,24 @@ fn at_a_node_and_a_gateway(test: impl Fn(&str, &str) -> Result<()>) -> Result<()
 #[test]
 fn a_write_that_arrives_after_its_client_has_timed_out_and_closed_undoes_nothing() -> Result<()> {
     at_a_node_and_a_gateway(|address, key| {
-        for outage in OUTAGES {
-            assert_eq!(value_after_late_writes(address, key, outage)?, "latest", "{outage:?}");
+        let mut client = RawClient::connect(address)?;
+        let requests = requests_that_undo(key);
+        let sockets = connections_after_outage(address, requests.len())?;
+        assert_eq!(client.call(&["SET", key, "latest"])?, "OK");
+        for (socket, request) in sockets.into_iter().zip(&requests) {
+            write_with_hangup(&socket, request)?;
         }
+        await_only_client(&mut client)?;
+        assert_eq!(client.call(&["GET", key])?, "latest");
         Ok(())
     })
 }
 
-/// Sets `key`, and returns what it holds once some older writes have arrived.
-fn value_after_late_writes(address: &str, key: &str, outage: Outage) -> Result<String> {
-    let mut client = RawClient::connect(address)?;
+/// Pipelines that each change `key`.
+pub fn requests_that_undo(key: &str) -> [String; 7] {
     let set = format!("SET {key} late\r\n");
     let script = format!("EVAL \"return redis.call('DEL', KEYS[1])\" 1 {key}\r\n");
-    let requests = [
+    [
         format!("GET {key}\r\n{set}"),
         format!("MULTI\r\n{set}EXEC\r\n"),
         "FLUSHALL\r\n".into(),
@@ -108,14 +93,27 @@ fn value_after_late_writes(address: &str, key: &str, outage: Outage) -> Result<S
         format!("SET {{{key}}}:other harmless\r\n{set}"),
         script,
         set,
-    ];
-    let sockets = outage.connections(address, requests.len())?;
-    assert_eq!(client.call(&["SET", key, "latest"])?, "OK");
-    for (socket, request) in sockets.into_iter().zip(&requests) {
-        write_with_hangup(&socket, request)?;
-    }
-    await_only_client(&mut client)?;
-    client.call(&["GET", key])
+    ]
+}
+
+/// The close is behind more input than a node usually reads ahead.
+#[test]
+fn the_start_of_a_long_pipeline_that_arrives_late_undoes_nothing() -> Result<()> {
+    at_a_node_and_a_gateway(|address, key| {
+        let mut client = RawClient::connect(address)?;
+        let padding = format!("SET {{{key}}}:pad {}\r\n", "x".repeat(1000)).repeat(2000);
+        let pipeline = format!("SET {key} late\r\n{padding}");
+        let mut socket = connections_after_outage(address, 1)?.remove(0);
+        assert_eq!(client.call(&["SET", key, "latest"])?, "OK");
+        set_output_lost(&socket, true)?;
+        socket.set_nonblocking(true)?;
+        assert!(socket.write(pipeline.as_bytes())? > 1 << 20);
+        set_output_lost(&socket, false)?;
+        drop(socket);
+        await_only_client(&mut client)?;
+        assert_eq!(client.call(&["GET", key])?, "latest");
+        Ok(())
+    })
 }
 
 #[test]
@@ -129,7 +127,7 @@ fn a_client_that_only_shuts_down_its_sending_side_is_answered_after_any_silence(
         socket.shutdown(Shutdown::Write)?;
         assert_eq!(read_until_closed(socket)?, format!(":{count}\r\n").as_bytes());
     }
-    let socket = OUTAGES[0].connections(&cluster.address(0), 1)?.remove(0);
+    let socket = connections_after_outage(&cluster.address(0), 1)?.remove(0);
     write_with_hangup(&socket, &format!("INCR {key}\r\n"))?;
     socket.shutdown(Shutdown::Write)?;
     assert_eq!(read_until_closed(socket)?, b":4\r\n");
@@ -155,34 +153,15 @@ fn a_write_whose_client_has_timed_out_and_closed_is_dropped_though_no_other_foll
     at_a_node_and_a_gateway(|address, tag| {
         let mut client = RawClient::connect(address)?;
         let key_of = |index: usize| format!("{{{tag}}}:{index}");
-        for outage in OUTAGES {
-            let sockets = outage.connections(address, WRITES.len())?;
-            for (index, (socket, request)) in sockets.into_iter().zip(WRITES).enumerate() {
-                write_with_hangup(&socket, &(request.replace('@', &key_of(index)) + "\r\n"))?;
-            }
-            await_only_client(&mut client)?;
-            for (index, request) in WRITES.into_iter().enumerate() {
-                assert_eq!(client.call(&["EXISTS", &key_of(index)])?, "0", "{request}, {outage:?}");
-            }
+        let sockets = connections_after_outage(address, WRITES.len())?;
+        for (index, (socket, request)) in sockets.into_iter().zip(WRITES).enumerate() {
+            write_with_hangup(&socket, &(request.replace('@', &key_of(index)) + "\r\n"))?;
+        }
+        await_only_client(&mut client)?;
+        for (index, request) in WRITES.into_iter().enumerate() {
+            assert_eq!(client.call(&["EXISTS", &key_of(index)])?, "0", "{request}");
         }
         Ok(())
-    })
-}
-
-/// The node then sees what it would of a client that idles, writes and closes.
-#[test]
-fn known_bug_a_late_write_of_an_unknown_library_runs_if_its_outage_has_lost_no_keepalive()
--> Result<()> {
-    expect_failure(|| {
-        let cluster = TestCluster::start(small_plan())?;
-        let key = RawClient::connect(cluster.address(0))?.own_key()?;
-        let outage = Outage { library: "", ..OUTAGES[1] };
-        let value = value_after_late_writes(&cluster.address(0), &key, outage)?;
-        Ok(if value == "latest" {
-            Outcome::Held
-        } else {
-            Outcome::Shown(format!("the key is {value}"))
-        })
     })
 }
 
@@ -387,15 +366,15 @@ fn a_client_that_reads_long_after_its_quit_gets_every_reply() -> Result<()> {
     Ok(())
 }
 
-fn await_only_client(client: &mut RawClient<TcpStream>) -> Result<()> {
+pub fn await_only_client(client: &mut RawClient<TcpStream>) -> Result<()> {
     wait_for("the node to close the others", TEST_TIMEOUT, || {
-        let info = client.call(&["INFO", "clients", "gateway"])?;
-        let is_gateway = info.contains("gateway_clients");
-        ensure!(info.contains(if is_gateway {
-            "gateway_clients:1\r"
-        } else {
-            "connected_clients:1\r"
-        }));
+        ensure!(is_only_client(client)?);
         Ok(())
     })
+}
+
+pub fn is_only_client(client: &mut RawClient<TcpStream>) -> Result<bool> {
+    let info = client.call(&["INFO", "clients", "gateway"])?;
+    let is_gateway = info.contains("gateway_clients");
+    Ok(info.contains(if is_gateway { "gateway_clients:1\r" } else { "connected_clients:1\r" }))
 }

@@ -54,6 +54,7 @@ mod scripts;
 mod server;
 mod settings;
 mod slow_nodes;
+mod short_outages;
 mod slow_requests;
 mod starvation;
 mod state_dir_faults;
