@@ -8,8 +8,11 @@ import io.lettuce.core.api.sync.RedisStringCommands;
 import io.lettuce.core.cluster.ClusterClientOptions;
 import io.lettuce.core.cluster.ClusterTopologyRefreshOptions;
 import io.lettuce.core.cluster.RedisClusterClient;
+import io.lettuce.core.cluster.SlotHash;
 import io.lettuce.core.protocol.CommandHandler;
+import io.lettuce.core.protocol.CommandWrapper;
 import io.lettuce.core.protocol.RedisCommand;
+import io.lettuce.core.protocol.TransactionalCommand;
 import io.lettuce.core.resource.ClientResources;
 import io.lettuce.core.resource.NettyCustomizer;
 import io.netty.channel.Channel;
@@ -52,19 +55,31 @@ public class WithLettuce {
     }
   }
 
+  /** Also fails the rest of a MULTI that began on an earlier connection, which would run as plain commands. */
   static class OpenTransaction extends ChannelOutboundHandlerAdapter {
     boolean isOpen;
 
     @Override
     public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
       for (var it : message instanceof Collection<?> batch ? batch : List.of(message)) {
-        switch (it instanceof RedisCommand<?, ?, ?> command ? command.getType().toString() : "") {
-          case "WATCH", "MULTI" -> isOpen = true;
-          case "EXEC", "DISCARD", "UNWATCH" -> isOpen = false;
-          default -> {}
+        if (it instanceof RedisCommand<?, ?, ?> command) {
+          follow(command);
         }
       }
       context.write(message, promise);
+    }
+
+    void follow(RedisCommand<?, ?, ?> command) {
+      var name = command.getType().toString();
+      var isQueued = CommandWrapper.unwrap(command, TransactionalCommand.class) != null;
+      if (name.equals("EXEC") || name.equals("DISCARD") || (name.equals("UNWATCH") && !isQueued)) {
+        isOpen = false;
+      } else if (name.equals("MULTI") || (name.equals("WATCH") && !isQueued)) {
+        isOpen = true;
+      } else if (isQueued && !isOpen) {
+        // Lettuce sends no command that has failed.
+        command.completeExceptionally(new RedisException("the connection that had the MULTI has closed"));
+      }
     }
   }
 
@@ -95,6 +110,11 @@ public class WithLettuce {
       try (var client = toGateway(words[1])) {
         serve(client.connect().sync());
       }
+    } else if (words[0].equals("--owner-of")) {
+      try (var client = toCluster(Arrays.copyOfRange(words, 2, words.length))) {
+        var owner = client.getPartitions().getPartitionBySlot(SlotHash.getSlot(words[1])).getUri();
+        serve(client.connect().getConnection(owner.getHost(), owner.getPort()).sync());
+      }
     } else {
       try (var client = toCluster(words)) {
         serve(client.connect().sync());
@@ -110,6 +130,7 @@ public class WithLettuce {
             switch (words[0]) {
               case "WATCH" -> ((RedisCommands<String, String>) store).watch(words[1]);
               case "MULTI" -> ((RedisCommands<String, String>) store).multi();
+              case "EXEC" -> ((RedisCommands<String, String>) store).exec();
               default -> words.length > 1 ? store.set(words[0], words[1]) : store.get(words[0]);
             });
       } catch (RuntimeException error) {

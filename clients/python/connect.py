@@ -34,6 +34,11 @@ class SendOnce(redis.Connection):
         self.has_lost_watch = self.is_watching
         super().disconnect(*args, **kwargs)  # type: ignore[no-untyped-call]
 
+    def can_read(self, timeout: float = 0) -> bool:
+        # The pool asks this as it lends the connection out. Its last user's watch is no concern of the next.
+        self.is_watching = self.has_lost_watch = False
+        return super().can_read(timeout)
+
     def send_packed_command(self, command: list[bytes], *args: Any, **kwargs: Any) -> None:
         # redis-py does not learn of a hidden failure, and so would send a transaction without its watch.
         name = command[0][:32].split(b"\r\n")[2]
@@ -88,5 +93,9 @@ def to_cluster(addresses: list[str]) -> RedisCluster:
 
 def to_gateway(address: str) -> redis.Redis:
     return redis.Redis.from_url(
-        f"redis://{address}", connection_class=SendOnce, socket_timeout=5, decode_responses=True
+        f"redis://{address}",
+        connection_class=SendOnce,
+        socket_timeout=5,
+        retry=Retry(ConstantBackoff(0.1), 50),
+        decode_responses=True,
     )

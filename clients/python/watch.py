@@ -1,4 +1,4 @@
-"""Reads twice under a watch, carries on if a read fails, and prints whether its transaction then ran."""
+"""Reads twice under a watch, carries on or starts afresh if a read fails, and prints whether its transaction then ran."""
 
 import contextlib
 import sys
@@ -6,17 +6,19 @@ import sys
 import connect
 import redis
 
-mode, address, other_key = sys.argv[1:]
+mode, reaction, address, other_key = sys.argv[1:]
 client = connect.to_gateway(address) if mode == "--gateway" else connect.to_cluster([address])
 
 with client.pipeline(transaction=True) as pipe:
     pipe.watch("key")
-    for key in other_key, "key":
+    for key in [other_key] if reaction == "--give-up" else [other_key, "key"]:
         with contextlib.suppress(connect.UncertainError):
             pipe.get(key)
+    if reaction == "--give-up":
+        pipe.reset()
     pipe.multi()
     pipe.set("key", "unchecked")
     try:
-        print(pipe.execute())
+        print("It has run:", pipe.execute())
     except redis.RedisError as error:
         print("ERROR", repr(error))

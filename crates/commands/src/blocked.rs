@@ -16,7 +16,7 @@ use keyspace::StreamId;
 use rustc_hash::FxHashMap;
 
 use crate::client_id::ClientId;
-use crate::relayed_reads::{Relay, RelayOutbox};
+use crate::relayed_reads::{AwaitedReaders, Relay, RelayOutbox};
 use crate::watch::WatchTable;
 
 /// A waiter runs again this often, though nobody has written its keys. That is how it learns of all that is no
@@ -28,9 +28,6 @@ const DEFERRED_RECHECK: Duration = Duration::from_millis(2);
 
 /// It does so only this many times in a row. A called client may be stuck, for example behind unread replies.
 const MAX_DEFERRALS: u8 = 50;
-
-/// How soon a reader runs again, to learn that the writes which it took its ids from have been saved.
-const UNSAVED_RECHECK: Duration = Duration::from_millis(50);
 
 /// About what one waiter takes, and what each of its keys adds.
 const WAITER_BYTES: usize = 384;
@@ -65,8 +62,6 @@ pub struct WaitRequest {
 pub struct SeenLane {
     pub lane: LaneId,
     pub generation: Option<u64>,
-    /// Whether all that the attempt saw had been saved.
-    pub was_saved: bool,
 }
 
 /// Why a wait ends with no further look at its keys.
@@ -88,6 +83,7 @@ pub struct Attempt {
     /// Whether an earlier attempt has looked at the keys.
     pub has_looked: bool,
     pub after_ids: Vec<StreamId>,
+    pub handed_over_at: Option<MonoTime>,
     /// Whether the command has let earlier clients go first.
     pub has_deferred: bool,
     pub request: Option<WaitRequest>,
@@ -102,9 +98,8 @@ struct Waiter {
     lane: LaneId,
     key_hashes: Vec<u64>,
     request: WaitRequest,
-    /// The lane's generation, for as long as the request's ids may come from writes that are not saved. If that
-    /// generation ends, the streams may never have been so, and the ids are worked out again.
-    unsaved_generation: Option<u64>,
+    /// When the reader's place was sent to another node, if it has been.
+    handed_over_at: Option<MonoTime>,
     ends_at: Option<MonoTime>,
     /// When it is to run next. It is absent from `due` from then until it has run.
     due_at: MonoTime,
@@ -120,6 +115,8 @@ struct Waiter {
 pub struct BlockedClients {
     pub attempt: Option<Attempt>,
     pub relay_outbox: RelayOutbox,
+    pub awaited_readers: AwaitedReaders,
+    pub has_new_place: bool,
     waiters: BTreeMap<Ticket, Waiter>,
     tickets: FxHashMap<ClientId, Ticket>,
     /// All queues, by the hash of their key.
@@ -153,12 +150,7 @@ impl BlockedClients {
     }
 
     /// Begins an attempt, unless the client's wait has been ended from outside.
-    pub fn begin_attempt(
-        &mut self,
-        client: ClientId,
-        now: MonoTime,
-        generation_of: impl Fn(LaneId) -> Option<u64>,
-    ) -> Result<(), Release> {
+    pub fn begin_attempt(&mut self, client: ClientId, now: MonoTime) -> Result<(), Release> {
         let mut attempt =
             Attempt { ticket: self.tickets.get(&client).copied(), ..Attempt::default() };
         if let Some(waiter) = attempt.ticket.map(|ticket| &self.waiters[&ticket]) {
@@ -166,9 +158,8 @@ impl BlockedClients {
             attempt.ends_at = waiter.ends_at;
             attempt.is_last = waiter.ends_at.is_some_and(|ends_at| ends_at <= now);
             attempt.has_looked = waiter.has_looked;
-            if waiter.unsaved_generation.is_none_or(|it| generation_of(waiter.lane) == Some(it)) {
-                attempt.after_ids.clone_from(&waiter.request.after_ids);
-            }
+            attempt.after_ids.clone_from(&waiter.request.after_ids);
+            attempt.handed_over_at = waiter.handed_over_at;
         }
         self.attempt = Some(attempt);
         Ok(())
@@ -194,18 +185,15 @@ impl BlockedClients {
         client: ClientId,
         (request, has_deferred): (WaitRequest, bool),
         keys: impl Iterator<Item = &'k [u8]>,
-        SeenLane { lane, generation, was_saved }: SeenLane,
+        SeenLane { lane, generation }: SeenLane,
         watches: &mut WatchTable,
         now: MonoTime,
     ) {
         if self.generations.insert(lane, generation).is_some_and(|old| old != generation) {
             self.call_all_on(lane);
         }
-        let unsaved_generation = generation.filter(|_| !was_saved && !request.after_ids.is_empty());
         if let Some(&ticket) = self.tickets.get(&client) {
-            let waiter = self.waiter_mut(ticket);
-            waiter.request.after_ids = request.after_ids;
-            waiter.unsaved_generation = waiter.unsaved_generation.and(unsaved_generation);
+            self.waiter_mut(ticket).request.after_ids = request.after_ids;
         } else {
             let ticket = self.next_ticket;
             let key_hashes =
@@ -217,7 +205,7 @@ impl BlockedClients {
                 key_hashes,
                 ends_at: request.timeout.map(|timeout| now + timeout),
                 request,
-                unsaved_generation,
+                handed_over_at: None,
                 due_at: now,
                 is_called: false,
                 deferrals: 0,
@@ -236,14 +224,28 @@ impl BlockedClients {
         waiter.is_called = false;
         waiter.has_looked |= !has_deferred;
         waiter.deferrals = if has_deferred { waiter.deferrals + 1 } else { 0 };
-        let recheck_at = now
-            + match waiter.unsaved_generation {
-                _ if has_deferred => DEFERRED_RECHECK,
-                Some(_) => UNSAVED_RECHECK,
-                None => RECHECK_INTERVAL,
-            };
+        let recheck_at = now + if has_deferred { DEFERRED_RECHECK } else { RECHECK_INTERVAL };
         let due_at = waiter.ends_at.map_or(recheck_at, |ends_at| ends_at.min(recheck_at));
         self.set_due(ticket, due_at);
+    }
+
+    /// Has a reader work its ids out again.
+    pub fn forget_ids(&mut self, client: ClientId) {
+        if let Some(&ticket) = self.tickets.get(&client) {
+            self.waiter_mut(ticket).request.after_ids.clear();
+        }
+    }
+
+    /// Notes that a client's place goes to another node. Returns its ids, and when its time is up. It does so once.
+    pub fn hand_over(
+        &mut self,
+        client: ClientId,
+        now: MonoTime,
+    ) -> Option<(&[StreamId], Option<MonoTime>)> {
+        let waiter = self.waiter_mut(*self.tickets.get(&client)?);
+        let is_first = waiter.handed_over_at.is_none();
+        waiter.handed_over_at.get_or_insert(now);
+        is_first.then_some((&waiter.request.after_ids, waiter.ends_at))
     }
 
     /// The place for the [`Relay`] of a client that waits.
@@ -253,10 +255,10 @@ impl BlockedClients {
     }
 
     /// Has a client go on waiting, though its lane is not served here.
-    pub fn await_relay(&mut self, client: ClientId, due_at: MonoTime, relay: Box<Relay>) {
+    pub fn await_relay(&mut self, client: ClientId, due_at: MonoTime, relay: Option<Box<Relay>>) {
         let ticket = self.tickets[&client];
         let waiter = self.waiter_mut(ticket);
-        waiter.relay = Some(relay);
+        waiter.relay = relay;
         waiter.is_called = false;
         self.set_due(ticket, due_at);
     }

@@ -135,7 +135,7 @@ impl CommandEngine {
 }
 
 /// The first request in a client's `input`, if that is complete and names a command.
-fn peek<'a>(
+pub(crate) fn peek<'a>(
     parser: &'a mut RequestParser,
     session: &ClientSession,
     input: &'a [u8],

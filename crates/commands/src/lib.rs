@@ -6,7 +6,7 @@
 //!
 //! The modules form layers. Each uses only those that come later in this list:
 //!
-//! 1. `screening`, `route`, `late_write`, `unblocking`, `dry_run`, `lone_read`, `dispatch`,
+//! 1. `screening`, `route`, `unblocking`, `late_write`, `dry_run`, `lone_read`, `dispatch`,
 //!    `engine`, `acl_file`, `lookahead` and `manual`: the entry
 //!    points.
 //! 2. `groups`: the commands themselves, and the table of them all.
@@ -102,7 +102,7 @@ pub use pubsub::{
     TopicKind, TopicMatch, TopicName, TopicTable,
 };
 pub use recent_writes::RecentWrites;
-pub use relayed_reads::RelayedRead;
+pub use relayed_reads::{ReaderPlace, RelayedRead};
 pub use resends::{AbandonedWrites, AppliedWrites, MIN_PATIENCE};
 pub use route::{Route, route};
 pub use screening::ScreeningResult;

@@ -18,6 +18,7 @@ use std::time::Duration;
 use cluster::timeouts::LOST_WATCH_MEMORY;
 use cluster::{HashSlot, LaneId, MonoTime};
 use keyspace::{Keyspace, MarkSet, TxnAbort, WatchMarks};
+use resp::RespVersion;
 use rustc_hash::FxHashMap;
 
 use crate::client_id::ClientId;
@@ -39,10 +40,10 @@ pub const LOST_WATCH_ERROR: &str = "UNCERTAIN this transaction may have lost its
 ///
 /// Lettuce replaces a closed connection in silence too. iovalkey and older versions of ioredis give no name, nor does
 /// ioredis if it is told not to. They spell in lower case, which spares most other nameless clients the refusals that
-/// marks can cause (journal/1353).
-pub fn can_lose_watch(library: &str, spelling: &[u8]) -> bool {
+/// marks can cause (journal/1353). Nor does Lettuce before 6.3, which was among the few to ask for RESP3.
+pub fn can_lose_watch(library: &str, protocol: RespVersion, spelling: &[u8]) -> bool {
     match library {
-        "" => spelling.iter().all(u8::is_ascii_lowercase),
+        "" => (protocol == RespVersion::Resp3) || spelling.iter().all(u8::is_ascii_lowercase),
         _ => ["ioredis", "iovalkey", "Lettuce"].iter().any(|it| library.starts_with(it)),
     }
 }
@@ -156,6 +157,8 @@ pub struct LostWatches {
     /// The same for gateways' links, oldest first. Their gateways send the receipts.
     relayed: BTreeMap<ClientId, VecDeque<SessionMarks>>,
     has_new_answer: bool,
+    /// The Unix time of the last [`Self::renew`].
+    renewed_us: u64,
 }
 
 /// The watches of one generation of a lane.
@@ -246,6 +249,13 @@ impl LostWatches {
             self.lanes.remove(&lane);
             self.outdated.remove(&lane);
         }
+    }
+
+    /// Call this every second. A mark then lasts from when it is lost, however long its watch has been open.
+    pub fn renew(&mut self, now_us: u64) {
+        self.renewed_us = now_us;
+        let watched = self.lanes.iter().filter(|(_, it)| !it.counts.is_empty());
+        self.outdated.extend(watched.map(|(&lane, _)| lane));
     }
 
     /// Whether there are neither [`Self::outdated_lanes`] nor [`Self::answered_clients`].
@@ -386,6 +396,7 @@ impl LostWatches {
             |at| mark.follows_move && at < watches.arrived_at + STALE_MAP_TIME;
         let is_given_up = session.finished_at.is_some_and(|at| !may_follow_stale_map(at));
         if let Some(last_used_us) = session.last_used_us.filter(|_| !is_given_up) {
+            let last_used_us = last_used_us.max(self.renewed_us);
             let lost = MarkSet::new(mark.bit, expiry_after(last_used_us));
             watches.disconnected = watches.disconnected.union(lost, to_seconds(last_used_us));
             self.latest.0 += 1;

@@ -39,13 +39,7 @@ fn ticks_of(time: MonoTime) -> u64 {
 impl RecentWrites {
     pub(crate) fn new(seed: u64) -> Self {
         let rows = vec![Row([NEVER; CELLS_PER_ROW]); ROWS].into();
-        Self {
-            seed,
-            rows,
-            now_ticks: 0,
-            now_cell: 1,
-            all_written_ticks: 0,
-        }
+        Self { seed, rows, now_ticks: 0, now_cell: 1, all_written_ticks: 0 }
     }
 
     /// The node must say the time before each run of requests.

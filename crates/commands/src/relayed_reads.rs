@@ -3,8 +3,65 @@
 //! A library follows a redirection by sending the same words again, and `$` would then mean a later entry. So the
 //! reader goes on waiting where it is, and its node *relays* the read to the lane's owner, with the ids that `$` has
 //! stood for. A read may run any number of times, so it is simply asked again if no answer comes.
+//!
+//! A node that stops cannot keep its readers. It first sends each one's *place* to the node that it will redirect that
+//! reader to, where the same client's next equal request goes on from it (journal/1642).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 use cluster::{HashSlot, MonoTime};
+use serde::{Deserialize, Serialize};
+
+/// A place waits this long for its reader, which its node may hold for about a second more.
+const PLACE_LIFETIME: Duration = Duration::from_secs(5);
+/// The most ids that wait for their readers.
+const MAX_AWAITED_IDS: usize = 1 << 15;
+
+/// Where a reader of a stopping node is in its streams.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReaderPlace {
+    /// A hash of the client's description and of its request.
+    pub(crate) reader: u64,
+    pub(crate) after_ids: Vec<(u64, u64)>,
+    /// What is left of its timeout, if it has one.
+    pub(crate) timeout_ms: Option<u64>,
+}
+
+/// The places whose readers have yet to come.
+#[derive(Default)]
+pub struct AwaitedReaders {
+    /// Each with its expiry, by its reader and in the order of arrival.
+    places: BTreeMap<(u64, u64), (ReaderPlace, MonoTime)>,
+    arrivals: u64,
+    id_count: usize,
+}
+
+impl AwaitedReaders {
+    pub fn is_empty(&self) -> bool {
+        self.places.is_empty()
+    }
+
+    pub fn insert(&mut self, place: ReaderPlace, now: MonoTime) {
+        if self.id_count + place.after_ids.len() <= MAX_AWAITED_IDS {
+            self.id_count += place.after_ids.len();
+            self.arrivals += 1;
+            self.places.insert((place.reader, self.arrivals), (place, now + PLACE_LIFETIME));
+        }
+    }
+
+    pub fn take(&mut self, reader: u64) -> Option<ReaderPlace> {
+        let mut own = self.places.extract_if((reader, 0)..=(reader, u64::MAX), |_, _| true);
+        let (_, (place, _)) = own.next()?;
+        self.id_count -= place.after_ids.len();
+        Some(place)
+    }
+
+    pub fn expire(&mut self, now: MonoTime) {
+        self.places.retain(|_, (_, expires_at)| now < *expires_at);
+        self.id_count = self.places.values().map(|(place, _)| place.after_ids.len()).sum();
+    }
+}
 
 /// A request to run at the owner of a slot, for a client of this node.
 pub struct RelayedRead {

@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
-use cluster::{LaneId, MonoTime};
+use cluster::{HashSlot, LaneId, MonoTime};
 use resp::RespVersion;
 
 use crate::acl::AclUser;
 use crate::engine::CommandEngine;
+use crate::groups::{has_relative_ids, reader_of};
+use crate::late_write::peek;
 use crate::observers::TxnObservers;
-use crate::relayed_reads::RelayedRead;
+use crate::relayed_reads::{ReaderPlace, RelayedRead};
 use crate::request::ClientId;
 
 impl CommandEngine {
@@ -57,6 +59,46 @@ impl CommandEngine {
         } else {
             blocked.deadline().map(|at| at.max(now))
         }
+    }
+
+    /// Whether the request that has just blocked has worked ids out, which it will keep.
+    pub fn take_new_place(&mut self) -> bool {
+        std::mem::take(&mut self.shared.observers.blocked.has_new_place)
+    }
+
+    /// The writes from which a blocked reader took its ids have not been saved, so its streams may never have been so.
+    pub fn forget_place(&mut self, client: ClientId) {
+        self.shared.observers.blocked.forget_ids(client);
+    }
+
+    /// The slot and the place of a client that waits in `XREAD $`, with which its `input` begins. From now on that
+    /// request is redirected as any other.
+    pub fn hand_over_reader(
+        &mut self,
+        client: ClientId,
+        input: &[u8],
+        now: MonoTime,
+    ) -> Option<(HashSlot, ReaderPlace)> {
+        let (ids, ends_at) = self.shared.observers.blocked.hand_over(client, now)?;
+        let session = &self.shared.sessions[&client];
+        let (command, request) = peek(&mut self.parser, session, input)?;
+        let place = ReaderPlace {
+            reader: reader_of(session, request.args),
+            after_ids: ids.iter().map(|id| (id.ms, id.seq)).collect(),
+            timeout_ms: ends_at.map(|at| (at.max(now) - now).as_millis() as u64),
+        };
+        let slot = command.slot(request.args).ok()??;
+        has_relative_ids(request.args, ids.len()).then_some((slot, place))
+    }
+
+    /// A stopping node is about to redirect a reader to this one.
+    pub fn await_reader(&mut self, place: ReaderPlace, now: MonoTime) {
+        self.shared.observers.blocked.awaited_readers.insert(place, now);
+    }
+
+    /// Forgets the places whose readers have not come.
+    pub fn expire_places(&mut self, now: MonoTime) {
+        self.shared.observers.blocked.awaited_readers.expire(now);
     }
 
     /// Takes the reads to send to other nodes.

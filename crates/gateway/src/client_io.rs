@@ -422,10 +422,7 @@ impl ClientIo {
         } else {
             self.forwarded.handle_input(count);
             let now = Instant::now();
-            self.hangup.handle_input(
-                now,
-                self.pauses.aftermath(now),
-            );
+            self.hangup.handle_input(now, self.pauses.aftermath(now));
         }
         Ok(true)
     }

@@ -79,7 +79,7 @@ impl Connection {
     /// When the client has connected, if it may send a transaction on another connection than its `WATCH`. `args` are
     /// those of either.
     pub fn marked_since(&self, args: RequestArgs<'_>) -> Option<Instant> {
-        commands::can_lose_watch(&self.library, &args[0]).then_some(self.opened_at)
+        commands::can_lose_watch(&self.library, self.protocol(), &args[0]).then_some(self.opened_at)
     }
 
     pub fn reset(&mut self) {

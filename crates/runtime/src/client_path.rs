@@ -65,7 +65,10 @@ pub fn look(socket: BorrowedFd<'_>, is_first: bool) -> io::Result<PathReport> {
 ///
 /// Returns when more input or a close must arrive, counted from now, to have been kept back for that acknowledgement.
 /// The range is empty if the client's kernel cannot have been waiting for it.
-pub fn acknowledge_lone_packet(socket: BorrowedFd<'_>, bytes: usize) -> io::Result<Range<Duration>> {
+pub fn acknowledge_lone_packet(
+    socket: BorrowedFd<'_>,
+    bytes: usize,
+) -> io::Result<Range<Duration>> {
     let (began, before) = (clock::instant(), tcp_info(&socket)?);
     let is_alone = (before.tcpi_state == TCP_ESTABLISHED)
         && (bytes <= before.tcpi_rcv_mss as usize)

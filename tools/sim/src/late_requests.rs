@@ -14,7 +14,7 @@ use crate::time::millis;
 use crate::world::World;
 
 const KEY: &str = "{late}key";
-const LATE_CLIENT: ActorId = ActorId::SCRIPTED_CLIENT;
+pub const LATE_CLIENT: ActorId = ActorId::SCRIPTED_CLIENT;
 
 /// An idle cluster, whose rebuilds outlast any absence.
 fn idle_cluster(nodes: usize) -> World {

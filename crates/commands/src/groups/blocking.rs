@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use cluster::{HashSlot, LaneId};
 use resp::RequestArgs;
 
-use super::relaying::relay_after;
+use super::relaying::{relay_after, take_place};
 use crate::arg::ArgExt;
 use crate::blocked::{Attempt, Awaited, Release, SeenLane, WaitRequest};
 use crate::failure::{CommandFailure, CommandResult, WRONG_TYPE, exceed, fail};
@@ -43,14 +44,18 @@ fn attempt(
     let (client, now, start) = (context.client, context.host.now(), context.reply.mark());
     let has_hung_up = context.session().has_hung_up;
     let is_broken = context.session().is_broken;
-    let TxnObservers { blocked, watches, .. } = &mut context.shared.observers;
     // Whatever was taken for a client that has gone would be lost.
-    if is_broken || (has_hung_up && blocked.contains(client)) {
+    if is_broken || (has_hung_up && context.shared.observers.blocked.contains(client)) {
         context.closing = true;
         return Ok(());
     }
+    let slot = command.slot(args)?;
+    if let Some((slot, request)) = slot.zip(take_place(context, args)) {
+        park(context, (request, false), command.keys_in(args), slot)?;
+    }
+    let TxnObservers { blocked, watches, .. } = &mut context.shared.observers;
     blocked.handle_writes(watches);
-    match blocked.begin_attempt(client, now, |lane| context.host.lane_generation(lane)) {
+    match blocked.begin_attempt(client, now) {
         Ok(()) => {}
         Err(Release::WithError) => return fail("UNBLOCKED client unblocked via CLIENT UNBLOCK"),
         Err(Release::ForBacklog) => return fail(BACKLOG_ERROR),
@@ -61,7 +66,6 @@ fn attempt(
     }
     // A push calls its waiters before it is saved. One that was ordered before the push would sleep on.
     context.host.forbid_look_back();
-    let slot = command.slot(args)?;
     while let Err(failure) = context.transact(slot, |txn| {
         let attempt = txn.keys.observers.blocked.attempt.as_mut().expect("it has just begun");
         attempt.request = None;
@@ -78,7 +82,7 @@ fn attempt(
         }
     }
     let attempt = context.shared.observers.blocked.attempt.take();
-    let Some((Attempt { request: Some(request), is_last, has_deferred, .. }, slot)) =
+    let Some((Attempt { request: Some(request), is_last, has_deferred, after_ids, .. }, slot)) =
         attempt.zip(slot)
     else {
         return Ok(());
@@ -95,24 +99,28 @@ fn attempt(
     if request.keys > MAX_AWAITED_KEYS {
         return exceed("ERR a command may wait for at most 1,024 keys");
     }
-    let lane = context.lane_of(slot)?;
-    let generation = context.host.lane_generation(lane);
-    let was_saved = !context.host.has_seen_unsaved_writes();
-    let TxnObservers { blocked, watches, long, .. } = &mut context.shared.observers;
-    long.forget_request(client);
-    let held_before = blocked.held_bytes();
-    blocked.handle_writes(watches);
-    blocked.park(
-        client,
-        (request, has_deferred),
-        command.keys_in(args),
-        SeenLane { lane, generation, was_saved },
-        watches,
-        now,
-    );
-    context.shared.session_bytes += blocked.held_bytes() - held_before;
+    context.shared.observers.long.forget_request(client);
+    context.shared.observers.blocked.has_new_place = after_ids.len() < request.after_ids.len();
+    let lane = park(context, (request, has_deferred), command.keys_in(args), slot)?;
     context.host.block(lane);
     Err(CommandFailure::Wait)
+}
+
+/// Puts the client among the waiters, and returns the lane of its keys.
+fn park<'k>(
+    context: &mut RequestContext,
+    request: (WaitRequest, bool),
+    keys: impl Iterator<Item = &'k [u8]>,
+    slot: HashSlot,
+) -> CommandResult<LaneId> {
+    let lane = context.lane_of(slot)?;
+    let seen = SeenLane { lane, generation: context.host.lane_generation(lane) };
+    let TxnObservers { blocked, watches, .. } = &mut context.shared.observers;
+    let held_before = blocked.held_bytes();
+    blocked.handle_writes(watches);
+    blocked.park(context.client, request, keys, seen, watches, context.host.now());
+    context.shared.session_bytes += blocked.held_bytes() - held_before;
+    Ok(lane)
 }
 
 impl CommandTxn<'_, '_> {

@@ -94,7 +94,8 @@ pub fn gateway(context: &mut RequestContext, args: RequestArgs) -> CommandResult
 /// The answer tells nothing of a key that the link's user may not read, or that another node has.
 fn may_be_written(context: &RequestContext, key: &[u8], since: MonoTime) -> bool {
     let RequestContext { shared, host, meter, .. } = context;
-    let may_read = |it: &AclUser| matches!(it.rights.may_access(key, KeyAccess::Read, meter), Ok(true));
+    let may_read =
+        |it: &AclUser| matches!(it.rights.may_access(key, KeyAccess::Read, meter), Ok(true));
     let lane = host.map().map(|map| map.lane_of(slot_of(key)));
     lane.and_then(|lane| host.lane_generation(lane)).is_none()
         || shared.access.restricted_caller.as_ref().is_some_and(|(_, it)| !may_read(it))

@@ -49,6 +49,7 @@ pub use gateway::{
 pub use import::{CLEARED_POSITION, PIECE_WORD, has_command, keys_of_write, slot_of_write};
 pub use pause::is_held_by_pause;
 pub use pubsub::intercept_while_subscribed;
+pub use relaying::{has_relative_ids, reader_of};
 pub use tracking::end_caching_override;
 pub use transactions::{conclude_exec, end_transaction, enqueue, mark_dirty};
 

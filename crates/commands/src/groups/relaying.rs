@@ -6,10 +6,11 @@ use cluster::HashSlot;
 use keyspace::StreamId;
 use resp::{RequestArgs, RespVersion, encode_request};
 
-use crate::blocked::Attempt;
+use crate::blocked::{Attempt, Awaited, WaitRequest};
 use crate::failure::{CommandFailure, CommandResult, fail};
+use crate::host::Fingerprint;
 use crate::relayed_reads::{Relay, RelayedRead};
-use crate::request::RequestContext;
+use crate::request::{ClientSession, RequestContext};
 
 /// The longest that one relayed read waits at the owner, which is never told that its reader has gone.
 const ROUND: Duration = Duration::from_secs(1);
@@ -22,6 +23,32 @@ const MAX_BLIND_TIME: Duration = Duration::from_secs(3);
 /// The errors after which libraries send a request again.
 const RETRIED_ERRORS: [&str; 3] = ["MOVED ", "TRYAGAIN ", "CLUSTERDOWN "];
 
+/// Whether an `XREAD` of so many streams would mean other ids if it were sent again.
+pub fn has_relative_ids(args: RequestArgs, streams: usize) -> bool {
+    args.skip(args.len() - streams).iter().any(|id| id == b"$" || id == b"+")
+}
+
+/// What a request has in common with its repeat at another node.
+pub fn reader_of(session: &ClientSession, args: RequestArgs) -> u64 {
+    session.fingerprint() ^ Fingerprint::of(args.iter()).0
+}
+
+/// The wait that a new request goes on with, if a stopping node has sent its place here.
+pub fn take_place(context: &mut RequestContext, args: RequestArgs) -> Option<WaitRequest> {
+    let blocked = &context.shared.observers.blocked;
+    if blocked.awaited_readers.is_empty() || blocked.contains(context.client) {
+        return None;
+    }
+    let reader = reader_of(context.session(), args);
+    let place = context.shared.observers.blocked.awaited_readers.take(reader)?;
+    Some(WaitRequest {
+        awaited: Awaited::Entries,
+        keys: place.after_ids.len(),
+        timeout: place.timeout_ms.map(Duration::from_millis),
+        after_ids: place.after_ids.into_iter().map(|(ms, seq)| StreamId { ms, seq }).collect(),
+    })
+}
+
 /// Handles the `failure` of a blocking command's attempt. Most stand as they are.
 #[cold]
 pub fn relay_after(
@@ -30,12 +57,10 @@ pub fn relay_after(
     slot: HashSlot,
     failure: CommandFailure,
 ) -> CommandResult {
-    let Attempt { after_ids, ends_at, is_last, .. } =
+    let Attempt { after_ids, ends_at, is_last, handed_over_at, .. } =
         context.shared.observers.blocked.attempt.take().expect("it has just begun");
     let is_retried = matches!(&failure, CommandFailure::Reply(error) if RETRIED_ERRORS.iter().any(|it| error.starts_with(it)));
-    if !is_retried
-        || args.skip(args.len() - after_ids.len()).iter().all(|id| id != b"$" && id != b"+")
-    {
+    if !is_retried || !has_relative_ids(args, after_ids.len()) {
         return Err(failure);
     }
     let lane = context.lane_of(slot)?;
@@ -45,6 +70,16 @@ pub fn relay_after(
 
     let (client, now) = (context.client, context.host.now());
     let blocked = &mut context.shared.observers.blocked;
+    if let Some(handed_over_at) = handed_over_at {
+        // The reader must not get to the next node before its place does.
+        let leaves_at = handed_over_at + RETRY_DELAY;
+        if now >= leaves_at {
+            return Err(failure);
+        }
+        blocked.await_relay(client, leaves_at, None);
+        context.host.block(lane);
+        return Err(CommandFailure::Wait);
+    }
     let mut relay = blocked.relay_of(client).and_then(Option::take).unwrap_or_else(|| {
         Box::new(Relay { served_at: now, next_read_at: now, number: 0, is_last, reply: None })
     });
@@ -83,7 +118,7 @@ pub fn relay_after(
             request: rewrite(args, &after_ids, wait),
         });
     }
-    blocked.await_relay(client, relay.next_read_at.min(gives_up_at), relay);
+    blocked.await_relay(client, relay.next_read_at.min(gives_up_at), Some(relay));
     context.host.block(lane);
     Err(CommandFailure::Wait)
 }

@@ -62,7 +62,8 @@ impl ClientConn {
             && self.has_answered_all()
             && runner.engine.may_undo_write(input, heard_at + MIN_PATIENCE)
         {
-            self.pipeline.state = ClientState::Tested(LossTest::Unacknowledged { until: now + ACKNOWLEDGE_DELAY });
+            self.pipeline.state =
+                ClientState::Tested(LossTest::Unacknowledged { until: now + ACKNOWLEDGE_DELAY });
         }
     }
 
@@ -103,7 +104,8 @@ impl ClientConns {
             && (client_conn.pipeline.state == ClientState::Tested(LossTest::Requested))
         {
             let (from, until) = (now + window.start, now + window.end);
-            client_conn.pipeline.state = ClientState::Tested(LossTest::Acknowledged { from, until });
+            client_conn.pipeline.state =
+                ClientState::Tested(LossTest::Acknowledged { from, until });
             client_conn.wake(conn, &mut self.woken);
         }
     }

@@ -168,8 +168,12 @@ impl Presence {
             _ => return,
         };
         let latest_end = now + wait.max(MAX_PROBE_TIME);
-        self.state =
-            State::Probing { until: now + wait, wait, extensions_left: MAX_PROBE_EXTENSIONS, latest_end };
+        self.state = State::Probing {
+            until: now + wait,
+            wait,
+            extensions_left: MAX_PROBE_EXTENSIONS,
+            latest_end,
+        };
     }
 }
 

@@ -3,9 +3,10 @@
 //! The owner runs each on a connection with no socket. So it waits for leases, pages and unsaved writes as any
 //! client's request does.
 
-use cluster::NodeId;
+use cluster::{MonoTime, NodeId};
 use commands::RelayedRead;
 
+use super::host::next_node_after;
 use crate::transport::{PeerMessage, RelayMessage};
 use crate::{ConnKind, Node};
 
@@ -41,6 +42,25 @@ impl Node {
         }
     }
 
+    /// Sends each reader's place to the node that it will be redirected to.
+    pub(super) fn hand_over_readers(&mut self, now: MonoTime) {
+        let Some(map) = self.membership.map() else { return };
+        let (engine, mut places) = (&mut self.clients.runner.engine, Vec::new());
+        for conn in self.clients.conns.values_mut() {
+            if conn.pipeline.settle_place(engine, &self.lanes).is_none()
+                && let Some((slot, place)) =
+                    engine.hand_over_reader(conn.pipeline.client, conn.input(), now)
+                && let Some(next) = next_node_after(self.id, map.lane_of(slot), map)
+                && (map.members[&next].profile.versions.newest >= RelayMessage::SINCE)
+            {
+                places.push((next, place));
+            }
+        }
+        for (next, place) in places {
+            self.send_relay_message(next, RelayMessage::Place(place));
+        }
+    }
+
     #[cold]
     fn send_relay_message(&mut self, to: NodeId, message: RelayMessage) {
         if let Some(map) = self.membership.map() {
@@ -53,6 +73,9 @@ impl Node {
         match message {
             RelayMessage::Reply { id, reply } => {
                 self.clients.runner.engine.handle_relayed_reply(id, reply)
+            }
+            RelayMessage::Place(place) => {
+                self.clients.runner.engine.await_reader(place, self.now.instant)
             }
             RelayMessage::Read { .. } if self.client_headroom() == 0 => {}
             RelayMessage::Read { id, is_resp3, request } => {

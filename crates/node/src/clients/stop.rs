@@ -9,14 +9,17 @@
 
 use std::time::Duration;
 
-use cluster::timeouts::{HANDOVER_LINGER, HANDOVER_TIMEOUT, MAX_LINGERING_STOP};
-use cluster::{MonoTime, StopStage};
+use cluster::timeouts::{
+    HANDOVER_LINGER, HANDOVER_TIMEOUT, MAX_LINGERING_STOP, REPLACEMENT_TIMEOUT,
+};
+use cluster::{ClusterMap, MapVersion, MonoTime, StopStage};
 use commands::ResendingLibrary;
 
 use super::ClientConns;
 use super::conn::ClientConn;
 use super::pipeline::ClientState;
 use crate::Node;
+use crate::lanes::LaneTable;
 
 /// Other nodes may have been told to stop at the same moment. The controllers must hear of that before they choose heirs.
 const MIN_NOTICE_TIME: Duration = Duration::from_millis(30);
@@ -69,6 +72,10 @@ pub struct StopProgress {
     has_owned_lanes: bool,
     /// Whether [`StopPhase::Lingering`] goes on only for the sake of the server's other nodes.
     has_lingered: bool,
+    /// The last map that [`ClientConns::note_owners`] has seen.
+    noted_version: Option<MapVersion>,
+    /// Until when a former owner may need one of this node's parities for its last writes.
+    needed_until: MonoTime,
 }
 
 /// What a stopping node still is to the cluster.
@@ -146,6 +153,9 @@ impl Node {
         }
         let stage = self.clients.stop_stage();
         self.clients.advance_stop(standing, now);
+        if matches!(self.stop_phase(), StopPhase::Lingering | StopPhase::Finishing) {
+            self.hand_over_readers(now);
+        }
         if self.clients.stop_stage() != stage {
             self.send_heartbeat();
         }
@@ -183,6 +193,27 @@ impl ClientConns {
         }
     }
 
+    /// Follows each new map. A parity that is handed over just after a lane of its stripe has moved would leave the last
+    /// writes of the former owner uncertain (journal/1643).
+    pub fn note_owners(&mut self, lanes: &LaneTable, map: &ClusterMap, now: MonoTime) {
+        let Some(known) = self.stop.noted_version.replace(map.version()) else { return };
+        let has_new_owner = lanes.iter().any(|(id, _)| {
+            let stripe = map.stripe(id.stripe);
+            // No owner saves anything more once it has an heir.
+            let mut owners = stripe
+                .placed()
+                .filter(|(place, it)| *place < stripe.code.k && (it.whole || it.has_returned()));
+            (id.place >= stripe.code.k)
+                && owners.any(|(_, it)| it.incarnation > known.max(stripe.born))
+        });
+        // The controllers make no such change once they have heard of the stop, unless a failure forces it.
+        let may_wait = (self.runner.stop_phase == StopPhase::Serving)
+            || (now - self.stop.began_at < REPLACEMENT_TIMEOUT);
+        if has_new_owner && may_wait {
+            self.stop.needed_until = now + REPLACEMENT_TIMEOUT;
+        }
+    }
+
     pub fn handle_no_handover(&mut self, now: MonoTime) {
         if self.runner.stop_phase == StopPhase::HandingOver && self.stop.handed_over_at.is_none() {
             tracing::info!("no other nodes can take this one's lanes, so it stops with them");
@@ -201,7 +232,8 @@ impl ClientConns {
         let next = match self.runner.stop_phase {
             StopPhase::EndingWatches
                 if self.runner.leaving_lanes.advance_stop(&self.runner.engine, now)
-                    && elapsed >= MIN_NOTICE_TIME =>
+                    && elapsed >= MIN_NOTICE_TIME
+                    && now >= self.stop.needed_until =>
             {
                 StopPhase::HandingOver
             }

@@ -34,6 +34,10 @@ impl ClientConns {
         self.runner.engine.lost_watches().handle_switch_of_slots();
     }
 
+    pub fn renew_watch_marks(&mut self, unix_us: u64) {
+        self.runner.engine.lost_watches().renew(unix_us);
+    }
+
     /// Call this once in each turn, after the requests have run.
     #[inline]
     pub fn unmark_watches(&mut self, node: &mut NodeContext<'_>) {

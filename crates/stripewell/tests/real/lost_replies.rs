@@ -6,7 +6,8 @@ use std::process::Command;
 use std::sync::{Arc, Mutex};
 use std::thread;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use testkit::raw_client::RawClient;
 use testkit::{ReservedPort, TEST_TIMEOUT, TestCluster, wait_for};
 
 use crate::gateway::TestGateway;
@@ -135,16 +136,64 @@ fn sends_no_write_twice(mut command: Command, servers: Vec<String>) -> Result<()
 
 #[test]
 fn redis_py_runs_no_transaction_whose_watch_went_with_a_lost_reply() -> Result<()> {
+    lose_a_reply_under_a_watch("--carry-on", "WatchError")
+}
+
+#[test]
+fn redis_py_runs_a_plain_transaction_after_one_whose_watch_was_lost() -> Result<()> {
+    lose_a_reply_under_a_watch("--give-up", "has run")
+}
+
+fn lose_a_reply_under_a_watch(reaction: &str, expected: &str) -> Result<()> {
     let cluster = TestCluster::start(small_plan())?;
     let gateway = TestGateway::start(&cluster, "")?;
     let gateways = vec![gateway.port.address().to_string()];
     for (mode, servers) in [("--nodes", cluster.addresses()), ("--gateway", gateways)] {
         let proxies = LossyProxies::start(servers)?;
         let mut program = crate::stock_clients::python("clients/python/watch.py")?;
-        program.arg(mode).args(proxies.addresses().take(1)).arg(format!("{{key}}{BREAKING_VALUE}"));
+        program
+            .args([mode, reaction])
+            .args(proxies.addresses().take(1))
+            .arg(format!("{{key}}{BREAKING_VALUE}"));
         let output = program.output()?;
-        ensure!(str::from_utf8(&output.stdout)?.contains("WatchError"), "{mode}: {output:?}");
+        ensure!(str::from_utf8(&output.stdout)?.contains(expected), "{mode}: {output:?}");
     }
+    Ok(())
+}
+
+#[test]
+fn lettuce_runs_no_part_of_a_transaction_whose_connection_to_a_node_has_broken() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let mut other = RawClient::connect(cluster.address(0))?;
+    let key = other.own_key()?;
+    for mut program in [crate::stock_clients::lettuce()?, crate::stock_clients::lettuce_6()?] {
+        let mut client =
+            StockClient::start(program.args(["--owner-of", &key]).args(cluster.addresses()))?;
+        assert_eq!(client.ask_until_ok(&format!("{key} before"))?, "OK");
+        assert_eq!(client.ask("MULTI")?, "OK");
+        other.call(&["CLIENT", "KILL", "TYPE", "normal"])?;
+        client.ask(&format!("{key} torn"))?;
+        let outcome = client.ask("EXEC")?;
+        assert_eq!(client.ask_until_ok(&key)?, "before");
+        ensure!(outcome.starts_with("ERROR"), "{outcome}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_subscriber_of_redis_py_listens_on_when_its_connection_ends() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let proxies = LossyProxies::start(vec![gateway.port.address().to_string()])?;
+    let mut program = crate::stock_clients::python("clients/python/listen.py")?;
+    let mut subscriber = program.args(proxies.addresses()).spawn()?;
+    let mut publisher = RawClient::connect(cluster.address(0))?;
+    let status = wait_for("the subscriber to end", TEST_TIMEOUT, || {
+        publisher.call(&["PUBLISH", "news", BREAKING_VALUE])?;
+        subscriber.try_wait()?.context("it has yet to hear three messages")
+    });
+    subscriber.kill()?;
+    ensure!(status?.success());
     Ok(())
 }
 

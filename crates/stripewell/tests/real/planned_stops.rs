@@ -2,7 +2,6 @@
 
 use std::fs::File;
 use std::io::{Read, Write};
-use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -192,10 +191,10 @@ fn a_stopping_node_says_so_when_it_gives_up_on_a_client_that_never_reads() -> Re
     Ok(())
 }
 
-/// Sends pipelines until `is_over`, checks each count, and returns those that may be stored. Only `UNCERTAIN` leaves a
-/// choice. Like redis-py and go-redis, it takes a pipeline for failed as a whole if its connection ends.
-fn increment(seed: &str, key: &str, depth: usize, is_over: &AtomicBool) -> RangeInclusive<usize> {
-    let (mut acknowledged, mut uncertain, mut address) = (0, 0, seed.to_owned());
+/// Sends pipelines until `is_over`, checks each count, and returns the last.
+/// Like redis-py and go-redis, it takes a pipeline for failed as a whole if its connection ends.
+fn increment(seed: &str, key: &str, depth: usize, is_over: &AtomicBool) -> usize {
+    let (mut acknowledged, mut address) = (0, seed.to_owned());
     while !is_over.load(Ordering::Relaxed) {
         let Ok(mut client) = RawClient::connect(std::mem::replace(&mut address, seed.into()))
         else {
@@ -210,14 +209,11 @@ fn increment(seed: &str, key: &str, depth: usize, is_over: &AtomicBool) -> Range
             && let Ok(replies) = exchange()
         {
             for reply in &replies {
-                if let Ok(count) = reply.parse() {
-                    let allowed = acknowledged + 1..=acknowledged + 1 + uncertain;
-                    assert!(allowed.contains(&count), "{key} became {count}, not {allowed:?}");
-                    // A saved write settles the uncertain ones before it, so they excuse nothing later.
-                    acknowledged = count;
-                    uncertain = 0;
+                if let Ok(count) = reply.parse::<usize>() {
+                    acknowledged += 1;
+                    assert_eq!(count, acknowledged, "{key}");
                 }
-                uncertain += usize::from(reply.starts_with("-UNCERTAIN"));
+                assert!(!reply.starts_with("-UNCERTAIN"), "{key}: {reply}");
             }
             if let Some(error) = replies.iter().find(|it| it.starts_with('-')) {
                 let owner = error.strip_prefix("-MOVED ").and_then(|it| it.split(' ').nth(1));
@@ -226,7 +222,7 @@ fn increment(seed: &str, key: &str, depth: usize, is_over: &AtomicBool) -> Range
             }
         }
     }
-    acknowledged..=acknowledged + uncertain
+    acknowledged
 }
 
 #[test]
@@ -245,9 +241,9 @@ fn thirty_restarts_double_no_increment() -> Result<()> {
         is_over.store(true, Ordering::Relaxed);
         restarts?;
         for (writer, (key, address, _)) in writers.into_iter().zip(&counters) {
-            let allowed = writer.join().expect("a writer does not panic");
+            let acknowledged = writer.join().expect("a writer does not panic");
             let stored = stored_count(address, key)?;
-            assert!(allowed.contains(&stored), "{key} is {stored}, not in {allowed:?}");
+            assert_eq!(stored, acknowledged, "{key}");
         }
         Ok(())
     })

@@ -177,7 +177,8 @@ fn known_bug_a_late_write_runs_if_its_close_arrives_with_it() -> Result<()> {
 }
 
 #[test]
-fn known_bug_a_write_is_taken_for_late_if_its_client_closes_just_as_it_is_acknowledged() -> Result<()> {
+fn known_bug_a_write_is_taken_for_late_if_its_client_closes_just_as_it_is_acknowledged()
+-> Result<()> {
     expect_other_value("own", |mut socket, request| {
         socket.write_all(request.as_bytes())?;
         while unacknowledged_bytes(socket.as_fd())? > 0 {}

@@ -32,11 +32,11 @@ fn address(node: ActorId) -> NodeAddress {
 }
 
 impl World {
-    fn terminate(&mut self, node: ActorId) {
+    pub fn terminate(&mut self, node: ActorId) {
         self.inject(Fault::Terminate(address(node)));
     }
 
-    fn await_end(&mut self, node: ActorId) {
+    pub fn await_end(&mut self, node: ActorId) {
         self.wait_until(|it| it.network.machine_state(node) == MachineState::Stopped);
     }
 
@@ -247,4 +247,48 @@ fn stop_beside_failures(seed: u64) {
 #[test]
 fn a_handover_costs_no_protection() {
     play_seeds(0..20, stop_beside_failures);
+}
+
+/// A parity is told to stop about when a data lane of its stripe changes its owner, whose messages are slow.
+fn stop_a_parity_as_a_lane_moves(seed: u64) {
+    let (mut world, mut rng) = (loaded_cluster(8), SimRng::new(seed));
+    let (home, parity) = (world.holder(0), world.holder(3));
+    let is_return = !seed.is_multiple_of(2);
+    if is_return {
+        world.terminate(home);
+        world.await_end(home);
+    }
+    let owner = world.holder(0);
+    let (lag, span) = (millis(rng.between(0, 20) as u64), millis(1000));
+    match rng.between(0, 2) {
+        0 => world.inject(Fault::Delay(vec![owner], vec![parity], lag, span)),
+        1 => world.inject(Fault::Delay(CONTROLLERS.to_vec(), vec![owner], lag, span)),
+        _ => {}
+    }
+    let (key, writer) =
+        (format!("{{{}}}", world.key_at(0)), DirectClient::connect_to(&mut world, owner));
+    // The handover and the change of owner then come within a few milliseconds, in either order.
+    let (moves_at, stops_at) = (50, rng.between(0, 16) + if is_return { 8 } else { 62 });
+    for now in 0..400 {
+        match now == moves_at {
+            true if is_return => world.inject(Fault::Start(home)),
+            true => world.begin_drain(home),
+            false => {}
+        }
+        if now == stops_at {
+            world.terminate(parity);
+        }
+        writer.send_and_forget(&mut world, &["INCR", &key]);
+        world.wait(1);
+    }
+    world.await_end(parity);
+    world.inject(Fault::Start(parity));
+    world.wait(4000);
+    assert_ne!(world.holder(0), owner);
+    assert_eq!(world.count_of(RarePath::WriteUncertain), 0);
+}
+
+#[test]
+fn no_write_is_uncertain_if_a_parity_stops_as_its_lane_moves() {
+    play_seeds(0..40, stop_a_parity_as_a_lane_moves);
 }

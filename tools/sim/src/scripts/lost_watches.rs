@@ -3,7 +3,7 @@
 use cluster::timeouts::LOST_WATCH_MEMORY;
 
 use super::{cluster, play_seeds};
-use crate::actor::ActorId;
+use crate::actor::{ActorId, PortKind};
 use crate::direct_client::DirectClient;
 use crate::faults::Fault;
 use crate::network::MachineState;
@@ -201,6 +201,66 @@ fn a_transaction_that_was_saved_as_its_node_died_is_not_said_to_have_run_nothing
     assert!(Ioredis::connect(&mut world).transact(&mut world, &key).starts_with("-UNCERTAIN"));
 }
 
+#[test]
+fn a_watch_that_has_long_been_open_is_not_lost_in_silence() {
+    for way in 0..5 {
+        let (mut world, key) = cluster_and_key();
+        Ioredis::watching(&mut world, &key);
+        world.wait(2 * LOST_WATCH_MEMORY.as_millis() as u64);
+        disturb_owner(&mut world, way);
+        assert_eq!(Ioredis::connect(&mut world).transact(&mut world, &key), REFUSED);
+    }
+}
+
+/// `lose` parts a watch from its library, which then sends the transaction on a new connection.
+fn overwrite_a_rival_after(lose: impl FnOnce(&mut World, Ioredis)) {
+    let (mut world, key) = cluster_and_key();
+    let watcher = Ioredis::watching(&mut world, &key);
+    lose(&mut world, watcher);
+    let client = Ioredis::connect(&mut world);
+    assert_eq!(client.ask(&mut world, &["SET", &key, "rival"]), "+OK\r\n");
+    assert_ne!(client.transact(&mut world, &key), RAN, "it has run without its watch");
+}
+
+#[test]
+#[should_panic(expected = "it has run without its watch")]
+fn known_bug_a_lost_watch_is_forgotten_after_ten_seconds() {
+    overwrite_a_rival_after(|world, _| {
+        disturb_owner(world, 0);
+        world.wait(2 * LOST_WATCH_MEMORY.as_millis() as u64);
+    });
+}
+
+#[test]
+#[should_panic(expected = "it has run without its watch")]
+fn known_bug_a_watch_is_lost_in_silence_if_only_the_client_sees_its_connection_break() {
+    overwrite_a_rival_after(|_, _| {});
+}
+
+#[test]
+#[should_panic(expected = "it has run without its watch")]
+fn known_bug_a_watch_is_lost_in_silence_if_a_proxy_closes_its_connection_in_good_order() {
+    overwrite_a_rival_after(|world, watcher| watcher.0.hang_up(world));
+}
+
+#[test]
+#[should_panic(expected = "it has run without its watch")]
+fn known_bug_a_watch_is_lost_in_silence_if_its_client_comes_back_from_another_address() {
+    let (mut world, key) = cluster_and_key();
+    let owner = world.holder(0);
+    let socket = world.network.dial(crate::late_requests::LATE_CLIENT, owner, PortKind::Client);
+    world.wait(10);
+    let watcher = Ioredis(DirectClient { owner, socket });
+    watcher.ask(&mut world, &["CLIENT", "SETINFO", "LIB-NAME", "ioredis"]);
+    assert_eq!(watcher.ask(&mut world, &["WATCH", &key]), "+OK\r\n");
+    disturb_owner(&mut world, 0);
+    assert_ne!(
+        Ioredis::connect(&mut world).transact(&mut world, &key),
+        RAN,
+        "it has run without its watch"
+    );
+}
+
 /// Lettuce replaces a closed connection in silence too.
 #[test]
 fn a_watch_of_lettuce_is_marked() {
@@ -216,14 +276,16 @@ fn a_watch_of_lettuce_is_marked() {
 }
 
 #[test]
-#[should_panic(expected = "it has run without its watch")]
-fn known_bug_a_watch_of_a_lettuce_that_gives_no_name_is_not_marked() {
+fn a_watch_of_a_lettuce_that_gives_no_name_is_marked() {
     let (mut world, key) = cluster_and_key();
-    let first = Ioredis(DirectClient::connect(&mut world, &key));
-    assert_eq!(first.ask(&mut world, &["WATCH", &key]), "+OK\r\n");
+    let connect = |world: &mut World| {
+        let client = Ioredis(DirectClient::connect(world, &key));
+        client.ask(world, &["HELLO", "3"]);
+        client
+    };
+    assert_eq!(connect(&mut world).ask(&mut world, &["WATCH", &key]), "+OK\r\n");
     disturb_owner(&mut world, 0);
-    let second = Ioredis(DirectClient::connect(&mut world, &key));
-    assert_ne!(second.transact(&mut world, &key), RAN, "it has run without its watch");
+    assert_eq!(connect(&mut world).transact(&mut world, &key), REFUSED);
 }
 
 #[test]

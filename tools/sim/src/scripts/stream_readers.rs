@@ -122,9 +122,80 @@ fn a_reader_of_new_entries_at_a_node_that_stays_cut_off_is_told_where_to_read_on
     assert!(reply.starts_with("-UNCERTAIN") && reply.ends_with("read on from 1-1\r\n"), "{reply}");
 }
 
+const READ_FOR_EVER: [&str; 4] = ["XREAD", "BLOCK", "0", "STREAMS"];
+
+fn read_new_entries(world: &mut World, node: ActorId, key: &str, wait_ms: u64) -> String {
+    let request = [&READ_FOR_EVER[..], &[key, "$"]].concat();
+    DirectClient::connect_to(world, node).ask_briefly(world, &request, millis(wait_ms))
+}
+
+#[test]
+fn a_blocked_xread_of_new_entries_skips_none_when_its_node_is_stopped() {
+    // Five hosts leave none spare, so the node stops with its lane.
+    for hosts in [8, 5] {
+        let world = &mut cluster("3+2", hosts, |it| it.keeps_lanes = true);
+        world.stop_clients().unwrap();
+        let key = &world.key_at(0);
+        add(world, key, "1-1");
+        let reader = DirectClient::connect(world, key);
+        reader.ask_briefly(world, &[&READ_FOR_EVER[..], &[key, "$"]].concat(), millis(100));
+        world.terminate(reader.owner);
+        world.await_end(reader.owner);
+        // A node with no heir redirects to the stripe's next holder.
+        let next = world.holder(u8::from(hosts == 5));
+        world.start_all(&[reader.owner]);
+        world.wait(1000);
+        assert!(hosts == 5 || reader.take_replies(world).starts_with("-MOVED"));
+
+        add(world, key, "2-1");
+        assert_has_second_entry(&read_new_entries(world, next, key, 300), "*1");
+        assert!(!read_new_entries(world, next, key, 300).contains("2-1"), "a place is used once");
+    }
+}
+
+#[test]
+fn a_reader_that_has_just_blocked_behind_an_unsaved_write_keeps_its_place_in_a_stop() {
+    let world = &mut cluster("3+2", 8, |it| it.keeps_lanes = true);
+    world.stop_clients().unwrap();
+    let key = &world.key_at(0);
+    let reader = DirectClient::connect(world, key);
+    add(world, key, "0-1");
+    world.terminate(reader.owner);
+    world.wait(20);
+    let requests =
+        [vec!["XADD", key, "1-1", "field", "value"], [&READ_FOR_EVER[..], &[key, "$"]].concat()];
+    reader.send_pipeline(world, requests.into_iter());
+    world.wait(500);
+    assert!(reader.take_replies(world).contains("1-1\r\n-MOVED"));
+    add(world, key, "2-1");
+    assert_has_second_entry(&read_new_entries(world, world.holder(0), key, 100), "*1");
+}
+
+#[test]
+fn readers_that_have_just_blocked_behind_unsaved_writes_keep_their_places_in_a_drain() {
+    let (world, tag, _) = &mut waiting_reader("2", "0");
+    let (former, mut readers) = (world.holder(0), Vec::new());
+    world.begin_drain(former);
+    while world.holder(0) == former {
+        let key = format!("{{{tag}}}:{}", readers.len());
+        let reader = DirectClient::connect_to(world, former);
+        let requests = [
+            vec!["XADD", &key, "1-1", "field", "value"],
+            [&READ_FOR_EVER[..], &[&key, "$"]].concat(),
+        ];
+        reader.send_pipeline(world, requests.into_iter());
+        world.wait(10);
+        readers.push(reader);
+    }
+    world.wait(500);
+    let replies = Vec::from_iter(readers.into_iter().map(|it| it.take_replies(world)));
+    assert_eq!(replies[0], "$3\r\n1-1\r\n");
+    assert!(!replies.iter().any(|it| it.contains("1-1\r\n-")), "{replies:?}");
+}
+
 #[test]
 #[should_panic(expected = "the reader has skipped the entry")]
-fn known_bug_a_blocked_xread_of_new_entries_skips_one_when_its_node_ends() {
+fn known_bug_a_blocked_xread_of_new_entries_skips_one_when_its_node_dies() {
     let (world, key, reader) = &mut waiting_reader("2", "0");
     world.end_all(&[reader.owner], MachineState::Stopped);
     world.wait(2000);
