@@ -12,6 +12,6 @@ Once a request of redis-py has got `TRYAGAIN`, the rest of its pipeline gets the
 
 **The fix.** The slot stays refused on that connection while the input [may be the same pipeline](1356-which-writes-of-a-repeat-are-refused.md), for up to 0.2 s after the last real refusal. The limit is needed because repeats of long commands look like pieces, and the library gives up after 0.4 s.
 
-**Cost.** Such a repeat can be delayed by 0.2 s. A client that pauses for longer between two pieces can still have them swapped, which is a known issue. The tester's case, with 40 threads on busy cores, still gave one such list in 20 restores. I did not trace that one.
+**Cost.** Such a repeat can be delayed by 0.2 s. A client that pauses for longer between two pieces can still have them swapped, which [1374](1374-redis-py-repeats-no-part-of-a-pipeline.md) has since fixed. The tester's case, with 40 threads on busy cores, still gave one such list in 20 restores. I did not trace that one.
 
 **Test.** `no_piece_of_a_pipeline_overtakes_one_that_a_restore_has_refused`.

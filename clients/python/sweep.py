@@ -47,6 +47,7 @@ actions: dict[str, Callable[[], int]] = {
     "fill": lambda: sum(cluster.set(f"key{key}", "v") is True for key in range(1000)),
     "keys": lambda: len(cluster.keys(target_nodes=RedisCluster.PRIMARIES)),
     "keys up to the last two": lambda: keys_with_a_stop(2),
+    "keys up to the last": lambda: keys_with_a_stop(1),
     "scan": lambda: len(set(cluster.scan_iter(count=1000))),
     "clusterscan": cluster_scan,
     "clusterscan up to the last keys": lambda: cluster_scan(900),

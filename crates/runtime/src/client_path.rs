@@ -83,11 +83,21 @@ pub fn acknowledge_lone_packet(
     Ok(if after.tcpi_segs_out == before.tcpi_segs_out {
         Range::default()
     } else if after.tcpi_bytes_received > before.tcpi_bytes_received {
-        // Within one machine, the answer arrives during the call. A close counts as a byte.
+        // A close counts as a byte.
         Duration::ZERO..MAX_PROBE_TIME
+    } else if (round_trip < ACKNOWLEDGE_SLACK) && is_local(socket)? {
+        // Within one machine, any answer would have arrived during the call.
+        Range::default()
     } else {
         (round_trip * 3 / 4).saturating_sub(took)..longest.saturating_sub(took)
     })
+}
+
+fn is_local(socket: BorrowedFd<'_>) -> io::Result<bool> {
+    let socket = SockRef::from(&socket);
+    let [own, other] =
+        [socket.local_addr()?, socket.peer_addr()?].map(|it| it.as_socket().map(|it| it.ip()));
+    Ok(own == other)
 }
 
 fn start_keepalives(socket: BorrowedFd<'_>) -> io::Result<()> {

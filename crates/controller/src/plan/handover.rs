@@ -43,6 +43,9 @@ pub(crate) fn hand_over(
         for ((lane, node), heir) in places.into_iter().zip(heirs) {
             if is_quiet(node) {
                 reach(RarePath::PlaceHandedOver);
+                if lane.place >= builder.map.stripe(lane.stripe).code.k {
+                    timers.handle_parity_handover(lane.stripe, input.now);
+                }
                 builder.replace(lane, Some(builder.new_holder(heir)));
                 builder.map.members.entry(node).and_modify(|it| it.is_due_back = true);
             }

@@ -1,14 +1,14 @@
 //! Writes with a close behind them, after a silence that may hide an outage too short to lose a keepalive.
 
 use std::io::Write;
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::os::fd::{AsFd, AsRawFd};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use runtime::send_queue::unacknowledged_bytes;
-use socket2::{SockAddr, SockAddrStorage};
+use socket2::{Domain, SockAddr, SockAddrStorage, Socket, Type};
 use testkit::known_bug::{Outcome, expect_failure};
 use testkit::raw_client::RawClient;
 use testkit::{TEST_TIMEOUT, TestCluster};
@@ -46,9 +46,15 @@ pub fn set_output_lost(socket: &TcpStream, is_lost: bool) -> Result<()> {
     Ok(())
 }
 
-/// A connection that has had a prompt reply, after which TCP delays its acknowledgements.
+/// A connection that has had a prompt reply, after which TCP delays its acknowledgements. It has another address
+/// than its server, as on another machine.
 fn used_connection(address: &str, library: &str) -> Result<TcpStream> {
-    let mut client = RawClient::connect(address)?;
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+    socket.bind(&SocketAddr::from(([127, 0, 0, 2], 0)).into())?;
+    socket.connect(&address.parse::<SocketAddr>()?.into())?;
+    socket.set_tcp_nodelay(true)?;
+    socket.set_read_timeout(Some(TEST_TIMEOUT))?;
+    let mut client = RawClient::over(TcpStream::from(socket));
     loop {
         let began = Instant::now();
         assert_eq!(client.call(&["CLIENT", "SETINFO", "LIB-NAME", library])?, "OK");

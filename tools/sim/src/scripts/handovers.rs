@@ -284,7 +284,8 @@ fn stop_a_parity_as_a_lane_moves(seed: u64) {
     world.await_end(parity);
     world.inject(Fault::Start(parity));
     world.wait(4000);
-    assert_ne!(world.holder(0), owner);
+    // An heir may rebuild so small a lane while its return waits.
+    assert!(is_return || world.holder(0) != owner);
     assert_eq!(world.count_of(RarePath::WriteUncertain), 0);
 }
 
