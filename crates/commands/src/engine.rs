@@ -98,6 +98,12 @@ impl CommandEngine {
         &mut self.shared.lost_watches
     }
 
+    /// Call this every second. A mark then lasts from when it is lost, however long its watch has been open.
+    pub fn renew_watch_marks(&mut self, now: cluster::ClockReading) {
+        let open = self.shared.sessions.values().map(|session| session.watches.open_marks());
+        self.shared.lost_watches.renew(open, now);
+    }
+
     /// Forgets a client. Its watches may take milliseconds to drop, and thousands of clients may
     /// close at once, so that is left to [`Self::release_closed`].
     pub fn close(&mut self, client: ClientId) {

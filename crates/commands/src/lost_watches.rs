@@ -13,10 +13,11 @@
 //! newer connection, until the gateway shows that their own client is still there.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use cluster::timeouts::LOST_WATCH_MEMORY;
-use cluster::{HashSlot, LaneId, MonoTime};
+use cluster::{ClockReading, HashSlot, LaneId, MonoTime};
 use keyspace::{Keyspace, MarkSet, TxnAbort, WatchMarks};
 use resp::RespVersion;
 use rustc_hash::FxHashMap;
@@ -29,6 +30,9 @@ const STALE_MAP_TIME: Duration = Duration::from_secs(3);
 /// For this long after a gateway has fallen silent about a watch's client, that client may still come to another
 /// gateway. A load balancer's health checks can take over a minute.
 pub const SILENT_WATCH_MEMORY: Duration = Duration::from_secs(120);
+/// A gateway that still speaks for its client fails that client's transaction itself, if the lane moves. So its marks
+/// are renewed only while it has been silent for so long.
+const RENEWED_SILENCES: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(120);
 /// The most transactions of one gateway's link that await receipts. Beyond that the oldest counts as received.
 const MAX_RELAYED_ANSWERS: usize = 1024;
 /// This `EXEC` runs nothing. But it may be the library's second try at one that has run, and whose reply was lost.
@@ -251,11 +255,27 @@ impl LostWatches {
         }
     }
 
-    /// Call this every second. A mark then lasts from when it is lost, however long its watch has been open.
-    pub fn renew(&mut self, now_us: u64) {
-        self.renewed_us = now_us;
-        let watched = self.lanes.iter().filter(|(_, it)| !it.counts.is_empty());
-        self.outdated.extend(watched.map(|(&lane, _)| lane));
+    /// Has the marks of the `open` watches, and those that await receipts, stored anew.
+    pub(crate) fn renew<'a>(
+        &mut self,
+        open: impl Iterator<Item = &'a SessionMarks>,
+        now: ClockReading,
+    ) {
+        self.renewed_us = now.unix_us;
+        let mut renew = |marks: &BTreeMap<HashSlot, Mark>| {
+            let is_here = |mark: &&Mark| {
+                self.lanes.get(&mark.lane).is_some_and(|it| it.generation == mark.generation)
+            };
+            self.outdated.extend(marks.values().filter(is_here).map(|mark| mark.lane));
+        };
+        let is_due = |marks: &&SessionMarks| {
+            marks
+                .relayed_client
+                .is_none_or(|it| RENEWED_SILENCES.contains(&(now.instant - it.reported_at)))
+        };
+        open.filter(is_due).for_each(|marks| renew(&marks.by_slot));
+        self.relayed.values().flatten().filter(is_due).for_each(|marks| renew(&marks.by_slot));
+        self.answered.values().flat_map(|it| [&it.awaited, &it.later]).for_each(renew);
     }
 
     /// Whether there are neither [`Self::outdated_lanes`] nor [`Self::answered_clients`].

@@ -34,8 +34,8 @@ impl ClientConns {
         self.runner.engine.lost_watches().handle_switch_of_slots();
     }
 
-    pub fn renew_watch_marks(&mut self, unix_us: u64) {
-        self.runner.engine.lost_watches().renew(unix_us);
+    pub fn renew_watch_marks(&mut self, now: cluster::ClockReading) {
+        self.runner.engine.renew_watch_marks(now);
     }
 
     /// Call this once in each turn, after the requests have run.

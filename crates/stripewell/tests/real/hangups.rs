@@ -116,6 +116,25 @@ fn the_start_of_a_long_pipeline_that_arrives_late_undoes_nothing() -> Result<()>
     })
 }
 
+/// A pause holds a write as another client's lock on its key does.
+#[test]
+fn a_long_pipeline_that_has_timed_out_at_its_node_undoes_nothing() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let mut client = RawClient::connect(cluster.address(0))?;
+    let key = client.own_key()?;
+    assert_eq!(client.call(&["SET", &key, "latest"])?, "OK");
+    assert_eq!(client.call(&["CLIENT", "PAUSE", "600000", "WRITE"])?, "OK");
+    let mut socket = used_connection(&cluster)?;
+    let padding = format!("ECHO {}\r\n", "x".repeat(1000)).repeat(2000);
+    socket.write_all(format!("SET {key} late\r\n{padding}").as_bytes())?;
+    sleep(SILENCES[1]);
+    drop(socket);
+    await_only_client(&mut client)?;
+    assert_eq!(client.call(&["CLIENT", "UNPAUSE"])?, "OK");
+    assert_eq!(client.call(&["GET", &key])?, "latest");
+    Ok(())
+}
+
 #[test]
 fn a_client_that_only_shuts_down_its_sending_side_is_answered_after_any_silence() -> Result<()> {
     let cluster = TestCluster::start(small_plan())?;
