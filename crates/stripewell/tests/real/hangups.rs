@@ -129,8 +129,8 @@ fn a_long_pipeline_that_has_timed_out_at_its_node_undoes_nothing() -> Result<()>
     socket.write_all(format!("SET {key} late\r\n{padding}").as_bytes())?;
     sleep(SILENCES[1]);
     drop(socket);
-    await_only_client(&mut client)?;
     assert_eq!(client.call(&["CLIENT", "UNPAUSE"])?, "OK");
+    await_only_client(&mut client)?;
     assert_eq!(client.call(&["GET", &key])?, "latest");
     Ok(())
 }
