@@ -1,4 +1,4 @@
-"""Reads twice under a watch, carries on or starts afresh if a read fails, and prints whether its transaction then ran."""
+"""Reads under a watch, carries on or starts afresh if that fails, and prints whether its transaction then ran."""
 
 import contextlib
 import sys
