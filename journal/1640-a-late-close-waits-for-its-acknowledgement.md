@@ -42,7 +42,7 @@ At loopback's own MTU, the first packet of a request of 100 KB is acknowledged a
 
 ## Figures
 
-redis-py 8.2 idled, sent `INCR`, waited, and closed unread, 200 times for each cell. This was a dev build on four cores of a crowded machine, on loopback, before the last change below.
+redis-py 8.2 idled, sent `INCR`, waited, and closed unread, 200 times for each cell. This was a dev build on four cores of a crowded machine, on loopback, before the two changes below.
 
 |the key|closed after 0, 1, 2 or 10 ms: lost|after 2 to 8 ms at random: lost|median time of a write that is read|
 |---|---|---|---|
@@ -52,13 +52,14 @@ redis-py 8.2 idled, sent `INCR`, waited, and closed unread, 200 times for each c
 |just written by another, at a gateway|0|3|6.3 ms|
 
 Within one machine the answer to an acknowledgement arrives during the system call. So for a client with the server's own address, nothing later counts any more.
+For other clients the window's slack went from 0.2 to 0.4 ms. With 0.2 ms, a crowded node saw only 29 of 50 closes in time that were sent on the acknowledgement. Of 100 real late writes none ran, but those were answered within the call. **No real network was tried**, since the test machine cannot delay a link.
 
 ## What is left
 
 No rule can be exact, since a proxy can give a healthy client's packets and a late one's the same times. Both sides are known issues.
 
 - A late write runs if its close comes with it, or if the server is too busy to time the close. So does one in a TLS record of several packets, and a script that makes its keys' names up.
-- A healthy close can fall in the test's window of a round trip and 0.2 ms.
+- A healthy close can fall in the test's window of a round trip and 0.4 ms.
 
 A late write whose key was only read meanwhile now runs after a short outage. The promises have always allowed that.
 

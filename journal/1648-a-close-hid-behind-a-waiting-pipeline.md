@@ -18,3 +18,10 @@ The tester's suggestion was to probe after such a wait. That needs the same read
 **Cost.** Buffers fill further during a failover.
 
 **Test.** `a_long_pipeline_that_has_timed_out_at_its_node_undoes_nothing`.
+
+## A close within 0.2 s
+
+A tester of large values (a model) found two more, as values-1. Release 0.2.0 has both.
+
+- A blocking pop waited for a lock, its client closed, and the member was popped for nobody. That wait now counts as any other of a blocking command: `nothing_is_popped_for_a_client_that_has_closed_while_its_request_was_held`.
+- A client with a timeout of 0.1 s closed, and its write ran after a long request, undoing a later one. The same bytes may come from a client that wants no reply, so the write cannot be dropped. Valkey runs it in its order, since a long request there holds up everyone. To do that, a node would have to lock the keys of every request that is still in a waiting connection's input. That was not built, and it is a known issue.

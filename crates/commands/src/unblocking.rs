@@ -6,8 +6,9 @@ use cluster::{HashSlot, LaneId, MonoTime};
 use resp::RespVersion;
 
 use crate::acl::AclUser;
+use crate::category::Category;
 use crate::engine::CommandEngine;
-use crate::groups::{has_relative_ids, reader_of};
+use crate::groups::{COMMAND_TABLE, has_relative_ids, reader_of};
 use crate::late_write::peek;
 use crate::observers::TxnObservers;
 use crate::relayed_reads::{ReaderPlace, RelayedRead};
@@ -30,6 +31,16 @@ impl CommandEngine {
         if let Some(session) = self.shared.sessions.get_mut(&client) {
             session.has_hung_up = true;
             self.shared.observers.blocked.interrupt(client, None);
+        }
+    }
+
+    /// It has done so while a lock or a pause held its request. For a blocking command, that is a wait like any other.
+    pub fn forbid_pops(&mut self, client: ClientId) {
+        if let Some(session) = self.shared.sessions.get_mut(&client) {
+            let command =
+                COMMAND_TABLE.all_with_subcommands().find(|it| it.name == session.latest_command);
+            session.is_broken |=
+                command.is_some_and(|it| it.categories.contains(Category::Blocking));
         }
     }
 

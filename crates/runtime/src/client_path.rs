@@ -29,6 +29,8 @@ const ANSWER_SLACK: Duration = Duration::from_millis(30);
 /// Linux waits no longer than this to send a lost packet again.
 const MAX_RESEND_DELAY: Duration = Duration::from_secs(120);
 
+/// How long a server may take to see a close. With more, more healthy closes would be taken for late ones.
+const WAKE_SLACK: Duration = Duration::from_micros(400);
 const TCP_ESTABLISHED: u8 = 1;
 
 /// What one look at a client's connection has found. Its times count from the look.
@@ -79,7 +81,7 @@ pub fn acknowledge_lone_packet(
     SockRef::from(&socket).set_tcp_quickack(true)?;
     let (after, took) = (tcp_info(&socket)?, clock::instant() - began);
     let round_trip = shortest_round_trip(&before);
-    let longest = MAX_PROBE_TIME.min(2 * round_trip + ACKNOWLEDGE_SLACK);
+    let longest = MAX_PROBE_TIME.min(2 * round_trip + WAKE_SLACK);
     Ok(if after.tcpi_segs_out == before.tcpi_segs_out {
         Range::default()
     } else if after.tcpi_bytes_received > before.tcpi_bytes_received {

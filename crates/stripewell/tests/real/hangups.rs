@@ -250,6 +250,48 @@ fn nothing_is_popped_for_a_waiter_that_has_closed_behind_a_long_pipeline() -> Re
     Ok(())
 }
 
+/// A pause holds a request as another client's lock on its key does.
+#[test]
+fn nothing_is_popped_for_a_client_that_has_closed_while_its_request_was_held() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let mut client = RawClient::connect(cluster.address(0))?;
+    let key = client.own_key()?;
+    assert_eq!(client.call(&["RPUSH", &key, "job"])?, "1");
+    assert_eq!(client.call(&["CLIENT", "PAUSE", "600000", "WRITE"])?, "OK");
+    let mut worker = RawClient::connect(cluster.address(0))?;
+    worker.stream.write_all(format!("PING\r\nBLPOP {key} 0\r\n").as_bytes())?;
+    assert_eq!(worker.reply()?, "PONG");
+    // A request that had to wait for the next turn has been tried by now.
+    client.call(&["PING"])?;
+    drop(worker);
+    assert_eq!(client.call(&["CLIENT", "UNPAUSE"])?, "OK");
+    await_only_client(&mut client)?;
+    assert_eq!(client.call(&["LLEN", &key])?, "1");
+    Ok(())
+}
+
+/// A client that closes so soon may not have wanted a reply.
+#[test]
+fn known_bug_a_write_behind_a_long_request_runs_late_if_its_client_has_closed_at_once() -> Result<()>
+{
+    let cluster = TestCluster::start(small_plan())?;
+    let mut client = RawClient::connect(cluster.address(0))?;
+    let (key, name) = (client.own_key()?, "a".repeat(1000));
+    for number in 0..500 {
+        client.call(&["SET", &format!("{{{key}}}{name}{number}"), ""])?;
+    }
+    let mut writer = RawClient::connect(cluster.address(0))?;
+    writer
+        .stream
+        .write_all(format!("PING\r\nKEYS *{}b\r\nSET {key} late\r\n", &name[..500]).as_bytes())?;
+    writer.reply()?;
+    drop(writer);
+    assert_eq!(client.call(&["SET", &key, "latest"])?, "OK");
+    await_only_client(&mut client)?;
+    let value = client.call(&["GET", &key])?;
+    expect_failure(|| Ok(if value == "latest" { Outcome::Held } else { Outcome::Shown(value) }))
+}
+
 /// ioredis would send the transaction again on a new connection, where it has no watch.
 #[test]
 fn a_watch_counts_as_lost_if_a_reset_takes_the_reply_to_its_exec() -> Result<()> {

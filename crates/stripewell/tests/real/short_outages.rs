@@ -163,17 +163,30 @@ fn any_library_may_idle_write_and_close_though_others_have_written_its_key() -> 
 }
 
 /// Has `send` write and close after a silence in which another client has set the key, which should then be `right`.
-fn expect_other_value(right: &str, send: impl FnOnce(TcpStream, &str) -> Result<()>) -> Result<()> {
+fn expect_other_value(right: &str, send: impl Fn(TcpStream, &str) -> Result<()>) -> Result<()> {
     let cluster = TestCluster::start(small_plan())?;
     let mut client = RawClient::connect(cluster.address(0))?;
     let key = client.own_key()?;
-    let socket = used_connection(&cluster.address(0), "")?;
+    let sockets = (0..20).map(|_| used_connection(&cluster.address(0), ""));
+    let sockets = sockets.collect::<Result<Vec<_>>>()?;
     sleep(SILENCES[0]);
-    assert_eq!(client.call(&["SET", &key, "other"])?, "OK");
-    send(socket, &format!("SET {key} own\r\n"))?;
+    let keys = Vec::from_iter((0..sockets.len()).map(|index| format!("{{{key}}}:{index}")));
+    for (socket, key) in sockets.into_iter().zip(&keys) {
+        assert_eq!(client.call(&["SET", key, "other"])?, "OK");
+        send(socket, &format!("SET {key} own\r\n"))?;
+    }
     await_only_client(&mut client)?;
-    let value = client.call(&["GET", &key])?;
-    expect_failure(|| Ok(if value == right { Outcome::Held } else { Outcome::Shown(value) }))
+    let mut wrong = 0;
+    for key in &keys {
+        wrong += usize::from(client.call(&["GET", key])? != right);
+    }
+    expect_failure(|| {
+        Ok(if wrong == 0 {
+            Outcome::Held
+        } else {
+            Outcome::Shown(format!("{wrong} keys are wrong"))
+        })
+    })
 }
 
 /// A proxy that has been held up passes both on at once, just as a client sends them that does not wait for replies.
