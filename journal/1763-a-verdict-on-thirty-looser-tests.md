@@ -4,7 +4,7 @@ Subject: testing. State: current.
 
 Of thirty places where a test or a checker became less strict between 0.1.0 and 0.2.0, this says which are strict again, and why the others stay.
 
-A reader of the history (a model) made the list. Each verdict is by a fixer (a model) who did not write the change. Those marked † are taken over from the fixers of those parts, and from [1556](1556-seven-looser-tests.md), and were not tried again. Restoring item 5 led to a fix.
+A reader of the history (a model) made the list. Each verdict is by a fixer (a model) who did not write the change. Those marked † are taken over from the fixers of those parts, and from [1556](1556-seven-looser-tests.md), and were not tried again.
 
 | |the loosening|verdict|
 |---|---|---|
@@ -12,7 +12,7 @@ A reader of the history (a model) made the list. Each verdict is by a fixer (a m
 |2†|A test demanded that a write before a close be lost.|Restored, as `a_client_may_idle_write_and_close_without_reading`.|
 |3†|The test of a false backup status checked only an age.|Restored, as a known bug.|
 |4|The known bug of congestion at two hosts passed with another workload.|Restored, as a known bug with an entry. By all that the controller hears, it is a link that keeps breaking, which promise 3 gives half a second. [1061](1061-a-saturated-host.md) has the options.|
-|5|Thirty restarts allowed any number of `UNCERTAIN` replies.|Restored, and [the bug is fixed](1761-no-move-ends-beside-a-stopping-parity.md). Only a run in which a node was found silent may have one.|
+|5|Thirty restarts allowed any number of `UNCERTAIN` replies.|Restored, and [the bug is fixed](1643-a-parity-and-an-owner-change-apart.md).|
 |6|The test of rooms turned ioredis's resends off.|Restored. Both forms run. An event may now come only as often as that very event was written to a socket, and late only if it was sent again. Before, any resend excused any repeat. A round still awaits all its sends, since order is promised only for one connection.|
 |7†|The test of a floor's release lost its stalls.|Restored.|
 |8|The suite runs fewer tests at once.|Stays, and `starvation.rs` starves nodes on purpose. See [1760](1760-a-burst-ended-a-slow-nodes-time-as-a-suspect.md) and [1762](1762-four-ways-for-one-test-to-fail.md).|

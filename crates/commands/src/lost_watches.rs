@@ -13,11 +13,13 @@
 //! newer connection, until the gateway shows that their own client is still there.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use cluster::timeouts::LOST_WATCH_MEMORY;
-use cluster::{HashSlot, LaneId, MonoTime};
+use cluster::{ClockReading, HashSlot, LaneId, MonoTime};
 use keyspace::{Keyspace, MarkSet, TxnAbort, WatchMarks};
+use resp::RespVersion;
 use rustc_hash::FxHashMap;
 
 use crate::client_id::ClientId;
@@ -28,6 +30,9 @@ const STALE_MAP_TIME: Duration = Duration::from_secs(3);
 /// For this long after a gateway has fallen silent about a watch's client, that client may still come to another
 /// gateway. A load balancer's health checks can take over a minute.
 pub const SILENT_WATCH_MEMORY: Duration = Duration::from_secs(120);
+/// A gateway that still speaks for its client fails that client's transaction itself, if the lane moves. So its marks
+/// are renewed only while it has been silent for so long.
+const RENEWED_SILENCES: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(120);
 /// The most transactions of one gateway's link that await receipts. Beyond that the oldest counts as received.
 const MAX_RELAYED_ANSWERS: usize = 1024;
 /// This `EXEC` runs nothing. But it may be the library's second try at one that has run, and whose reply was lost.
@@ -39,10 +44,10 @@ pub const LOST_WATCH_ERROR: &str = "UNCERTAIN this transaction may have lost its
 ///
 /// Lettuce replaces a closed connection in silence too. iovalkey and older versions of ioredis give no name, nor does
 /// ioredis if it is told not to. They spell in lower case, which spares most other nameless clients the refusals that
-/// marks can cause (journal/1353).
-pub fn can_lose_watch(library: &str, spelling: &[u8]) -> bool {
+/// marks can cause (journal/1353). Nor does Lettuce before 6.3, which was among the few to ask for RESP3.
+pub fn can_lose_watch(library: &str, protocol: RespVersion, spelling: &[u8]) -> bool {
     match library {
-        "" => spelling.iter().all(u8::is_ascii_lowercase),
+        "" => (protocol == RespVersion::Resp3) || spelling.iter().all(u8::is_ascii_lowercase),
         _ => ["ioredis", "iovalkey", "Lettuce"].iter().any(|it| library.starts_with(it)),
     }
 }
@@ -156,6 +161,8 @@ pub struct LostWatches {
     /// The same for gateways' links, oldest first. Their gateways send the receipts.
     relayed: BTreeMap<ClientId, VecDeque<SessionMarks>>,
     has_new_answer: bool,
+    /// The Unix time of the last [`Self::renew`].
+    renewed_us: u64,
 }
 
 /// The watches of one generation of a lane.
@@ -246,6 +253,29 @@ impl LostWatches {
             self.lanes.remove(&lane);
             self.outdated.remove(&lane);
         }
+    }
+
+    /// Has the marks of the `open` watches, and those that await receipts, stored anew.
+    pub(crate) fn renew<'a>(
+        &mut self,
+        open: impl Iterator<Item = &'a SessionMarks>,
+        now: ClockReading,
+    ) {
+        self.renewed_us = now.unix_us;
+        let mut renew = |marks: &BTreeMap<HashSlot, Mark>| {
+            let is_here = |mark: &&Mark| {
+                self.lanes.get(&mark.lane).is_some_and(|it| it.generation == mark.generation)
+            };
+            self.outdated.extend(marks.values().filter(is_here).map(|mark| mark.lane));
+        };
+        let is_due = |marks: &&SessionMarks| {
+            marks
+                .relayed_client
+                .is_none_or(|it| RENEWED_SILENCES.contains(&(now.instant - it.reported_at)))
+        };
+        open.filter(is_due).for_each(|marks| renew(&marks.by_slot));
+        self.relayed.values().flatten().filter(is_due).for_each(|marks| renew(&marks.by_slot));
+        self.answered.values().flat_map(|it| [&it.awaited, &it.later]).for_each(renew);
     }
 
     /// Whether there are neither [`Self::outdated_lanes`] nor [`Self::answered_clients`].
@@ -386,6 +416,7 @@ impl LostWatches {
             |at| mark.follows_move && at < watches.arrived_at + STALE_MAP_TIME;
         let is_given_up = session.finished_at.is_some_and(|at| !may_follow_stale_map(at));
         if let Some(last_used_us) = session.last_used_us.filter(|_| !is_given_up) {
+            let last_used_us = last_used_us.max(self.renewed_us);
             let lost = MarkSet::new(mark.bit, expiry_after(last_used_us));
             watches.disconnected = watches.disconnected.union(lost, to_seconds(last_used_us));
             self.latest.0 += 1;
