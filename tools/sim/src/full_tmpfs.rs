@@ -73,6 +73,18 @@ fn a_takeover_does_not_wait_for_a_parity_that_has_no_room_for_the_cut() {
     assert_recovers(&mut world, &key);
 }
 
+/// Its own tail is the cut, so it needs no room to undo that for a shorter one (`journal/1606`).
+#[test]
+fn an_owner_that_restarts_in_a_full_tmpfs_serves_while_others_can_keep_its_cut() {
+    let (mut world, holders) = cluster();
+    let key = hold_a_write_back(&mut world, &[holders[FIRST_PARITY]]);
+    world.inject(Fault::FillTmpfs(holders[0], Some(Filler::Greedy)));
+    // The other program takes what the idle undo file gives back.
+    world.wait(500);
+    assert_read_after_a_restart(&mut world, holders[0], &key);
+    assert_recovers(&mut world, &key);
+}
+
 #[test]
 fn a_cut_that_a_full_parity_lacks_stays_once_it_is_read_though_all_who_followed_it_die() {
     let (mut world, holders) = cluster();

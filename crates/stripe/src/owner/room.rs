@@ -32,10 +32,12 @@ impl Owner {
     ) -> bool {
         match (&mut self.phase, message) {
             (OwnerPhase::AwaitingHandover(copy), _) => copy.make_room_for(from, message, undo),
-            // The cut may be any of the tails, and is chosen with the last.
+            // The cut may be any tail that outranks the owner's own, and is chosen with the last.
             (OwnerPhase::Fencing(fencing), LaneMessage::ToOwner(ToOwner::Fenced { tail, .. })) => {
-                let (lane, pages) = (self.place.into(), &mut self.pages);
+                let (lane, pages) = (usize::from(self.place), &mut self.pages);
+                let own = Some(self.log.stream(lane)).filter(|it| it.has_begun).map(|it| it.rank());
                 (fencing.tails().chain([tail]))
+                    .filter(|it| Some(it.rank()) > own)
                     .all(|it| self.log.make_room_for_tails([(lane, it)], pages, undo))
             }
             (_, LaneMessage::ToFollower(ToFollower::Witness { tail: Some(tail), .. })) => {
