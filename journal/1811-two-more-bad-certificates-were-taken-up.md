@@ -13,3 +13,5 @@ A reload accepted a chain that repeats its bundle, and at a controller, a certif
 **Test.** `a_controller_keeps_its_certificate_if_the_new_one_lacks_its_name_or_repeats_its_chain`.
 
 **Cost.** To drop a name that is still dialled takes a restart.
+
+At first only the last name was kept. Nodes keep their connections, so that was usually an operator's, as a tester of the mended restores (a model) showed in third-operator-9. All are kept now: `an_operators_name_for_a_controller_does_not_displace_that_of_the_nodes`.

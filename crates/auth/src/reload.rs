@@ -40,7 +40,7 @@ impl AuthArgs {
                     && old.check_own_certificate().is_ok()
                 {
                     new.check_own_certificate()?;
-                    new.take_name_over(old)?;
+                    new.take_names_over(old)?;
                 }
                 prepare(credentials.clone()).inspect(|_| in_force = Some(credentials))
             };

@@ -301,9 +301,9 @@ pub struct RestoreStats {
     /// How far the restore may fill this node.
     #[serde(default, with = "wire::AddedField::<3>")]
     pub room: RestoreRoom,
-    /// How many lanes `loaded_keys` is of.
+    /// The lanes that make up `loaded_keys`, each with its keys.
     #[serde(default, with = "wire::AddedField::<3>")]
-    pub loaded_lanes: u64,
+    pub loaded_lanes: Vec<(LaneId, u64)>,
 }
 
 /// Lengths of the lanes of one node, as a restore's bounds on them or as its needs.

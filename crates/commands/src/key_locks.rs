@@ -13,7 +13,7 @@ use cluster::MonoTime;
 use crate::client_id::ClientId;
 use crate::watch::WatchTable;
 
-/// How often a request that waits for a lock tries again.
+/// How often a request that waits for a lock looks whether that is free.
 pub const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(4);
 /// A request that has not run for this long, as when its client has stopped reading, loses its locks and claims.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
@@ -34,8 +34,8 @@ pub struct KeyLocks {
     last_ticket: Ticket,
     /// The holder whose request is running, and so may write its own keys.
     running: Option<ClientId>,
-    /// The key that the running request was not let write or lock.
-    refused_key: Option<u64>,
+    /// That of the running request.
+    refusal: Option<LockRefusal>,
 }
 
 struct LockHolder {
@@ -43,8 +43,17 @@ struct LockHolder {
     ran_at: MonoTime,
 }
 
+/// What a request was not let do to the key with this hash.
+#[derive(Clone, Copy)]
+pub enum LockRefusal {
+    Write(u64),
+    Lock(u64),
+}
+
 struct Claimant {
     ticket: Ticket,
+    /// Why the request waits, until it may run again.
+    refusal: Option<LockRefusal>,
     keys: Vec<u64>,
     ran_at: MonoTime,
 }
@@ -59,11 +68,9 @@ impl KeyLocks {
         now: MonoTime,
     ) -> bool {
         let mut keys = Vec::from_iter(keys.map(|key| watches.hash_of(key)));
-        self.refused_key = keys
-            .iter()
-            .copied()
-            .find(|key| self.by_key.contains_key(key) || self.has_earlier_claim(*key, client, now));
-        if self.refused_key.is_some() {
+        let mut refusals = keys.iter().map(|&key| LockRefusal::Lock(key));
+        self.refusal = refusals.find(|&refusal| self.stands(refusal, client, now));
+        if self.refusal.is_some() {
             return false;
         }
         keys.retain(|&key| self.by_key.insert(key, client).is_none());
@@ -71,6 +78,26 @@ impl KeyLocks {
         let former = self.holders.insert(client, LockHolder { keys, ran_at: now });
         assert!(former.is_none(), "a client has one request at a time");
         true
+    }
+
+    fn stands(&mut self, refusal: LockRefusal, client: ClientId, now: MonoTime) -> bool {
+        match refusal {
+            LockRefusal::Write(key) => self.by_key.contains_key(&key),
+            LockRefusal::Lock(key) => {
+                self.by_key.contains_key(&key) || self.has_earlier_claim(key, client, now)
+            }
+        }
+    }
+
+    /// The refusal for which `client` waits, if to run its request would only meet that again.
+    #[cold]
+    pub fn take_standing_refusal(
+        &mut self,
+        client: ClientId,
+        now: MonoTime,
+    ) -> Option<LockRefusal> {
+        let refusal = self.claimants.get_mut(&client)?.refusal.take()?;
+        self.stands(refusal, client, now).then_some(refusal)
     }
 
     fn has_earlier_claim(&mut self, key: u64, client: ClientId, now: MonoTime) -> bool {
@@ -84,13 +111,14 @@ impl KeyLocks {
         false
     }
 
-    /// Keeps later requests from locking `key`, for which `client` waits.
-    pub fn claim(&mut self, client: ClientId, key: u64, now: MonoTime) {
+    /// Keeps later requests from locking the key for which `client` waits.
+    pub fn claim(&mut self, client: ClientId, refusal: LockRefusal, now: MonoTime) {
+        let (LockRefusal::Write(key) | LockRefusal::Lock(key)) = refusal;
         let claimant = self.claimants.entry(client).or_insert_with(|| {
             self.last_ticket += 1;
-            Claimant { ticket: self.last_ticket, keys: Vec::new(), ran_at: now }
+            Claimant { ticket: self.last_ticket, refusal: None, keys: Vec::new(), ran_at: now }
         });
-        claimant.ran_at = now;
+        (claimant.ran_at, claimant.refusal) = (now, Some(refusal));
         if self.claims.insert((key, claimant.ticket), client).is_none() {
             claimant.keys.push(key);
         }
@@ -150,14 +178,14 @@ impl KeyLocks {
     pub fn admit_write(&mut self, key: u64) -> bool {
         let is_locked = self.by_key.get(&key).is_some_and(|&holder| Some(holder) != self.running);
         if is_locked {
-            self.refused_key = Some(key);
+            self.refusal = Some(LockRefusal::Write(key));
         }
         !is_locked
     }
 
-    /// The key of the latest refusal, if there has been one since the last call.
+    /// The latest refusal, if there has been one since the last call.
     #[inline]
-    pub fn take_refusal(&mut self) -> Option<u64> {
-        self.refused_key.take()
+    pub fn take_refusal(&mut self) -> Option<LockRefusal> {
+        self.refusal.take()
     }
 }

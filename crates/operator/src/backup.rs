@@ -113,6 +113,23 @@ pub async fn finish_round(client: &mut ControllerClient, wait: WaitArgs) -> anyh
     Ok(status.context("the backup did not finish")?.backup.unwrap_or_default().url)
 }
 
+/// Waits until the cluster's backup, if it has one, has a `change` that a power cut would otherwise undo. It only warns
+/// if that fails, since the change is made, and must not be repeated.
+pub async fn await_change(
+    client: &mut ControllerClient,
+    change: &str,
+    wait: WaitArgs,
+) -> anyhow::Result<()> {
+    if client.status().await?.backup.is_some()
+        && let Err(error) = finish_round(client, wait).await
+    {
+        print_line(format!(
+            "Warning: {error:#}. A power cut could undo the {change} until `stripewell backup` succeeds."
+        ));
+    }
+    Ok(())
+}
+
 async fn read(
     args: ReadArgs,
     target: &TargetArgs,

@@ -67,9 +67,7 @@ pub struct ImportArgs {
 pub async fn run(args: ImportArgs) -> anyhow::Result<ExitCode> {
     let client = &mut args.target.controller_client().await?;
     match (JobHandle::read(client).await?, &args.from) {
-        (Some(handle), _) if args.cancel || (args.finish && handle.job.switch.keeps_both_sides) => {
-            cancel(client, handle, &args).await?
-        }
+        (Some(handle), _) if args.cancel => cancel(client, handle, &args).await?,
         (Some(handle), _) if args.finish => finish(client, handle, &args.without).await?,
         (Some(handle), _) if args.differences => {
             list_differences(client, handle, &args.without).await?
@@ -344,6 +342,7 @@ async fn cancel(
     let flush_id = handle.end(client).await?;
     if phase != ImportPhase::Checking {
         flush::complete(client, flush_id, args.wait).await?;
+        crate::backup::await_change(client, "deletion", args.wait).await?;
     }
     print_line(format!("The import from {source} has ended, and none of its keys is left here."));
     Ok(())

@@ -12,8 +12,8 @@ use stripe::Geometry;
 
 use crate::backup_source::{self, BackupSource, describe_errors};
 use crate::controller_client::ControllerClient;
-use crate::import;
 use crate::import_job::read_map;
+use crate::{import, print_line};
 
 pub const DAMAGE_ADVICE: &str = "If the backup is damaged, mend it and run this again, try an earlier --until, or add --skip-damaged";
 
@@ -30,6 +30,9 @@ pub async fn arrange(
     if map.settings.cluster_version >= RestorePhase::TRIAL_VERSION && unfinished.is_none() {
         return Ok(RestoreScope::EverythingAfterTrial);
     }
+    print_line(
+        "Trying it here first. To stop, interrupt this command, since --cancel cannot reach it yet.",
+    );
     let obstacles = find_obstacles(map, source.clone()).await?;
     if obstacles.is_empty() {
         return Ok(RestoreScope::Everything);

@@ -387,11 +387,37 @@ fn a_store_that_is_swapped_for_an_older_copy_is_noticed_with_the_next_write() {
             world.backup_status().uncopied_lanes > 0
         });
         assert!(is_noticed, "{url} after {calm_ms} ms: {:?}", world.backup_status());
+        let map = world.map();
+        let keeps_beacon =
+            url.starts_with("s3") && map.slots.iter().all(|it| owner <= map.owner(it.lane).node);
+        world.wait(if keeps_beacon { 7000 } else { 0 });
         for _ in 0..80 {
             world.wait(100);
             assert!(world.backup_status().uncopied_lanes > 0, "{url} is called current again");
         }
         world.assert_backup_recovers();
+    }
+}
+
+#[test]
+fn one_owner_that_misses_its_objects_copies_them_again_with_no_alarm() {
+    for place in 0..3 {
+        let mut world = cluster_with_a_bucket();
+        let (cluster, chosen) = (world.map().cluster, world.catalog().choose(None));
+        let (name, taken_at_us) = chosen[place].checkpoint.unwrap();
+        world
+            .backup_store
+            .objects
+            .objects
+            .borrow_mut()
+            .remove(&name.manifest(cluster, taken_at_us))
+            .unwrap();
+        for _ in 0..50 {
+            world.wait(100);
+            assert_eq!(world.backup_status().error, None);
+        }
+        assert_eq!(world.backup_status().uncopied_lanes, 0);
+        assert!(world.catalog().choose(None)[place].checkpoint.unwrap().1 > taken_at_us);
     }
 }
 
@@ -570,6 +596,16 @@ fn a_cancelled_restore_keeps_the_keys_of_the_lanes_that_it_has_not_begun_to_writ
     world.assert_reads("kept");
     assert_eq!(world.restore_job().skipped, []);
     world.audit().unwrap();
+}
+
+#[test]
+fn the_backup_gets_the_last_writes_of_a_lane_that_a_restore_has_closed() {
+    let mut world = backed_up_cluster(7);
+    world.backup_checked_at = TrueTime::MAX;
+    world.set("last");
+    world.replace_everything(RestoreSource { cluster: ClusterId(0), ..world.restore_source(None) });
+    world.wait(1000);
+    world.assert_backup_has("last", u64::MAX);
 }
 
 /// The cancel comes at each moment of the restore, also between a lane's last step and its opening.

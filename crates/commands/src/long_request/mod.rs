@@ -36,7 +36,7 @@ use crate::acl::IMPORT_USER;
 use crate::failure::{CommandFailure, CommandResult, fail};
 use crate::gateway_link::LONG_REQUEST;
 use crate::host::RequestNote;
-use crate::key_locks::LOCK_RETRY_INTERVAL;
+use crate::key_locks::{LOCK_RETRY_INTERVAL, LockRefusal};
 use crate::long_plan::{Finding, LongPlan, StagedString};
 use crate::observers::TxnObservers;
 use crate::request::{CommandFlag, CommandSpec, RequestContext};
@@ -93,19 +93,18 @@ pub fn handle_yield(
         .plan
         .take()
         .filter(|plan| context.meter.may_slice() || matches!(plan.1, LongPlan::String(_)));
-    let refused_key = long.locks.take_refusal();
+    let refusal = long.locks.take_refusal();
     let link = &context.shared.sessions[&client].gateway_link;
-    if (refused_key.is_some() || plan.is_some()) && link.as_ref().is_some_and(|link| link.is_shared)
-    {
+    if (refusal.is_some() || plan.is_some()) && link.as_ref().is_some_and(|link| link.is_shared) {
         return fail(LONG_REQUEST);
     }
-    if let Some(key) = refused_key {
-        return await_lock(context, key);
+    if let Some(refusal) = refusal {
+        return await_lock(context, refusal);
     }
     let Some((slot, plan)) = plan.map(|plan| *plan) else { return Err(CommandFailure::Yield) };
     if !long.locks.acquire(client, command.keys_in(args), watches, now) {
-        let key = long.locks.take_refusal().expect("some key was refused");
-        return await_lock(context, key);
+        let refusal = long.locks.take_refusal().expect("some key was refused");
+        return await_lock(context, refusal);
     }
     reach(RarePath::RequestSliced);
     let generation = slice::generation_of(context, slot);
@@ -153,12 +152,12 @@ fn take_request(context: &mut RequestContext) -> Option<Box<LongRequest>> {
 }
 
 /// A lock is held for as long as its request takes, as a whole Redis would be. So this wait has no deadline.
-fn await_lock(context: &mut RequestContext, key: u64) -> CommandResult {
+pub fn await_lock(context: &mut RequestContext, refusal: LockRefusal) -> CommandResult {
     reach(RarePath::WaitedForKeyLock);
     let now = context.host.now();
     let TxnObservers { long, watches, .. } = &mut context.shared.observers;
     long.locks.release_stalled(watches, now);
-    long.locks.claim(context.client, key, now);
+    long.locks.claim(context.client, refusal, now);
     if context.host.hold_for_pause(now + LOCK_RETRY_INTERVAL) {
         Err(CommandFailure::Wait)
     } else {
@@ -247,12 +246,12 @@ impl LongRequest {
         };
         context.shared.observers.long.locks.end_run();
         self.took_us += context.meter.elapsed_us();
-        let refused_key = context.shared.observers.long.locks.take_refusal();
+        let refusal = context.shared.observers.long.locks.take_refusal();
         match outcome {
             // A script has written a key that it had not declared. It must not wait while it holds others.
-            Err(_) if let Some(key) = refused_key => {
+            Err(_) if let Some(refusal) = refusal => {
                 self.end(context, true);
-                await_lock(context, key)
+                await_lock(context, refusal)
             }
             Err(Interruption::Failure(
                 failure @ (CommandFailure::Wait | CommandFailure::Yield),

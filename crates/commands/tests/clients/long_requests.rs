@@ -52,7 +52,12 @@ fn writes_to_the_keys_of_a_long_request_wait_and_all_else_goes_on() {
     for write in
         [&b"zadd {t}board 0 late\r\n"[..], b"del {t}week\r\n", b"copy {t}board {t}copy\r\n", script]
     {
-        assert_eq!(clients.offer(1, write), StepResult::Waiting);
+        let waiter = clients.clients.open("10.1.1.3:3", 0);
+        assert_eq!(
+            clients.clients.step(waiter, write, &mut clients.host, &mut Vec::new()),
+            StepResult::Waiting
+        );
+        clients.clients.close(waiter);
     }
     assert_eq!(clients.other_asks("get {t}other"), "1");
     clients.check_lanes();

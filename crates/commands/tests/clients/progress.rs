@@ -75,6 +75,24 @@ fn a_request_that_has_waited_for_a_lock_holds_nobody_up_once_it_blocks_leaves_or
 }
 
 #[test]
+fn a_request_that_waits_for_a_lock_is_not_run_until_that_is_free() {
+    const SCRIPT: &str = "eval \"redis.call('exists', KEYS[1]) return redis.call('zadd', KEYS[1], 0, 'new')\" 1 {t}board";
+    let mut clients = clients_with_a_board();
+    let (holder, copy) = (clients.clients.open("10.1.1.3:3", 0), b"copy {t}board {t}copy\r\n");
+    let mut has_copied = false;
+    let mut copy_on = |it: &mut TestClients| {
+        has_copied = has_copied
+            || matches!(
+                it.clients.step(holder, copy, &mut it.host, &mut Vec::new()),
+                StepResult::Answered { .. }
+            );
+    };
+    copy_on(&mut clients);
+    assert_eq!(clients.answer_within(2000, SCRIPT, copy_on), ":1\r\n");
+    assert_contains(clients.ask("info commandstats"), "cmdstat_exists:calls=2,");
+}
+
+#[test]
 fn a_store_ends_however_long_it_goes_without_a_result() {
     let mut clients = clients_with_a_board();
     let first = clients.ask("zscan {t}board 0 count 1").replace('[', "");

@@ -85,7 +85,9 @@ impl ClientConn {
             ClientState::Yielded | ClientState::Deferred => Some(BacklogCause::Cpu),
             ClientState::Waiting { wait, .. } if wait.is_for_keys => None,
             ClientState::Paced => Some(BacklogCause::Links),
-            ClientState::Waiting { wait, .. } if wait.is_for_memory => Some(BacklogCause::Recovery),
+            ClientState::Waiting { wait, .. } if wait.is_for_memory || wait.is_for_pause => {
+                Some(BacklogCause::Recovery)
+            }
             ClientState::Waiting { since, .. } => Some(cause_of_wait(since)),
             ClientState::OutputFull => match self.pipeline.replies.held_since() {
                 Some(since) => Some(cause_of_wait(since)),

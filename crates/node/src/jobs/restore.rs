@@ -32,6 +32,8 @@ use crate::lanes::table::LaneTable;
 use crate::lanes::txn::TxnOptions;
 use crate::load::NodeLoad;
 
+/// A working backup takes a lane's last writes within this many intervals between segments.
+const INTERVALS_FOR_LAST_WRITES: u32 = 3;
 /// How many lanes are being built or written at once, at most. Each takes memory for itself, and for
 /// the old lane that it is reading.
 const MAX_LANES_AT_ONCE: usize = 4;
@@ -59,7 +61,9 @@ pub struct RestoreScheduler {
     skips_damage: bool,
     loaded_bytes: u64,
     loaded_keys: u64,
-    loaded_lanes: u64,
+    loaded_lanes: Vec<(LaneId, u64)>,
+    /// Until then, a lane is not built while the backup has yet to take its last writes.
+    awaits_backup_until: Option<MonoTime>,
     /// Whether every controller can read [`LaneRestoreState::Replaced`].
     may_report_replaced: bool,
     skipped: Vec<String>,
@@ -116,7 +120,6 @@ impl RestoreScheduler {
                     // After a trial, the lane may be opened as it is.
                     if job.phase != RestorePhase::Trying {
                         data.forget_keys(&mut io);
-                        data.forget_backup();
                     }
                     data.progress_mut().restore = Some(match job.source {
                         None => RestoreStep::Inspecting,
@@ -150,7 +153,8 @@ impl RestoreScheduler {
             skips_damage: job.source.as_ref().is_some_and(|it| it.skips_damage),
             loaded_bytes: 0,
             loaded_keys: 0,
-            loaded_lanes: 0,
+            loaded_lanes: Vec::new(),
+            awaits_backup_until: None,
             may_report_replaced: map.settings.cluster_version >= RestorePhase::TRIAL_VERSION,
             skipped: Vec::new(),
             repaired_keys: Vec::new(),
@@ -167,6 +171,9 @@ impl RestoreScheduler {
         let step_bytes = table.limits().geometry.unsaved_bytes / 2;
         let retry_at = options.now + retry_delay(table);
         let (mut under_way, mut queued) = (0, Vec::new());
+        let patience = table.limits().backup_interval * INTERVALS_FOR_LAST_WRITES;
+        let awaits_backup =
+            options.now < *self.awaits_backup_until.get_or_insert(options.now + patience);
         self.is_writing = false;
         for id in closed {
             let mut has_lost_keys = false;
@@ -187,12 +194,14 @@ impl RestoreScheduler {
                 },
                 RestoreStep::Inspecting => self.inspect(&mut lane),
                 RestoreStep::Writing(write) => {
-                    let next = self.advance(write, step_bytes, options.now, &mut lane);
+                    let next = self.advance(id, write, step_bytes, options.now, &mut lane);
                     next.unwrap_or_else(|error| self.fail(error, retry_at))
                 }
                 step => step,
             };
             match step {
+                RestoreStep::Queued { .. }
+                    if awaits_backup && lane.data().owner().backup_log_bytes() > 0 => {}
                 RestoreStep::Queued { ready_at, .. } if ready_at <= options.now => {
                     queued.push((ready_at, id))
                 }
@@ -278,6 +287,7 @@ impl RestoreScheduler {
     /// Takes the next step of a lane's write, unless another lane has had this turn's.
     fn advance(
         &mut self,
+        id: LaneId,
         mut write: LaneWrite,
         step_bytes: usize,
         now: MonoTime,
@@ -295,7 +305,7 @@ impl RestoreScheduler {
             }
             reach(RarePath::LaneRestored);
             self.loaded_keys += write.lane.keys;
-            self.loaded_lanes += 1;
+            self.loaded_lanes.push((id, write.lane.keys));
             self.skipped.extend(write.lane.skipped.iter().map(ToString::to_string));
             self.skipped.truncate(MAX_REPORTED_ERRORS);
             for key in write.lane.repaired_keys {
@@ -316,6 +326,8 @@ impl RestoreScheduler {
             return Ok(RestoreStep::Writing(write));
         }
 
+        // Until now the lane was sound, so its backup has gone on.
+        lane.data_mut().forget_backup();
         match write_step(&mut write, step_bytes, lane) {
             Ok(bytes) => {
                 self.loaded_bytes += bytes as u64;
@@ -420,7 +432,7 @@ impl RestoreScheduler {
             loaded_bytes,
             store_reads,
             loaded_keys,
-            loaded_lanes: self.loaded_lanes,
+            loaded_lanes: self.loaded_lanes.clone(),
             errors,
             skipped: self.skipped.clone(),
             room: table

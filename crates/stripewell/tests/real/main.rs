@@ -25,6 +25,7 @@ mod leases;
 mod limits;
 mod live_import;
 mod loaded;
+mod lock_waiters;
 mod lost_replies;
 mod many_clients;
 mod memory_bound;

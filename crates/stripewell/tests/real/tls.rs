@@ -232,6 +232,25 @@ fn a_controller_keeps_its_certificate_if_the_new_one_lacks_its_name_or_repeats_i
 }
 
 #[test]
+fn an_operators_name_for_a_controller_does_not_displace_that_of_the_nodes() -> Result<()> {
+    let own = TestCertificates::naming("127.0.0.1")?;
+    let key = KeyPair::from_pem(&own.read("key")?)?;
+    let renew = |names: &str| {
+        let params = CertificateParams::new(Vec::from_iter(names.split(' ').map(String::from)))?;
+        anyhow::Ok(std::fs::write(own.path("cert"), params.signed_by(&key, &own.authority)?.pem())?)
+    };
+    renew("127.0.0.1 localhost")?;
+    let cluster = own.cluster()?;
+    let controller = cluster.supervised(ProcessId::Controller(0));
+    let mut status =
+        stripewell(&format!("status --controller localhost:{}", controller.client.number()));
+    status.envs(cluster.plan().env.clone());
+    crate::migration::succeed(status)?;
+    renew("localhost")?;
+    wait_to_print(controller.process(), "must name 127.0.0.1").map(drop)
+}
+
+#[test]
 fn a_node_does_not_start_with_a_certificate_that_lacks_the_address_for_its_peers() -> Result<()> {
     let certificates = TestCertificates::naming("localhost")?;
     let node = "node --listen 0 --advertise localhost:7000 --controller 127.0.0.1:1";

@@ -31,8 +31,8 @@ impl BeaconWatcher {
         Self { probes: 0, probed_at: now, last_seen: None, changed_at: now, unchanged_probes: 0 }
     }
 
-    pub fn is_probe_due(&self, is_keeper: bool, interval: Duration, now: MonoTime) -> bool {
-        let intervals = if is_keeper { INTERVALS_PER_KEEPERS_PROBE } else { INTERVALS_PER_PROBE };
+    pub fn is_probe_due(&self, is_eager: bool, interval: Duration, now: MonoTime) -> bool {
+        let intervals = if is_eager { INTERVALS_PER_KEEPERS_PROBE } else { INTERVALS_PER_PROBE };
         now - self.probed_at >= interval * intervals
     }
 

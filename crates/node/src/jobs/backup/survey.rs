@@ -63,6 +63,8 @@ pub struct StoreSurveyor {
     sharing: Sharing,
     /// When objects were missed, until most owners have been seen to write since. An old copy has their checkpoints too.
     missed_objects_at: Option<MonoTime>,
+    /// What the first probe since then found for a beacon. Marks are rare in a bucket, so a change of this will do too.
+    beacon_after_miss: Option<Option<Mark>>,
     marks: MarkWatcher,
     /// The latest round, and when this node learnt of it.
     latest_round: (u64, MonoTime),
@@ -107,6 +109,7 @@ impl StoreSurveyor {
             has_been_reshaped: false,
             sharing: Sharing::Unknown,
             missed_objects_at: None,
+            beacon_after_miss: None,
             surveys: 0,
             surveyed_at: now,
             requests: 0,
@@ -228,7 +231,10 @@ impl StoreSurveyor {
     fn probe_if_due(&mut self, context: &mut BackupContext<'_, '_>) {
         let (log, cluster, now) = (context.target.log, context.target.cluster, context.now.instant);
         let is_keeper = self.marks.keeper() == Some(log.node);
-        if !self.beacon.is_probe_due(is_keeper, context.table.limits().backup_interval, now)
+        // The keeper has no other's beacon to go by. If its bucket is another, the others soon accuse it.
+        self.missed_objects_at.take_if(|_| is_keeper);
+        let is_eager = is_keeper || self.missed_objects_at.is_some();
+        if !self.beacon.is_probe_due(is_eager, context.table.limits().backup_interval, now)
             || context.table.data_lanes().next().is_none()
             || context.requests.count(|it| it == RequestPurpose::Probe) > 0
         {
@@ -245,6 +251,7 @@ impl StoreSurveyor {
 
     /// The object may only have been pruned, and the beacon may only have a new keeper. So a survey must decide.
     pub fn handle_probe(&mut self, lacks_object: bool, beacon: Option<Mark>, now: MonoTime) {
+        self.missed_objects_at.take_if(|_| *self.beacon_after_miss.get_or_insert(beacon) != beacon);
         let has_new_writer = self.beacon.record(beacon, now);
         self.is_alerted |= lacks_object || has_new_writer;
     }
@@ -350,6 +357,7 @@ impl StoreSurveyor {
         reach(RarePath::BackupFoundEmptied);
         tracing::warn!("objects have vanished from the backup's store: copying every lane again");
         (self.sharing, self.missed_objects_at) = (Sharing::Unknown, Some(now));
+        self.beacon_after_miss = None;
         for (_, data) in table.data_lanes_mut() {
             data.forget_backup();
             data.backup_mut().0.is_void = true;

@@ -4,7 +4,7 @@ use super::refusals::expect_refusal;
 use super::relay::Relay;
 use super::source_faults::run_until_held;
 use super::*;
-use crate::backups::backup_dir;
+use crate::backups::{backup_dir, cut_power, findings};
 
 const ACCEPT_LOSS: [&str; 3] = ["accept-loss", "--yes", "--silent-nodes-are-stopped"];
 
@@ -92,5 +92,18 @@ fn a_stopped_import_keeps_its_copy_if_its_master_has_restarted_since() -> Result
     ensure!(source.figure(0, "sync_full")? == 0);
     cluster.run(&["import", "--replace-copy"])?;
     ensure!(source.figure(0, "sync_full")? == 1);
+    Ok(())
+}
+
+#[test]
+fn the_backup_has_no_key_of_a_cancelled_import_once_the_command_has_ended() -> Result<()> {
+    let (source, (_dir, url), mut plan) = (source_with_keys()?, backup_dir(), small_plan());
+    plan.controller_flags.extend(["--backup".to_owned(), url.clone()]);
+    let mut cluster = TestCluster::start(plan)?;
+    cluster.run(&["import", "--from", &source.address(0)])?;
+    cluster.run(&["backup"])?;
+    cluster.run(&["import", "--cancel"])?;
+    cut_power(&mut cluster);
+    ensure!(findings(&cluster, "verify", &url)?["keys"] == 0);
     Ok(())
 }

@@ -7,11 +7,13 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use redis::cmd;
-use testkit::{ProcessId, TEST_TIMEOUT, wait_for};
+use testkit::known_bug::{Outcome, expect_failure};
+use testkit::{ProcessId, Slot, TEST_TIMEOUT, TestCluster, wait_for};
 
+use super::trials::refuse_unseen;
 use super::{
     expect_all, interrupt, list_loss, lose_first_lane, run_patiently, spoil, spoilt_cluster,
-    spread_keys, while_truncated,
+    while_truncated,
 };
 use crate::backup_load::{ask, client_of};
 use crate::backups::{
@@ -23,25 +25,41 @@ use crate::fixture::{await_status, lose};
 fn lost_slots_keep_their_later_writes_beside_an_unfinished_restore_to_a_moment() -> Result<()> {
     let (_dir, url) = backup_dir();
     let (mut cluster, until) = spoilt_cluster(&url)?;
-    let (_, key) = spread_keys().next().expect("slot 0 has one");
-    let status = await_status(&cluster, "the lanes", |_| true)?;
-    let lanes = status.stripes.iter().flat_map(|it| it.places.iter().flatten());
-    let last_lane = lanes.flat_map(|it| &it.slots).map(|it| it.0.0).max().unwrap_or_default();
-    while_truncated(&url, &format!("/pages/{last_lane}-"), || {
+    while_truncated(&url, &pages_of_last_lane(&cluster)?, || {
         let undo = ["restore", "--until", &until, "--replace", "--skip-trial"];
         expect_refusal(&cluster, &undo, "is truncated")?;
-        ask::<()>(&mut client_of(&cluster), &key, cmd("SET").arg(&key).arg("later"))?;
-        let written_at = SystemTime::now();
-        wait_for("the write to be backed up", TEST_TIMEOUT, || {
-            ensure!(reached_in_slot_0(&url)? > written_at);
-            Ok(())
-        })?;
-        lose_first_lane(&mut cluster)?;
-        list_loss(&cluster)?;
+        write_and_lose_slot_0(&mut cluster, &url)?;
         expect_refusal(&cluster, &["restore", "--lost"], "is truncated")
     })?;
     run_patiently(&cluster, &["restore", "--lost"])?;
-    ensure!(ask::<String>(&mut client_of(&cluster), &key, cmd("GET").arg(&key))? == "later");
+    expect_later_write(&cluster)
+}
+
+/// A part of the paths of those objects.
+fn pages_of_last_lane(cluster: &TestCluster) -> Result<String> {
+    let status = await_status(cluster, "the lanes", |_| true)?;
+    let lanes = status.stripes.iter().flat_map(|it| it.places.iter().flatten());
+    let first_slot = lanes.flat_map(|it| &it.slots).map(|it| it.0.0).max();
+    Ok(format!("/pages/{}-", first_slot.context("there is no lane")?))
+}
+
+/// Writes a key, and once the backup has that, loses its lane and lists the loss.
+fn write_and_lose_slot_0(cluster: &mut TestCluster, url: &str) -> Result<()> {
+    let key = Slot(0).key("spread");
+    ask::<()>(&mut client_of(cluster), &key, cmd("SET").arg(&key).arg("later"))?;
+    let written_at = SystemTime::now();
+    wait_for("the write to be backed up", TEST_TIMEOUT, || {
+        ensure!(reached_in_slot_0(url)? > written_at);
+        Ok(())
+    })?;
+    lose_first_lane(cluster)?;
+    list_loss(cluster)
+}
+
+fn expect_later_write(cluster: &TestCluster) -> Result<()> {
+    let key = Slot(0).key("spread");
+    let value: String = ask(&mut client_of(cluster), &key, cmd("GET").arg(&key))?;
+    ensure!(value == "later", "the key has {value}");
     Ok(())
 }
 
@@ -100,4 +118,62 @@ fn a_trial_that_a_loss_has_cut_short_binds_no_later_restore() -> Result<()> {
     })?;
     ensure!(printed.contains("was being tried"), printed);
     Ok(())
+}
+
+/// Kills four of five nodes, and lists the loss. The fifth is paused, so that there is no quorum of last resort.
+fn lose_quorum(cluster: &mut TestCluster) -> Result<()> {
+    cluster.pause(ProcessId::Node(4));
+    cluster.kill_at_once(&Vec::from_iter((0..4).map(ProcessId::Node)));
+    wait_for("the loss to be known", TEST_TIMEOUT, || list_loss(cluster))
+}
+
+#[test]
+fn a_refused_restore_needs_no_quorum_to_make_way_for_one_of_lost_slots() -> Result<()> {
+    let (_dir, url) = backup_dir();
+    let (mut cluster, until) = spoilt_cluster(&url)?;
+    refuse_unseen(&cluster, &url, &until)?;
+    lose_quorum(&mut cluster)?;
+    let words = ["restore", "--lost", "--list", "another", "--unverified-keys", "keep"];
+    expect_refusal(&cluster, &words, "no longer as it was listed").map(drop)
+}
+
+/// A cluster that has lost slot 0, in which "later" was written, while another's backup is restored but for one lane.
+fn with_loss_beside_foreign_restore<T>(
+    work: impl FnOnce(&TestCluster, &str) -> Result<T>,
+) -> Result<T> {
+    let ((_old_dir, old_url), (_dir, url)) = (backup_dir(), backup_dir());
+    let last_lane = pages_of_last_lane(&spoilt_cluster(&old_url)?.0)?;
+    let mut cluster = start(plan(5, (3, 1), &["--backup", &url]));
+    cluster.run(&["backup"])?;
+    while_truncated(&old_url, &last_lane, || {
+        expect_refusal(&cluster, &["restore", "--from", &old_url], "is truncated")?;
+        write_and_lose_slot_0(&mut cluster, &url)?;
+        let id = cluster.status()?["cluster"].as_str().context("it has no id")?.to_owned();
+        expect_refusal(&cluster, &["restore", "--lost"], &format!("add --cluster {id}"))?;
+        ensure!(
+            run_patiently(&cluster, &["restore", "--lost", "--cluster", &id])?
+                .contains("had not reached slots")
+        );
+        Ok(())
+    })?;
+    work(&cluster, &old_url)
+}
+
+#[test]
+fn lost_slots_can_keep_their_later_writes_beside_a_restore_from_another_source() -> Result<()> {
+    with_loss_beside_foreign_restore(|cluster, _| expect_later_write(cluster))
+}
+
+#[test]
+fn known_bug_a_restore_that_a_loss_has_ended_cannot_be_finished_without_replacing_later_writes()
+-> Result<()> {
+    expect_failure(|| {
+        with_loss_beside_foreign_restore(|cluster, old_url| {
+            wait_for("the restore", TEST_TIMEOUT, || {
+                cluster.run(&["restore", "--from", old_url, "--replace"])
+            })?;
+            Ok(expect_later_write(cluster)
+                .map_or_else(|error| Outcome::Shown(error.to_string()), |()| Outcome::Held))
+        })
+    })
 }

@@ -86,7 +86,7 @@ fn tells_of_refusal(status: &status::ClusterStatus) -> bool {
 }
 
 /// Has a restore refused after its command has ended.
-fn refuse_unseen(cluster: &TestCluster, url: &str, until: &str) -> Result<()> {
+pub fn refuse_unseen(cluster: &TestCluster, url: &str, until: &str) -> Result<()> {
     let undo = ["restore", "--until", until, "--replace", "--stall-timeout", "0"];
     while_truncated(url, "/pages/00000-", || {
         // On a busy machine, the command may see the end of the trial at its first look.
