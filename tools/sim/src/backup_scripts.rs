@@ -388,8 +388,11 @@ fn a_store_that_is_swapped_for_an_older_copy_is_noticed_with_the_next_write() {
         });
         assert!(is_noticed, "{url} after {calm_ms} ms: {:?}", world.backup_status());
         let map = world.map();
-        let keeps_beacon =
-            url.starts_with("s3") && map.slots.iter().all(|it| owner <= map.owner(it.lane).node);
+        let keeps_beacon = url.starts_with("s3")
+            && map
+                .slots
+                .iter()
+                .all(|it| map.owner(map.slots[0].lane).node <= map.owner(it.lane).node);
         world.wait(if keeps_beacon { 7000 } else { 0 });
         for _ in 0..80 {
             world.wait(100);
