@@ -54,6 +54,7 @@ mod safe_to_stop;
 mod scripts;
 mod server;
 mod settings;
+mod short_outages;
 mod slow_nodes;
 mod slow_requests;
 mod starvation;
