@@ -166,13 +166,17 @@ impl World {
             (!world.is_doubted(until_us)).then_some(()).ok_or_else(String::new)
         });
         assert!(wait.is_ok(), "the restore is refused");
+        self.assert_store_has(value, Some(until_us));
+    }
+
+    fn assert_store_has(&mut self, value: &str, until_us: Option<u64>) {
         let mut found = None;
         let visit = &mut |piece: KeyPiece<'_>| {
             found =
                 if piece.key == KEY.as_bytes() { Some(piece.value.clone()) } else { found.take() };
             Ok(())
         };
-        let keys = BackupKeys::new(self.restore_source(Some(until_us)), Geometry::MINIATURE);
+        let keys = BackupKeys::new(self.restore_source(until_us), Geometry::MINIATURE);
         keys.read(&self.backup_store.objects, SlotSpan::ALL, visit).unwrap();
         assert_eq!(found, Some(rdb::Value::String(value.into())), "the backup has another value");
     }
@@ -608,7 +612,7 @@ fn the_backup_gets_the_last_writes_of_a_lane_that_a_restore_has_closed() {
     world.set("last");
     world.replace_everything(RestoreSource { cluster: ClusterId(0), ..world.restore_source(None) });
     world.wait(1000);
-    world.assert_backup_has("last", u64::MAX);
+    world.assert_store_has("last", None);
 }
 
 /// The cancel comes at each moment of the restore, also between a lane's last step and its opening.

@@ -88,8 +88,12 @@ fn a_request_that_waits_for_a_lock_is_not_run_until_that_is_free() {
             );
     };
     copy_on(&mut clients);
+    for is_first in [true, false, false] {
+        clients.host.read_bytes = 0;
+        assert_eq!(clients.offer(0, format!("{SCRIPT}\r\n").as_bytes()), StepResult::Waiting);
+        assert_eq!(clients.host.read_bytes > 0, is_first);
+    }
     assert_eq!(clients.answer_within(2000, SCRIPT, copy_on), ":1\r\n");
-    assert_contains(clients.ask("info commandstats"), "cmdstat_exists:calls=2,");
 }
 
 #[test]

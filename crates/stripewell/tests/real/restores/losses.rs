@@ -120,19 +120,13 @@ fn a_trial_that_a_loss_has_cut_short_binds_no_later_restore() -> Result<()> {
     Ok(())
 }
 
-/// Kills four of five nodes, and lists the loss. The fifth is paused, so that there is no quorum of last resort.
-fn lose_quorum(cluster: &mut TestCluster) -> Result<()> {
-    cluster.pause(ProcessId::Node(4));
-    cluster.kill_at_once(&Vec::from_iter((0..4).map(ProcessId::Node)));
-    wait_for("the loss to be known", TEST_TIMEOUT, || list_loss(cluster))
-}
-
 #[test]
 fn a_refused_restore_needs_no_quorum_to_make_way_for_one_of_lost_slots() -> Result<()> {
     let (_dir, url) = backup_dir();
-    let (mut cluster, until) = spoilt_cluster(&url)?;
+    let (mut cluster, until) = spoil(start(plan(9, (2, 1), &["--backup", &url])))?;
     refuse_unseen(&cluster, &url, &until)?;
-    lose_quorum(&mut cluster)?;
+    cluster.kill_at_once(&Vec::from_iter((0..6).map(ProcessId::Node)));
+    wait_for("the loss to be known", TEST_TIMEOUT, || list_loss(&cluster))?;
     let words = ["restore", "--lost", "--list", "another", "--unverified-keys", "keep"];
     expect_refusal(&cluster, &words, "no longer as it was listed").map(drop)
 }
