@@ -243,7 +243,7 @@ fn an_operators_name_for_a_controller_does_not_displace_that_of_the_nodes() -> R
     let cluster = own.cluster()?;
     let controller = cluster.supervised(ProcessId::Controller(0));
     let mut status =
-        stripewell(&format!("status --controller localhost:{}", controller.advertised().port()));
+        stripewell(&format!("status --controller localhost:{}", controller.advertised().number()));
     status.envs(cluster.plan().env.clone());
     crate::migration::succeed(status)?;
     renew("localhost")?;
