@@ -5,12 +5,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use testkit::raw_client::RawClient;
-use testkit::{ClusterClient, Slot, TEST_TIMEOUT, TestCluster};
+use testkit::{ClusterClient, Slot, TEST_TIMEOUT, TestCluster, wait_for};
 
 use crate::program::small_plan;
 
 const WAITERS: usize = 30;
-const FILL: &str = "for i = ARGV[1], ARGV[1] + 4999 do redis.call('zadd', KEYS[1], i, 'player:' .. i) end return 1";
+const FILL: &str =
+    "for i = ARGV[1], ARGV[1] + 999 do redis.call('zadd', KEYS[1], i, 'player:' .. i) end return 1";
 
 /// The union gets more and more sources, until it takes twice as long as a request may wait for a busy node.
 #[test]
@@ -21,8 +22,12 @@ fn a_crowd_of_writes_waits_for_a_long_command_and_is_served() -> Result<()> {
     let (owner, [board, union]) =
         (router.route(Slot(0)), ["board", "union"].map(|it| Slot(0).key(it)));
     let mut client = RawClient::connect(&owner)?;
-    for first in (0..200_000).step_by(5000) {
-        client.call(&["EVAL", FILL, "1", &board, &first.to_string()])?;
+    for first in (0..200_000).step_by(1000) {
+        wait_for("the set to grow", TEST_TIMEOUT, || {
+            let reply = client.call(&["EVAL", FILL, "1", &board, &first.to_string()])?;
+            ensure!(reply == "1", reply);
+            Ok(())
+        })?;
     }
     for sources in [4, 8, 16, 32, 64, 128] {
         let (count, has_ended, start) =
@@ -37,7 +42,7 @@ fn a_crowd_of_writes_waits_for_a_long_command_and_is_served() -> Result<()> {
             }
             Ok(())
         };
-        std::thread::scope(|scope| {
+        let stored = std::thread::scope(|scope| {
             let writers = Vec::from_iter((0..WAITERS).map(|_| scope.spawn(write)));
             let reply = client.call(&store);
             has_ended.store(true, Ordering::Relaxed);
@@ -46,6 +51,7 @@ fn a_crowd_of_writes_waits_for_a_long_command_and_is_served() -> Result<()> {
                 .try_for_each(|it| it.join().expect("a writer has panicked"))
                 .and(reply)
         })?;
+        ensure!(stored == "200000", stored);
         if start.elapsed() > Duration::from_secs(3) {
             return Ok(());
         }
