@@ -381,6 +381,7 @@ What was decided.
 - [1406 A starved crowd is an overload](1406-a-starved-crowd-is-an-overload.md). A node is also overloaded once sixteen connections have had no request run for 1.5 s.
 - [1501 A waiting worker was refused in an overload](1501-a-waiting-worker-was-refused-in-an-overload.md). After its first round, a gateway takes `OVERLOADED` for an empty poll.
 - [1508 Each shared link had credit for one more script](1508-each-shared-link-had-credit-for-one-more-script.md). The share of time for costly requests is now kept for each command of a node, and not for each link.
+- [1813 A crowd at a lock was taken for an overload](1813-a-crowd-at-a-lock-was-taken-for-an-overload.md). Sixteen or more writes that waited for a long command got `OVERLOADED` after 1.5 s, with no fault.
 
 ## Commands and clients
 
@@ -506,14 +507,14 @@ What was decided.
 - [1367 Keepalives outlast an outage](1367-keepalives-outlast-an-outage.md). A client is dropped only after an hour out of reach, since one that only listens would never notice.
 - [1368 A last receipt at a reset](1368-a-last-receipt-at-a-reset.md). When a connection is reset, the node asks the kernel once more whether the reply to its last `EXEC` had arrived.
 - [1369 A refusal holds for the later pieces](1369-a-refusal-holds-for-the-later-pieces.md). Once a request of redis-py has got `TRYAGAIN`, the rest of its pipeline gets the same for that slot, so that the library's repeats keep their order. *Replaced by [1374](1374-redis-py-repeats-no-part-of-a-pipeline.md) and [1374](1374-redis-py-repeats-no-part-of-a-pipeline.md).*
-- [1372 A library that reads every reply is probed](1372-a-library-that-reads-every-reply-is-probed.md). After any silence, nodes and gateways drop the write of redis-py, go-redis or Jedis if its connection has been closed, since those close only to give up.
+- [1372 A library that reads every reply is probed](1372-a-library-that-reads-every-reply-is-probed.md). After any silence, nodes and gateways drop the write of redis-py, go-redis or Jedis if its connection has been closed, since those close only to give up. *Replaced by [1640](1640-a-late-close-waits-for-its-acknowledgement.md) and [1640](1640-a-late-close-waits-for-its-acknowledgement.md).*
 - [1373 A blocked reader stays at its node](1373-a-blocked-reader-stays-at-its-node.md). A client that waits in `XREAD $` is not redirected when its lane leaves: its node relays the read to the owner.
 - [1374 redis-py repeats no part of a pipeline](1374-redis-py-repeats-no-part-of-a-pipeline.md). A `TRYAGAIN` gets a colon if more of its pipeline may follow, so that redis-py hands it to the application and reorders nothing.
 - [1375 Lettuce loses watches too](1375-lettuce-loses-watches-too.md). Lettuce's watches get marks, and the guide's settings keep a connection closed that breaks inside a transaction.
 - [1376 A hidden error hid a lost watch](1376-a-hidden-error-hid-a-lost-watch.md). The guide's class for redis-py refuses a transaction whose connection has broken since its `WATCH`.
 - [1377 A hidden timeout dropped a subscriber](1377-a-hidden-timeout-dropped-a-subscriber.md). The guide's dialer for go-redis leaves the errors of a subscriber's connection as they are.
 - [1378 A rule with no names was built, and lost](1378-a-rule-with-no-names-was-built-and-lost.md). A receipt in the lane stops a library's repeats, but refuses many more new writes than that, so it was not kept. *Open.*
-- [1380 A move ended as a parity left](1380-a-move-ended-as-a-parity-left.md). A write can get `UNCERTAIN` in a planned restart, if one version of the map both ends its lane's move and replaces a stopping parity. *Open.*
+- [1380 A move ended as a parity left](1380-a-move-ended-as-a-parity-left.md). A write can get `UNCERTAIN` in a planned restart, if one version of the map both ends its lane's move and replaces a stopping parity. *Replaced by [1643](1643-a-parity-and-an-owner-change-apart.md) and [1643](1643-a-parity-and-an-owner-change-apart.md).*
 - [1457 A reply waited for TCP after an outage](1457-a-reply-waited-for-tcp-after-an-outage.md). The blocked clients that heard nothing after a cut were waiting for TCP's next resend, and a bound on that wait had to be undone, since it lost replies. *Open.*
 - [1500 Logins took turns at a busy gateway](1500-logins-took-turns-at-a-busy-gateway.md). All clients that wait for a login or for the map are now woken together, and share the outcome.
 - [1502 A message to all members left a newcomer out](1502-a-message-to-all-members-left-a-newcomer-out.md). A node that has lately sent a message to every member tells each new member of a gap.
@@ -523,6 +524,16 @@ What was decided.
 - [1506 A divided transaction sorted its messages by slot](1506-a-divided-transaction-sorted-its-messages-by-slot.md). If dividing a transaction would reorder its messages, they follow all its writes.
 - [1507 Stopping drained hosts closed every subscriber](1507-stopping-drained-hosts-closed-every-subscriber.md). Drained nodes are no witnesses, and so count as one host between them.
 - [1550 A long write of a half-closed client](1550-a-long-write-of-a-half-closed-client.md). A long write now runs to its end whatever its client's connection looks like, and a long read ends with an error in place of a close.
+- [1640 A late close waits for its acknowledgement](1640-a-late-close-waits-for-its-acknowledgement.md). A write that could undo another is left unacknowledged for a moment, since only a kernel that has lost packets keeps its close back until then.
+- [1641 The start of a late pipeline ran](1641-the-start-of-a-late-pipeline-ran.md). A node reads on while a write waits for its probe, since the close is behind all of the pipeline.
+- [1642 A stopping node passes its readers on](1642-a-stopping-node-passes-its-readers-on.md). Before a node redirects a blocked `XREAD $` in a planned stop, it sends the next node the ids that `$` stood for.
+- [1643 A parity and an owner change apart](1643-a-parity-and-an-owner-change-apart.md). A planned change of a lane's owner and the handover of a parity of its stripe no longer come close together, in either order.
+- [1644 A mark lasts from its loss](1644-a-mark-lasts-from-its-loss.md). The mark of an open watch is renewed every second, so that a watch which has long been open is not lost in silence.
+- [1645 Lettuce sent the rest of a `MULTI`](1645-lettuce-sent-the-rest-of-a-multi.md). The guide's `SendOnce` fails a command that Lettuce takes for queued, if its socket has carried no `MULTI`.
+- [1646 Two needless errors of redis-py](1646-two-needless-errors-of-redis-py.md). With the guide's settings, a subscriber listens on after its gateway restarts, and a lost watch does not outlive its transaction.
+- [1647 Rounds and dedicated connections, again](1647-rounds-and-dedicated-connections-again.md). Two known issues were looked at afresh, and each new remedy would cost more than its bug. *Open.*
+- [1648 A close hid behind a waiting pipeline](1648-a-close-hid-behind-a-waiting-pipeline.md). A node reads on behind any request that is stuck, so that it sees its client time out and close.
+- [1814 Waiters starved the holder of their lock](1814-waiters-starved-the-holder-of-their-lock.md). Fourteen scripts that waited for a `COPY` of 0.5 s stretched it to 5.8 s, since each ran again every 4 ms.
 
 ## Credentials and hostile input
 
@@ -662,6 +673,10 @@ What was decided.
 - [1807 Two more ways to forget a finished restore](1807-two-more-ways-to-forget-a-finished-restore.md). A finished restore was repeated over later writes, if a refused command had come in between.
 - [1808 The command tries a restore that the nodes cannot](1808-the-command-tries-a-restore-that-the-nodes-cannot.md). `restore --replace` made no trial at cluster version 2, or when it started over, so it could give keys up for a backup that was damaged or too large.
 - [1810 Each segment looks for the one before it](1810-each-segment-looks-for-the-one-before-it.md). `status` called a backup current for up to 35 s after its store was swapped for an older copy, and again once the node had filled that copy.
+- [1815 A closed lane dropped its last writes from the backup](1815-a-closed-lane-dropped-its-last-writes-from-the-backup.md). A restore ended every lane's backup as it began, so lanes that it never wrote lost writes to a later `restore --lost`.
+- [1816 A refused restore needed a quorum to make way](1816-a-refused-restore-needed-a-quorum-to-make-way.md). After a power cut, `restore --lost` failed for lack of votes if a refused restore was still in the map.
+- [1817 What a loss leaves of an interrupted restore](1817-what-a-loss-leaves-of-an-interrupted-restore.md). `restore --lost` now says what it makes of an interrupted restore or flush, but cannot finish one.
+- [1818 One owner that missed an object raised a false alarm](1818-one-owner-that-missed-an-object-raised-a-false-alarm.md). If only one owner missed objects in a bucket, `status` said for a minute that its store was not mounted.
 
 ## Stored formats and upgrades
 
