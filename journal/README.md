@@ -64,6 +64,7 @@ What was decided.
 - [1082 Nodes reopen a reshape's slots by themselves](1082-nodes-reopen-closed-slots.md). If no controller switches a closed batch in time, one of its holders holds the vote on the next version of the map.
 - [1407 Unheard heirs outlive a restart](1407-unheard-heirs-outlive-a-restart.md). A node keeps the heirs that it has never heard from in its state directory, so it can still testify after a restart.
 - [1460 Three outages that stay](1460-three-outages-that-stay.md). A takeover in a full tmpfs, slots that switch in a disaster, and a burst that is taken for silence were each looked at again, and none is fixed. *Open.*
+- [1607 Three bugs that lose nothing, and stay](1607-three-bugs-that-lose-nothing-and-stay.md). The status behind a firewall that rejects had a trial which was not kept, and a broken return and switching slots were only reasoned about. *Open.*
 
 ## Nodes that fail, pause and come back
 
@@ -156,6 +157,7 @@ What was decided.
 - [784 Old bytes beyond a lane's end](784-old-bytes-beyond-a-lanes-end.md). A lane zeroes its reserved room as it grows into it.
 - [851 A redo cursor](851-a-redo-cursor.md). Owners and parities commit a delta first and then add it behind a cursor, so a write no longer copies and hashes its old bytes into the undo file.
 - [1602 A lane waits for its files](1602-a-lane-waits-for-its-files.md). A new lane whose files cannot be made for a shortage takes no message until they can, so a full tmpfs never makes a restart a failure.
+- [1606 A takeover asked for room that it never used](1606-a-takeover-asked-for-room-it-never-used.md). A restarted owner no longer waits for room to align with tails that it cannot choose, though a cut that nobody has room to keep or retract still waits. *Open.*
 
 ## Rebuilding
 
