@@ -32,12 +32,23 @@ fn address(node: ActorId) -> NodeAddress {
 }
 
 impl World {
-    fn terminate(&mut self, node: ActorId) {
+    pub fn terminate(&mut self, node: ActorId) {
         self.inject(Fault::Terminate(address(node)));
     }
 
-    fn await_end(&mut self, node: ActorId) {
+    pub fn await_end(&mut self, node: ActorId) {
         self.wait_until(|it| it.network.machine_state(node) == MachineState::Stopped);
+    }
+
+    /// Does the real driver's part of a stop, at the point where a simulated process would simply end.
+    fn leave_cluster(&mut self, node: ActorId) {
+        self.processes.nodes.get_mut(&address(node)).unwrap().is_told_to_stop = false;
+        self.wait_until(|it| {
+            let process = &it.processes.nodes[&address(node)];
+            process.node.is_ready_to_leave(process.clock.read(it.network.now).instant)
+        });
+        let process = self.processes.nodes.get_mut(&address(node)).unwrap();
+        process.node.leave_cluster(process.clock.read(self.network.now).instant);
     }
 
     fn count_of(&self, path: RarePath) -> u64 {
@@ -204,9 +215,37 @@ fn a_stopping_node_that_is_given_its_lane_back_begins_no_watch() {
     world.wait(750);
     assert_eq!(client.ask_briefly(&mut world, &["EXISTS", &key], millis(100)), ":0\r\n");
     client.send_and_forget(&mut world, &["WATCH", &key]);
-    world.await_end(node);
-    // A simulated process ends where a real one would redirect the requests that wait.
-    assert_eq!(client.take_replies(&mut world), "");
+    world.leave_cluster(node);
+    world.wait(100);
+    let reply = client.take_replies(&mut world);
+    assert!(reply.starts_with("-MOVED"), "{reply}");
+}
+
+/// A controller that is held up learns at one moment that the move can end, and that the parity is quiet.
+#[test]
+fn no_write_is_uncertain_if_a_held_up_controller_finds_a_move_and_a_stop_both_due() {
+    for (stop_ms, pause_ms) in (10..70).flat_map(|it| [(it, 0), (it, 40)]) {
+        let mut world = loaded_cluster(8);
+        let (owner, parity, key) = (world.holder(0), world.holder(3), world.key_at(0));
+        let client = DirectClient::connect(&mut world, &key);
+        world.begin_drain(owner);
+        for elapsed_ms in 0..150 {
+            if elapsed_ms == stop_ms {
+                world.terminate(parity);
+                world.inject(Fault::Pause(vec![CONTROLLERS[0]], millis(pause_ms)));
+            }
+            client.send_and_forget(&mut world, &["INCR", &key]);
+            world.wait(1);
+        }
+        assert_ne!(world.holder(3), parity, "the parity has not handed over");
+        world.await_end(parity);
+        world.inject(Fault::Start(parity));
+        world.wait(1500);
+        world.wait_until(|it| it.holder(0) != owner);
+        let uncertain = world.count_of(RarePath::WriteUncertain);
+        assert_eq!(uncertain, 0, "with a stop at {stop_ms} ms, and a pause of {pause_ms} ms");
+        world.assert_linearizable();
+    }
 }
 
 #[test]
@@ -247,4 +286,49 @@ fn stop_beside_failures(seed: u64) {
 #[test]
 fn a_handover_costs_no_protection() {
     play_seeds(0..20, stop_beside_failures);
+}
+
+/// A parity is told to stop about when a data lane of its stripe changes its owner, whose messages are slow.
+fn stop_a_parity_as_a_lane_moves(seed: u64) {
+    let (mut world, mut rng) = (loaded_cluster(8), SimRng::new(seed));
+    let (home, parity) = (world.holder(0), world.holder(3));
+    let is_return = !seed.is_multiple_of(2);
+    if is_return {
+        world.terminate(home);
+        world.await_end(home);
+    }
+    let owner = world.holder(0);
+    let (lag, span) = (millis(rng.between(0, 20) as u64), millis(1000));
+    match rng.between(0, 2) {
+        0 => world.inject(Fault::Delay(vec![owner], vec![parity], lag, span)),
+        1 => world.inject(Fault::Delay(CONTROLLERS.to_vec(), vec![owner], lag, span)),
+        _ => {}
+    }
+    let (key, writer) =
+        (format!("{{{}}}", world.key_at(0)), DirectClient::connect_to(&mut world, owner));
+    // The handover and the change of owner then come within a few milliseconds, in either order.
+    let (moves_at, stops_at) = (50, rng.between(0, 16) + if is_return { 8 } else { 62 });
+    for now in 0..400 {
+        match now == moves_at {
+            true if is_return => world.inject(Fault::Start(home)),
+            true => world.begin_drain(home),
+            false => {}
+        }
+        if now == stops_at {
+            world.terminate(parity);
+        }
+        writer.send_and_forget(&mut world, &["INCR", &key]);
+        world.wait(1);
+    }
+    world.await_end(parity);
+    world.inject(Fault::Start(parity));
+    world.wait(4000);
+    // An heir may rebuild so small a lane while its return waits.
+    assert!(is_return || world.holder(0) != owner);
+    assert_eq!(world.count_of(RarePath::WriteUncertain), 0);
+}
+
+#[test]
+fn no_write_is_uncertain_if_a_parity_stops_as_its_lane_moves() {
+    play_seeds(0..40, stop_a_parity_as_a_lane_moves);
 }
