@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 
 /// A place waits this long for its reader, which its node may hold for about a second more.
 const PLACE_LIFETIME: Duration = Duration::from_secs(5);
+/// Once a reader has come, its twins get this long.
+const TWIN_TIME: Duration = Duration::from_millis(250);
 /// The most ids that wait for their readers.
 const MAX_AWAITED_IDS: usize = 1 << 15;
 
@@ -33,13 +35,15 @@ pub struct ReaderPlace {
 pub struct AwaitedReaders {
     /// Each with its expiry, by its reader and in the order of arrival.
     places: BTreeMap<(u64, u64), (ReaderPlace, MonoTime)>,
+    /// Until when each reader that has come waits for its twins.
+    gatherings: BTreeMap<u64, MonoTime>,
     arrivals: u64,
     id_count: usize,
 }
 
 impl AwaitedReaders {
     pub fn is_empty(&self) -> bool {
-        self.places.is_empty()
+        self.places.is_empty() && self.gatherings.is_empty()
     }
 
     pub fn insert(&mut self, place: ReaderPlace, now: MonoTime) {
@@ -50,7 +54,27 @@ impl AwaitedReaders {
         }
     }
 
-    pub fn take(&mut self, reader: u64) -> Option<ReaderPlace> {
+    pub fn take(&mut self, reader: u64, now: MonoTime) -> Option<ReaderPlace> {
+        self.awaits_twin(reader, now);
+        let place = self.remove_first(reader)?;
+        self.gatherings.entry(reader).or_insert(now + TWIN_TIME);
+        Some(place)
+    }
+
+    /// Whether a reader must not be answered yet. If it were, its next request would take the place of a slower reader
+    /// that looks the same, and get an entry again. Places that it waits for no longer are dropped.
+    pub fn awaits_twin(&mut self, reader: u64, now: MonoTime) -> bool {
+        let Some(&until) = self.gatherings.get(&reader) else { return false };
+        let has_twin = self.places.range((reader, 0)..=(reader, u64::MAX)).next().is_some();
+        if has_twin && (now < until) {
+            return true;
+        }
+        self.gatherings.remove(&reader);
+        while self.remove_first(reader).is_some() {}
+        false
+    }
+
+    fn remove_first(&mut self, reader: u64) -> Option<ReaderPlace> {
         let mut own = self.places.extract_if((reader, 0)..=(reader, u64::MAX), |_, _| true);
         let (_, (place, _)) = own.next()?;
         self.id_count -= place.after_ids.len();
@@ -58,6 +82,7 @@ impl AwaitedReaders {
     }
 
     pub fn expire(&mut self, now: MonoTime) {
+        self.gatherings.retain(|_, until| now < *until + PLACE_LIFETIME);
         self.places.retain(|_, (_, expires_at)| now < *expires_at);
         self.id_count = self.places.values().map(|(place, _)| place.after_ids.len()).sum();
     }

@@ -63,6 +63,8 @@ pub struct ClientIo {
     /// When to look at the path to the client, and whether that has been done before.
     next_look: Pin<Box<Sleep>>,
     has_looked: bool,
+    /// When input last arrived, if nothing has been written since.
+    unanswered_since: Option<Instant>,
     has_input_ended: bool,
     /// Whether the client reads no more. What it has sent still runs, unless it has given up on that.
     is_reset: bool,
@@ -108,6 +110,7 @@ impl ClientIo {
             hangup: Hangup::new(Instant::now()),
             next_look: Box::pin(sleep(FIRST_LOOK_DELAY)),
             has_looked: false,
+            unanswered_since: None,
             has_input_ended: false,
             is_reset: false,
             pauses,
@@ -129,6 +132,11 @@ impl ClientIo {
         if self.input.is_empty() && std::mem::take(&mut self.peak_input_bytes) > COPIED_BYTES {
             self.input = BytesMut::new();
         }
+    }
+
+    /// Every request that has arrived has run.
+    pub fn handle_pipeline_end(&mut self) {
+        self.hangup.handle_input_drained();
     }
 
     pub fn has_hung_up(&self) -> bool {
@@ -373,6 +381,9 @@ impl ClientIo {
     fn poll_write(&mut self, context: &mut Context<'_>) -> io::Result<bool> {
         let mut has_written = false;
         while self.output_bytes > 0 {
+            if let Some(since) = self.unanswered_since.take() {
+                client_path::handle_reply(self.stream.socket().as_fd(), since.elapsed());
+            }
             let next = self.output.front().map_or(&self.tail[..], |first| first);
             let Poll::Ready(count) = Pin::new(&mut self.stream).poll_write(context, next)? else {
                 return Ok(has_written);
@@ -422,6 +433,7 @@ impl ClientIo {
         } else {
             self.forwarded.handle_input(count);
             let now = Instant::now();
+            self.unanswered_since = Some(now);
             self.hangup.handle_input(now, self.pauses.aftermath(now));
         }
         Ok(true)

@@ -45,6 +45,9 @@ pub struct Hangup {
     silent_since: Option<Instant>,
     /// What arrives first within these times has waited for an acknowledgement.
     kept_back: Range<Instant>,
+    /// Whether input has done so, and has yet to be probed. Nagle's algorithm keeps input back too, so that says nothing
+    /// of later input.
+    was_kept_back: bool,
     /// Whether the latest input is suspect, and has had no probe.
     is_suspect: bool,
 }
@@ -58,17 +61,17 @@ impl Hangup {
             broken_until: now,
             silent_since: None,
             kept_back: now..now,
+            was_kept_back: false,
             is_suspect: false,
         }
     }
 
     /// `aftermath` is when that of a pause ends, if one has just ended.
     pub fn handle_input(&mut self, now: Instant, aftermath: Option<Instant>) {
-        if std::mem::replace(&mut self.kept_back, now..now).contains(&now) {
-            self.handle_broken_path(now + MIN_WAIT);
-        }
+        self.was_kept_back &= self.is_talking(now);
+        self.was_kept_back |= std::mem::replace(&mut self.kept_back, now..now).contains(&now);
         self.silent_since = Some(self.heard_at).filter(|&at| now - at >= MIN_SILENCE_OF_LOSS);
-        self.is_suspect = now < self.broken_until;
+        self.is_suspect = self.was_kept_back || (now < self.broken_until);
         self.heard_at = now;
         self.stale_until = self.stale_until.max(aftermath);
     }
@@ -93,6 +96,12 @@ impl Hangup {
     /// No hangup has followed the suspect input in time to have been held up with it.
     pub fn handle_probe_end(&mut self) {
         self.is_suspect = false;
+        self.was_kept_back = false;
+    }
+
+    /// Every request that has arrived has run.
+    pub fn handle_input_drained(&mut self) {
+        self.was_kept_back = false;
     }
 
     pub fn stale_until(&self) -> Option<Instant> {

@@ -216,6 +216,7 @@ impl Session {
             NextStep::Read => {
                 if self.io.input().is_empty() {
                     self.pipeline_requests = 0;
+                    self.io.handle_pipeline_end();
                     self.commands.connection.forwarded.handle_pipeline_end();
                 }
                 return Ok(Some(Reading::ForRequest));

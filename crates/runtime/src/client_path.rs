@@ -31,6 +31,8 @@ const MAX_RESEND_DELAY: Duration = Duration::from_secs(120);
 
 /// How long a server may take to see a close. With more, more healthy closes would be taken for late ones.
 const WAKE_SLACK: Duration = Duration::from_micros(400);
+/// TCP delays an acknowledgement for a little longer than this.
+const SLOW_REPLY_TIME: Duration = Duration::from_millis(30);
 const TCP_ESTABLISHED: u8 = 1;
 
 /// What one look at a client's connection has found. Its times count from the look.
@@ -61,6 +63,15 @@ pub fn look(socket: BorrowedFd<'_>, is_first: bool) -> io::Result<PathReport> {
     let longest_wait = MAX_RESEND_DELAY.min(silence + next_look_in);
     let suspect_for = (is_keepalive_lost || is_reply_lost).then(|| next_look_in + longest_wait);
     Ok(PathReport { next_look_in, suspect_for })
+}
+
+/// Call this with the first reply to any input. After a slow one, TCP would acknowledge the next request at once, and
+/// [`acknowledge_lone_packet`] could tell nothing.
+#[inline]
+pub fn handle_reply(socket: BorrowedFd<'_>, took: Duration) {
+    if took >= SLOW_REPLY_TIME {
+        _ = SockRef::from(&socket).set_tcp_quickack(false);
+    }
 }
 
 /// Acknowledges the `bytes` that have ended a client's silence, and that nothing has followed for a while.

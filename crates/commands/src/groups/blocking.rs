@@ -5,7 +5,7 @@ use std::time::Duration;
 use cluster::{HashSlot, LaneId};
 use resp::RequestArgs;
 
-use super::relaying::{relay_after, take_place};
+use super::relaying::{await_twins, relay_after, take_place};
 use crate::arg::ArgExt;
 use crate::blocked::{Attempt, Awaited, Release, SeenLane, WaitRequest};
 use crate::failure::{CommandFailure, CommandResult, WRONG_TYPE, exceed, fail};
@@ -63,6 +63,11 @@ fn attempt(
             context.reply.null_array();
             return Ok(());
         }
+    }
+    if let Some(slot) = slot.filter(|_| await_twins(context, args)) {
+        let lane = context.lane_of(slot)?;
+        context.host.block(lane);
+        return Err(CommandFailure::Wait);
     }
     // A push calls its waiters before it is saved. One that was ordered before the push would sleep on.
     context.host.forbid_look_back();

@@ -40,13 +40,29 @@ pub fn take_place(context: &mut RequestContext, args: RequestArgs) -> Option<Wai
         return None;
     }
     let reader = reader_of(context.session(), args);
-    let place = context.shared.observers.blocked.awaited_readers.take(reader)?;
+    let place =
+        context.shared.observers.blocked.awaited_readers.take(reader, context.host.now())?;
     Some(WaitRequest {
         awaited: Awaited::Entries,
         keys: place.after_ids.len(),
         timeout: place.timeout_ms.map(Duration::from_millis),
         after_ids: place.after_ids.into_iter().map(|(ms, seq)| StreamId { ms, seq }).collect(),
     })
+}
+
+/// Whether a reader that has taken its place must wait for its twins. It is then due again shortly.
+pub fn await_twins(context: &mut RequestContext, args: RequestArgs) -> bool {
+    let blocked = &context.shared.observers.blocked;
+    if blocked.awaited_readers.is_empty() || !blocked.contains(context.client) {
+        return false;
+    }
+    let (reader, now) = (reader_of(context.session(), args), context.host.now());
+    let blocked = &mut context.shared.observers.blocked;
+    let must_wait = blocked.awaited_readers.awaits_twin(reader, now);
+    if must_wait {
+        blocked.await_relay(context.client, now + RETRY_DELAY, None);
+    }
+    must_wait
 }
 
 /// Handles the `failure` of a blocking command's attempt. Most stand as they are.

@@ -22,7 +22,7 @@ use mio::{Events, Registry, Token, Waker};
 use node::{
     CloseReason, ConnId, ConnKind, IoAction, MIN_PATIENCE, Node, Probe, Slab, SocketBacklog,
 };
-use runtime::client_path::acknowledge_lone_packet;
+use runtime::client_path::{self, acknowledge_lone_packet};
 use runtime::clock;
 use rustc_hash::FxHashMap;
 use stripe::PrefetchQueue;
@@ -482,6 +482,9 @@ impl SocketTable {
         let Some(id) = connection.open() else { return };
         connection.has_written = true;
         let is_client = connection.kind == ConnKind::Client;
+        if is_client && let Some(since) = connection.unanswered_since.take() {
+            client_path::handle_reply(connection.channel.socket(), until - since);
+        }
         let Some(channel) = connection.channel.home() else {
             return connection.channel.note_more_output();
         };
@@ -576,6 +579,7 @@ fn pass_on(connection: &mut SocketConn, input: &[u8], node: &mut Node, now: Cloc
     let id = connection.open().expect("it is open");
     if !input.is_empty() {
         connection.last_read_bytes = input.len() as u32;
+        connection.unanswered_since = Some(now.instant);
         node.handle_bytes(id, input, now);
     }
     if connection.channel.get().has_ended() {

@@ -73,7 +73,7 @@ impl ClientConn {
         let ClientState::Tested(test) = self.pipeline.state else { return };
         self.pipeline.state = ClientState::Yielded;
         if matches!(test, LossTest::Acknowledged { from, until } if (from..until).contains(&now)) {
-            self.pipeline.presence.handle_delay(now + MIN_PATIENCE);
+            self.pipeline.presence.handle_kept_back(now);
         }
     }
 

@@ -50,6 +50,8 @@ pub struct Presence {
     heard_at: MonoTime,
     /// Until when input, or a hangup, may come from a client that has given up.
     suspect_until: MonoTime,
+    /// The same for input that was kept back. Nagle's algorithm does that too, so this ends once that input has run.
+    kept_back_until: MonoTime,
     may_have_given_up: bool,
     state: State,
 }
@@ -80,6 +82,10 @@ impl Presence {
         self.suspect_until = self.suspect_until.max(until);
     }
 
+    pub fn handle_kept_back(&mut self, now: MonoTime) {
+        self.kept_back_until = now + MIN_PATIENCE;
+    }
+
     #[inline]
     pub fn heard_at(&self) -> MonoTime {
         self.heard_at
@@ -87,7 +93,7 @@ impl Presence {
 
     #[inline]
     fn is_suspect(&self, now: MonoTime) -> bool {
-        now < self.suspect_until
+        now < self.suspect_until.max(self.kept_back_until)
     }
 
     #[inline]
@@ -113,6 +119,7 @@ impl Presence {
         // The socket may still hold input from before the hangup.
         if !matches!(self.state, State::Present | State::InDoubt(Probe::UrgentByte)) {
             self.state = State::Present;
+            self.kept_back_until = MonoTime::default();
         }
     }
 

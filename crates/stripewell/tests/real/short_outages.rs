@@ -76,7 +76,12 @@ fn assert_nothing_is_undone(
     loop {
         let mut sockets = Vec::new();
         for (request, library) in requests.iter().zip(LIBRARIES.iter().cycle()) {
-            let mut socket = used_connection(address, library)?;
+            let mut writer = RawClient::over(used_connection(address, library)?);
+            // A slow reply makes TCP stop delaying its acknowledgements.
+            if sockets.is_empty() {
+                writer.call(&["BLPOP", &format!("{{{key}}}:jobs"), "0.1"])?;
+            }
+            let mut socket = writer.stream;
             set_output_lost(&socket, true)?;
             socket.write_all(request.as_bytes())?;
             sockets.push(socket);
@@ -158,6 +163,25 @@ fn any_library_may_idle_write_and_close_though_others_have_written_its_key() -> 
                 assert_eq!(client.call(&["GET", &key])?, "1", "{key}");
             }
         }
+        Ok(())
+    })
+}
+
+/// Nagle's algorithm keeps the second request back for the acknowledgement of the first, as after a loss.
+#[test]
+fn a_client_whose_kernel_has_kept_a_request_back_may_write_and_close_next() -> Result<()> {
+    at_a_node_and_a_gateway(|address, key| {
+        let (mut client, request) = (RawClient::connect(address)?, format!("INCR {key}\r\n"));
+        let mut writer = RawClient::over(used_connection(address, "")?);
+        writer.stream.set_nodelay(false)?;
+        sleep(SILENCES[0]);
+        assert_eq!(client.call(&["SET", key, "0"])?, "OK");
+        (0..2).try_for_each(|_| writer.stream.write_all(request.as_bytes()))?;
+        assert_eq!([writer.reply()?, writer.reply()?], ["1", "2"]);
+        write_with_hangup(&writer.stream, &request)?;
+        drop(writer);
+        await_only_client(&mut client)?;
+        assert_eq!(client.call(&["GET", key])?, "3");
         Ok(())
     })
 }

@@ -154,6 +154,31 @@ fn a_blocked_xread_of_new_entries_skips_none_when_its_node_is_stopped() {
 }
 
 #[test]
+fn a_quick_reader_does_not_take_the_place_of_its_twin_as_well() {
+    for does_twin_come in [true, false] {
+        let world = &mut cluster("3+2", 8, |it| it.keeps_lanes = true);
+        world.stop_clients().unwrap();
+        let (key, former) = (&world.key_at(0), world.holder(0));
+        add(world, key, "1-1");
+        (0..2).for_each(|_| assert_eq!(read_new_entries(world, former, key, 100), ""));
+        world.terminate(former);
+        world.wait(500);
+        add(world, key, "2-1");
+        let (quick, request) =
+            (DirectClient::connect(world, key), [&READ_FOR_EVER[..], &[key, "$"]].concat());
+        let mut reply = quick.ask_briefly(world, &request, millis(100));
+        if does_twin_come {
+            assert_eq!(reply, "");
+            assert_has_second_entry(&read_new_entries(world, quick.owner, key, 100), "*1");
+        }
+        world.wait(500);
+        reply += &quick.take_replies(world);
+        assert_has_second_entry(&reply, "*1");
+        assert_eq!(quick.ask(world, &request), "");
+    }
+}
+
+#[test]
 fn a_reader_that_has_just_blocked_behind_an_unsaved_write_keeps_its_place_in_a_stop() {
     let world = &mut cluster("3+2", 8, |it| it.keeps_lanes = true);
     world.stop_clients().unwrap();
