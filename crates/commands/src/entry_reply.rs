@@ -1,7 +1,9 @@
 //! How a stream's entries are written in a reply, in one turn or in slices.
 
+use std::ops::{ControlFlow, Range};
+
 use arrayvec::ArrayString;
-use keyspace::{EntryView, StreamId};
+use keyspace::{Direction, EntryView, StreamId};
 use resp::{ReplyWriter, RespVersion};
 
 use crate::failure::CommandResult;
@@ -21,6 +23,24 @@ pub fn begin_stream(reply: &mut ReplyWriter<'_>, key: &[u8]) {
         reply.array(2);
     }
     reply.bulk(key);
+}
+
+/// Writes entries until the reply `is_full`, and returns how many. Any entry may take a MiB.
+pub fn write_entries_until(
+    reply: &mut ReplyWriter<'_>,
+    stream: &Stream,
+    (ranks, direction): (Range<usize>, Direction),
+    is_full: impl Fn(&ReplyWriter<'_>) -> bool,
+) -> CommandResult<usize> {
+    let mut count = 0;
+    stream.for_each_until(ranks, direction, |entry| {
+        if is_full(reply) {
+            return Ok(ControlFlow::Break(()));
+        }
+        count += 1;
+        write_entry(reply, stream, entry).map(ControlFlow::Continue)
+    })?;
+    Ok(count)
 }
 
 pub fn write_entry(

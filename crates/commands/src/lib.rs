@@ -7,7 +7,7 @@
 //! The modules form layers. Each uses only those that come later in this list:
 //!
 //! 1. `screening`, `route`, `late_write`, `unblocking`, `dry_run`, `lone_read`, `dispatch`,
-//!    `engine`, `acl_file`, `lookahead` and `manual`: the entry
+//!    `dropped_request`, `engine`, `acl_file`, `lookahead` and `manual`: the entry
 //!    points.
 //! 2. `groups`: the commands themselves, and the table of them all.
 //! 3. `script_runner` compiles and runs a script within a transaction, and `long_request` runs a command in slices.
@@ -31,6 +31,7 @@ mod client_id;
 mod cluster_cursor;
 mod cost;
 mod dispatch;
+mod dropped_request;
 mod dry_run;
 mod engine;
 mod entry_reply;
@@ -82,6 +83,7 @@ pub use acl_file::AclFileError;
 pub use client_id::ClientId;
 pub use cluster_cursor::plain_cursor;
 pub use dispatch::StepResult;
+pub use dropped_request::DroppedRequest;
 pub use dry_run::{DryRunCursor, DryRunFn};
 pub use engine::CommandEngine;
 pub use gateway_link::{GatewayLinkId, PublisherStamp, Refusal, SCRIPT_ERROR_PREFIX};

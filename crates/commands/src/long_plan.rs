@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use cluster::HashSlot;
-use keyspace::{Direction, DraftKey, Member, Value, ValueKind};
+use keyspace::{Direction, DraftKey, Member, STRING_CHUNK_BYTES, Value, ValueKind};
 use rdb::{PayloadWriter, SuspendedReader};
 
 use crate::client_id::ClientId;
@@ -71,6 +71,21 @@ pub enum Finding {
 pub struct StagedString {
     pub bytes: Vec<u8>,
     pub draft: DraftKey,
+    /// Whether the latest run has asked for another string in its place.
+    pub is_outdated: bool,
+}
+
+impl StagedString {
+    /// The offset and the bytes of each chunk in which `value` differs, if those are few.
+    pub fn patches_for<'v>(&self, value: &'v [u8]) -> Option<Vec<(usize, &'v [u8])>> {
+        const MAX_PATCHES: usize = 16;
+        if value.len() != self.bytes.len() {
+            return None;
+        }
+        let chunks = (0..).step_by(STRING_CHUNK_BYTES).zip(value.chunks(STRING_CHUNK_BYTES));
+        let differing = chunks.filter(|&(offset, chunk)| !self.bytes[offset..].starts_with(chunk));
+        Some(Vec::from_iter(differing.take(MAX_PATCHES + 1))).filter(|it| it.len() <= MAX_PATCHES)
+    }
 }
 
 pub enum LongPlan {

@@ -116,15 +116,15 @@ impl Keyspace<'_> {
         self.grow_large(draft.into(), |large, heap| large.append_by_weight(heap, members))
     }
 
-    /// Adds `bytes` to the draft of a string, which has `length` so far. It must end up over
+    /// Writes `bytes` within the draft of a string, or at its end. It must end up over
     /// [`MAX_VALUE_BYTES`](crate::MAX_VALUE_BYTES).
-    pub fn append_bytes(
+    pub fn write_draft_bytes(
         &mut self,
         draft: &DraftKey,
-        length: usize,
+        offset: usize,
         bytes: &[u8],
     ) -> Result<(), TxnAbort> {
-        self.write_long_string(draft.into(), length, bytes)
+        self.write_long_string(draft.into(), offset, bytes)
     }
 
     /// Gives a finished draft, which is not empty, to `key`, in place of whatever that held.

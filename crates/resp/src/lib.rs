@@ -8,10 +8,12 @@ mod inline;
 mod integer;
 mod reply;
 mod request;
+mod skipper;
 mod writer;
 
 pub use args::{ArgPositions, OwnedArgs, RequestArgs};
 pub use integer::parse_integer;
 pub use reply::{BadReply, RespReply};
 pub use request::{BadRequest, ParseLimits, ParseProgress, ParsedRequest, RequestParser};
+pub use skipper::RequestSkipper;
 pub use writer::{ReplyWriter, RespVersion, encode_request};

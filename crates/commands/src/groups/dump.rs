@@ -7,7 +7,9 @@ use rdb::{PayloadCheck, PayloadReader, PayloadWriter};
 use resp::RequestArgs;
 
 use crate::arg::ArgExt;
-use crate::failure::{BAD_PAYLOAD, CommandResult, PAYLOAD_TOO_LARGE, SYNTAX, exceed, fail};
+use crate::failure::{
+    BAD_PAYLOAD, CommandFailure, CommandResult, PAYLOAD_TOO_LARGE, SYNTAX, exceed, fail,
+};
 use crate::long_plan::{
     Finding, LongPlan, MemberInput, MemberOutput, PayloadPieces, PieceInput, ReplyShape,
     STORE_MEMBER_NS, Source, StoreAnswer, StoreTarget, byte_work_ns,
@@ -42,14 +44,17 @@ fn dump(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     if let Some(source) = txn.keys.source_for_slices(&args[1], LOOKUP_NS)? {
         return dump_in_slices(txn, source);
     }
-    let mut cursor = Some(0);
+    let (source, mut cursor) = (txn.keys.source_for_retry(&args[1])?, Some(0));
     let value = collect(txn.meter, || {
         let Some(start) = cursor else { return Ok(None) };
         let Some(piece) = txn.keys.read_piece(&args[1], start)? else { return Ok(None) };
         cursor = piece.next_cursor;
         Ok(Some(piece.value))
-    })?;
-    let payload = value.as_ref().map(rdb::dump_for_client);
+    });
+    if let (Err(CommandFailure::LimitExceeded(_)), Some(source)) = (&value, source) {
+        return dump_in_slices(txn, source);
+    }
+    let payload = value?.as_ref().map(rdb::dump_for_client);
     if payload.as_ref().is_some_and(|payload| payload.len() > MAX_PAYLOAD_BYTES) {
         return exceed(PAYLOAD_TOO_LARGE);
     }

@@ -4,9 +4,9 @@ use keyspace::{KeyEntry, MAX_VALUE_BYTES, ValueKind};
 use resp::RequestArgs;
 
 use crate::arg::ArgExt;
-use crate::failure::{CommandResult, SYNTAX, fail};
+use crate::failure::{CommandFailure, CommandResult, SYNTAX, fail};
 use crate::long_plan::{
-    LongPlan, MemberOutput, PieceInput, STORE_MEMBER_NS, StoreAnswer, StoreTarget,
+    LongPlan, MemberOutput, PieceInput, STORE_MEMBER_NS, Source, StoreAnswer, StoreTarget,
 };
 use crate::request::CommandFlag::{Fast, Grows, Read, Write};
 use crate::request::{CommandSpec, CommandTxn, KeySpec, data};
@@ -98,26 +98,42 @@ fn copy(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
 
 /// Returns whether `from` exists.
 fn copy_value(txn: &mut CommandTxn, from: &[u8], to: &[u8]) -> CommandResult<bool> {
+    let expires_at_ms = txn.keys.expiry(from)?.flatten();
     if let Some(source) = txn.keys.source_for_slices(from, STORE_MEMBER_NS)? {
-        let (kind, expires_at_ms) = (source.kind, txn.keys.expiry(from)?.flatten());
-        let target =
-            StoreTarget { key: to.to_vec(), kind, expires_at_ms, answer: StoreAnswer::Number(1) };
-        let plan = match kind.has_members() {
-            true => LongPlan::Members(source.into_input(), MemberOutput::Store(target)),
-            false => LongPlan::Pieces(
-                PieceInput::Key { source, cursor: Some(0), left_out: Vec::new() },
-                target,
-            ),
-        };
-        return txn.keys.go_on_in_slices(from, plan);
+        return copy_in_slices(txn, source, to, expires_at_ms);
     }
+    let source = txn.keys.source_for_retry(from)?;
     match txn.keys.get(from)? {
         Some(KeyEntry { value, expires_at_ms, .. }) if value.len() > MAX_VALUE_BYTES => {
             let value = value.to_vec();
             txn.keys.put_string(to, &value, expires_at_ms).map(|()| true)
         }
-        _ => txn.keys.copy(from, to),
+        _ => match (txn.keys.copy(from, to), source) {
+            (Err(CommandFailure::LimitExceeded(_)), Some(source)) => {
+                copy_in_slices(txn, source, to, expires_at_ms)
+            }
+            (outcome, _) => outcome,
+        },
     }
+}
+
+fn copy_in_slices(
+    txn: &mut CommandTxn,
+    source: Source,
+    to: &[u8],
+    expires_at_ms: Option<u64>,
+) -> CommandResult<bool> {
+    let kind = source.kind;
+    let target =
+        StoreTarget { key: to.to_vec(), kind, expires_at_ms, answer: StoreAnswer::Number(1) };
+    let plan = match kind.has_members() {
+        true => LongPlan::Members(source.into_input(), MemberOutput::Store(target)),
+        false => LongPlan::Pieces(
+            PieceInput::Key { source, cursor: Some(0), left_out: Vec::new() },
+            target,
+        ),
+    };
+    txn.keys.go_on_in_slices(to, plan)
 }
 
 /// Returns whether `REPLACE` was given.

@@ -311,7 +311,7 @@ impl LongRequest {
                 Job::String(job) => {
                     if let Some(bytes) = job.step(slice)? {
                         let draft = std::mem::replace(&mut self.draft, new_draft_key(context));
-                        self.staged_strings.push(StagedString { bytes, draft });
+                        self.staged_strings.push(StagedString { bytes, draft, is_outdated: false });
                         Progress::Prepared(None)
                     } else {
                         Progress::Unfinished
@@ -364,6 +364,12 @@ impl LongRequest {
         self.job = Job::RunAgain(long.finding.take());
         if let Some((_, plan)) = long.plan.take().map(|plan| *plan) {
             self.job = Job::new(plan, context);
+            // The new string overwrites the outdated draft. The entry stays, empty, to count the attempt.
+            if let Some(old) = self.staged_strings.iter_mut().find(|it| it.is_outdated) {
+                std::mem::swap(&mut old.draft, &mut self.draft);
+                old.bytes = Vec::new();
+                old.is_outdated = false;
+            }
         }
         outcome
     }

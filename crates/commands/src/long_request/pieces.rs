@@ -33,7 +33,7 @@ impl StringJob {
         let start = self.written_bytes;
         let end = self.bytes.len().min(start + STRING_STEP_BYTES);
         slice.write_draft((start == 0).then_some(ValueKind::String), |drafts, draft| {
-            drafts.append_bytes(draft, start, &self.bytes[start..end])
+            drafts.write_draft_bytes(draft, start, &self.bytes[start..end])
         })?;
         self.written_bytes = end;
         Ok((end == self.bytes.len()).then(|| std::mem::take(&mut self.bytes)))

@@ -8,13 +8,11 @@ use super::chunk::CHUNK_BYTES;
 use super::input::take_ranks;
 use super::reply::LongReply;
 use super::slice::{Interruption, Progress, Slice, SliceResult};
-use crate::entry_reply::{begin_stream, write_entry};
+use crate::entry_reply::{begin_stream, write_entries_until};
 use crate::failure::CommandFailure;
 use crate::long_plan::{EntryRanges, ReplyShape, Source};
 use crate::settings::MAX_PAYLOAD_BYTES;
 
-/// How many entries are written between two looks at whether the part is full. Each may take a MiB.
-const ENTRIES_PER_READ: usize = 8;
 /// A stream's groups are written in one step, so their size is bounded.
 const MAX_GROUP_PARTS: usize = 100_000;
 /// About what the copy of a pending entry takes.
@@ -61,14 +59,10 @@ impl EntryJob {
                 begin_stream(&mut writer, &source.key);
                 writer.array(ranks.len());
             }
-            while !left.is_empty()
-                && (ranks.len() - left.len() < most)
-                && (writer.mark() < CHUNK_BYTES)
-            {
-                let next = take_ranks(&mut left, ENTRIES_PER_READ, *direction);
-                stream
-                    .for_each(next, *direction, |entry| write_entry(&mut writer, &stream, entry))?;
-            }
+            let next = take_ranks(&mut ranks.clone(), most, *direction);
+            let is_full = |part: &ReplyWriter| part.mark() >= CHUNK_BYTES;
+            let count = write_entries_until(&mut writer, &stream, (next, *direction), is_full)?;
+            take_ranks(&mut left, count, *direction);
             Ok(Some((part, left)))
         })?;
         let items = if *names_keys { usize::from(writes_key) } else { ranks.len() - left.len() };

@@ -27,6 +27,7 @@ mod requests;
 mod scripts;
 mod sessions;
 mod slot_stats;
+mod small_nodes;
 mod topology;
 mod tracking;
 mod transactions;

@@ -167,6 +167,16 @@ impl<M: WorkMeter> Stream<'_, '_, M> {
         })
     }
 
+    /// The same, until `visit` breaks.
+    pub fn for_each_until(
+        &self,
+        ranks: Range<usize>,
+        direction: Direction,
+        mut visit: impl FnMut(EntryView<'_>) -> Result<ControlFlow<()>, M::Error>,
+    ) -> Result<(), M::Error> {
+        self.entries.for_each(ranks, direction, |_, element| visit(EntryView::decode(element)))
+    }
+
     /// The rank that `id` has or would have, and its entry.
     fn search(&self, id: StreamId) -> Result<(usize, Option<EntryView<'_>>), M::Error> {
         if id > self.state.last_id {

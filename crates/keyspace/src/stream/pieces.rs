@@ -15,6 +15,9 @@ const SIDE_ENTRIES_PER_PIECE: usize = 256;
 const SIDE_BYTES_PER_PIECE: usize = 64 << 10;
 /// About what a copy of one field takes, besides its bytes.
 const FIELD_COPY_BYTES: usize = 100;
+/// An entry cannot be split, and the smallest node must be able to copy any that it has taken. So a piece's further
+/// fields count only as work, and the limit on a request's time bounds their copies.
+const MAX_COUNTED_FIELDS: usize = 4096;
 
 impl<M: WorkMeter> Stream<'_, '_, M> {
     /// The piece at `cursor`, and where the next one starts.
@@ -25,10 +28,16 @@ impl<M: WorkMeter> Stream<'_, '_, M> {
         let mut piece = StreamValue { state: self.state, ..StreamValue::default() };
         let side_len = self.entries.side_len();
         let Some(mut rank) = cursor.checked_sub(SIDE_CURSOR) else {
+            let mut counted_fields = 0;
             let next = self.entries.read_piece(cursor, |element| {
                 let (entry, mut fields) = (EntryView::decode(element), Vec::new());
                 for (name, value) in entry.fields() {
-                    self.entries.meter().charge_memory(FIELD_COPY_BYTES)?;
+                    if counted_fields < MAX_COUNTED_FIELDS {
+                        counted_fields += 1;
+                        self.entries.meter().charge_memory(FIELD_COPY_BYTES)?;
+                    } else {
+                        self.entries.meter().charge(FIELD_COPY_BYTES)?;
+                    }
                     fields.push((name.to_vec(), value.to_vec()));
                 }
                 piece.entries.push(StreamEntry { id: entry.id, fields });

@@ -5,6 +5,7 @@ use std::net::Shutdown;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
+use testkit::known_bug::{Outcome, expect_failure};
 use testkit::raw_client::RawClient;
 use testkit::{ClusterPlan, ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
 
@@ -119,4 +120,60 @@ fn a_small_node_restores_a_set_that_fits_and_names_the_limit_for_one_that_does_n
     ensure!(refusal.starts_with("-ERR") && refusal.contains("memory"), "RESTORE gave {refusal}");
     assert_eq!(ask(&mut client, &["SCARD", &key])?, "80000");
     Ok(())
+}
+
+#[test]
+fn long_requests_that_do_not_fit_together_are_answered_and_keep_their_connections() -> Result<()> {
+    let (cluster, _, key) = start(&["--memory", "160MiB"])?;
+    // No part of a refused value may be taken for a request.
+    let value = "PING\r\n".repeat((8 << 20) / 6);
+    let request = redis::cmd("SET").arg(&key).arg(value).arg("EX").arg(999).get_packed_command();
+    let (most, rest) = request.split_at(request.len() - 1000);
+    let mut clients = Vec::new();
+    for _ in 0..4 {
+        clients.push_mut(RawClient::connect(cluster.address(0))?).stream.write_all(most)?;
+    }
+    let mut refusals = 0;
+    for client in &mut clients {
+        client.stream.write_all(&[rest, b"ECHO next\r\n"].concat())?;
+        let reply = client.reply()?;
+        ensure!(reply == "OK" || reply.starts_with("-OOM") || is_due_to_stall(&reply), "{reply}");
+        refusals += usize::from(reply.contains("buffers"));
+        assert_eq!(client.reply()?, "next");
+    }
+    ensure!((1..4).contains(&refusals), "{refusals} of four were refused");
+    Ok(())
+}
+
+#[test]
+fn a_request_that_outgrows_the_buffers_aborts_its_transaction() -> Result<()> {
+    let (_cluster, mut client, key) = start(&["--memory", "96MiB"])?;
+    assert_eq!(ask(&mut client, &["MULTI"])?, "OK");
+    assert_eq!(ask(&mut client, &["INCR", &key])?, "QUEUED");
+    let refusal = ask(&mut client, &[b"SET", key.as_bytes(), &noise(1, 8 << 20)])?;
+    ensure!(refusal.starts_with("-OOM"), "SET gave {refusal}");
+    ensure!(ask(&mut client, &["EXEC"])?.starts_with("-EXECABORT"));
+    assert_eq!(ask(&mut client, &["EXISTS", &key])?, "0");
+    Ok(())
+}
+
+#[test]
+fn known_bug_a_long_string_cannot_be_overwritten_without_room_for_both() -> Result<()> {
+    expect_failure(|| {
+        let (_cluster, mut client, tag) = start(&["--memory", "160MiB"])?;
+        let mut set = |number: u64, seed| {
+            let key = format!("{tag}{number}");
+            ask(&mut client, &[b"SET", key.as_bytes(), &noise(seed, 8 << 20)])
+        };
+        for number in 0..20 {
+            if set(number, 1)? != "OK" {
+                break;
+            }
+            let reply = set(number, 2)?;
+            if reply.starts_with("-OOM") {
+                return Ok(Outcome::Shown(format!("overwriting string {number} gave {reply}")));
+            }
+        }
+        Ok(Outcome::Held)
+    })
 }

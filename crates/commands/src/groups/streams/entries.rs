@@ -5,7 +5,7 @@ use resp::RequestArgs;
 
 use super::{
     NO_SUCH_KEY, first_of, parse_count, parse_id, parse_ids, parse_part, parse_range,
-    reply_work_ns, write_entries, write_id,
+    reply_work_ns, write_entries_if_short, write_id,
 };
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, SYNTAX, fail, wrong_arity};
@@ -245,12 +245,15 @@ fn range(txn: &mut CommandTxn, args: RequestArgs, direction: Direction) -> Comma
         Direction::Ascending => first_of(ranks, count),
         Direction::Descending => ranks.end - count.min(ranks.len())..ranks.end,
     };
-    if txn.meter.calls_for_slices(reply_work_ns(&stream, &ranks)?) {
+    let start = txn.reply.mark();
+    if txn.meter.calls_for_slices(reply_work_ns(&stream, &ranks)?)
+        || !write_entries_if_short((&mut txn.reply, start), &stream, ranks.clone(), direction)?
+    {
         let sources = vec![Source::new(&args[1], keyspace::ValueKind::Stream, stream.len())];
         let plan = EntryRanges { sources, ranks: vec![ranks], direction, names_keys: false };
         return txn.keys.go_on_in_slices(&args[1], LongPlan::Entries(plan));
     }
-    write_entries(&mut txn.reply, &stream, ranks, direction)
+    Ok(())
 }
 
 fn xsetid(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {

@@ -14,7 +14,7 @@ use keyspace::{Consumer, ConsumerTimes, Direction, Group, StreamId};
 use resp::{ReplyWriter, RequestArgs};
 
 use crate::arg::ArgExt;
-use crate::entry_reply::{begin_stream, write_entry, write_id};
+use crate::entry_reply::{begin_stream, write_entries_until, write_entry, write_id};
 use crate::failure::{CommandResult, fail};
 use crate::long_plan::byte_work_ns;
 use crate::request::{CommandSpec, CommandTxn};
@@ -100,6 +100,23 @@ fn reply_work_ns(stream: &Stream, ranks: &Range<usize>) -> CommandResult<usize> 
         }
     }
     Ok(ranks.len() * (ENTRY_NS + byte_work_ns(entry_bytes)))
+}
+
+/// Writes entries to a reply that began at `start`, unless they prove so long that the request should go on in slices.
+/// Returns whether it wrote all.
+fn write_entries_if_short(
+    (reply, start): (&mut ReplyWriter<'_>, usize),
+    stream: &Stream,
+    ranks: Range<usize>,
+    direction: Direction,
+) -> CommandResult<bool> {
+    /// This stops a reply at 1 MB, so that the widest entry still fits behind it on the smallest node.
+    const REPLY_BYTE_NS: usize = 3;
+    let is_long = |reply: &ReplyWriter| {
+        stream.meter().calls_for_slices(REPLY_BYTE_NS * (reply.mark() - start))
+    };
+    reply.array(ranks.len());
+    Ok(write_entries_until(reply, stream, (ranks.clone(), direction), is_long)? == ranks.len())
 }
 
 fn write_entries(

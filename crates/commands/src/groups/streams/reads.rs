@@ -9,7 +9,7 @@ use resp::{ReplyWriter, RequestArgs, RespVersion};
 use super::lag::StreamOutline;
 use super::{
     announce_consumer, begin_stream, first_of, named_group, parse_count, parse_id, prepend,
-    reply_work_ns, seen_consumer, write_entries, write_entry, write_id,
+    reply_work_ns, seen_consumer, write_entries_if_short, write_entry, write_id,
 };
 use crate::arg::ArgExt;
 use crate::blocked::{Awaited, WaitRequest};
@@ -139,11 +139,17 @@ fn xread(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
             continue;
         };
         work_ns += reply_work_ns(&stream, &ranks)?;
-        if txn.meter.calls_for_slices(work_ns) {
+        begin_stream(&mut txn.reply, key);
+        if txn.meter.calls_for_slices(work_ns)
+            || !write_entries_if_short(
+                (&mut txn.reply, start),
+                &stream,
+                ranks,
+                Direction::Ascending,
+            )?
+        {
             return read_in_slices(txn, &request, &after_ids);
         }
-        begin_stream(&mut txn.reply, key);
-        write_entries(&mut txn.reply, &stream, ranks, Direction::Ascending)?;
         served += 1;
     }
     request.finish(txn, (start, served), Awaited::Entries, after_ids);

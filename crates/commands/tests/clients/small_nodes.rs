@@ -1,0 +1,105 @@
+//! A small node refuses nothing that its limits allow.
+
+use stripewell_commands::{CommandSettings, RequestLimits};
+
+use crate::fixture::TestClients;
+use crate::host::SETTINGS;
+
+fn small_node() -> TestClients {
+    TestClients::with(CommandSettings { limits: RequestLimits::for_memory(160 << 20), ..SETTINGS })
+}
+
+/// The first, the middle and the last element are short, so no sample shows how long the reply is.
+#[test]
+fn a_few_long_elements_among_short_ones_are_returned() {
+    let (mut small, mut large) = (small_node(), TestClients::new());
+    for clients in [&mut small, &mut large] {
+        for number in 1..=9 {
+            let value = number.to_string().repeat(if number % 4 == 1 { 1 } else { 900_000 });
+            clients.send(&["xadd", "{k}log", &number.to_string(), "f", &value]);
+            clients.send(&["rpush", "list", &value]);
+        }
+        clients.ask("xadd {k}short 1 f v");
+        clients.fill("rpush list", 5000, |it| it.to_string());
+    }
+    for request in [
+        "xrange {k}log - +",
+        "xrevrange {k}log + -",
+        "xread streams {k}short {k}log 0 0",
+        "lrange list 0 8",
+    ] {
+        let reply = small.ask(request);
+        assert!(reply.len() > 5_400_000 && reply == large.ask(request), "{request}: {reply:.200}");
+    }
+}
+
+#[test]
+fn the_longest_string_and_the_widest_entries_are_dumped_restored_and_copied() {
+    let mut clients = small_node();
+    clients.send(&["set", "{k}string", &"v".repeat(keyspace::MAX_STRING_BYTES)]);
+    for id in ["1", "2", "3", "4", "5", "6", "7", "8"] {
+        clients.send(&[vec!["xadd", "{k}stream", id], vec!["f"; 98_000]].concat());
+    }
+    for id in ["1", "2", "3"] {
+        clients.send(&[vec!["xadd", "{k}few", id], vec!["f"; 98_000]].concat());
+    }
+    let dump = |clients: &mut TestClients, key: &str| {
+        let reply = clients.exchange(0, format!("dump {key}\r\n").as_bytes());
+        match resp::RespReply::parse(&reply).unwrap().unwrap().0 {
+            resp::RespReply::Bulk(payload) => payload.to_vec(),
+            _ => panic!("{key}: {}", reply.escape_ascii()),
+        }
+    };
+    for key in ["{k}string", "{k}stream", "{k}few"] {
+        let payload = dump(&mut clients, key);
+        assert_eq!(clients.send(&[&b"restore"[..], b"{k}restored", b"0", &payload]), "OK");
+        assert_eq!(clients.ask("copy {k}restored {k}copy"), "1", "{key}");
+        assert!(dump(&mut clients, "{k}copy") == payload, "{key}");
+        clients.ask("del {k}restored {k}copy");
+    }
+}
+
+#[test]
+fn a_script_writes_a_long_string_that_differs_each_time_it_runs() {
+    for stamp in ["redis.call('xadd', KEYS[2], '*', 'f', 'v')", "redis.call('pttl', KEYS[3])"] {
+        for string in [
+            "stamp .. ('v'):rep(1200000)",
+            "stamp .. ('v'):rep(3500000) .. stamp",
+            "(stamp .. ('v'):rep(1000)):rep(1200)",
+            "(stamp .. ('v'):rep(1000)):rep(2500)",
+        ] {
+            assert_eq!(write_stamped(stamp, string), Ok(()), "{stamp} in {string}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "3 MiB")]
+fn known_bug_a_script_cannot_write_over_3_mib_that_differ_throughout_each_time_it_runs() {
+    let mut clients = TestClients::new();
+    let script = "local id = redis.call('xadd', KEYS[2], '*', 'f', 'v') \
+                  return redis.call('set', KEYS[1], (id .. ('v'):rep(1000)):rep(3500))";
+    let request = format!("eval \"{script}\" 2 k {{k}}log");
+    assert_eq!(clients.answer_within(500, &request, |it| it.host.unix_us += 1000), "+OK\r\n");
+}
+
+/// Has a script store `string`, and checks it against the `stamp` that the script returns.
+fn write_stamped(stamp: &str, string: &str) -> Result<(), String> {
+    let mut clients = small_node();
+    // This loses a digit after the first run, which shifts all that follows it.
+    clients.ask("set {k}lease v px 10000");
+    let script = format!("local stamp = {stamp} redis.call('set', KEYS[1], {string})");
+    let request = format!("eval \"{script} return stamp .. ''\" 3 k {{k}}log {{k}}lease");
+    let reply = clients.answer_within(500, &request, |it| it.host.unix_us += 1000);
+    let stamp = reply.lines().nth(1).ok_or(&reply)?;
+    let expected = clients.send(&[
+        "eval",
+        &format!("local stamp = '{stamp}' return redis.sha1hex({string})"),
+        "0",
+    ]);
+    let stored = clients.ask("get k");
+    assert_eq!(expected.len(), 40, "{expected}");
+    assert_eq!(clients.send(&["eval", "return redis.sha1hex(ARGV[1])", "0", &stored]), expected);
+    clients.check_lanes();
+    Ok(())
+}
