@@ -18,8 +18,8 @@ A script's long string may differ from the one that its earlier run had staged.
 
 Giving these commands the time of the lock was weighed and not built. Expiries go by the present, so `PTTL` after `PEXPIRE 1000` would have given over 1000.
 
-**Still open.** A string of over 3 MiB that differs throughout in every run fits in no transaction and matches no draft. It would take a script whose first run counts, with its writes kept and applied later, and so locks on keys that it has only read or not declared.
+**Still open.** A string of over about 2.5 MB that differs throughout in every run fits in no transaction and matches no draft. It would take a script whose first run counts, with its writes kept and applied later, and so locks on keys that it has only read or not declared.
 
-**Tests.** `a_script_writes_a_long_string_that_differs_each_time_it_runs`, which failed before, and `known_bug_a_script_cannot_write_over_3_mib_that_differ_throughout_each_time_it_runs`.
+**Tests.** `a_script_writes_a_long_string_that_differs_each_time_it_runs`, which failed before, and `known_bug_a_script_cannot_write_megabytes_that_differ_throughout_each_time_it_runs`.
 
 **Cost.** Up to 64 kB more in the last transaction, for each string.
