@@ -14,6 +14,7 @@ use crate::lost_watches::{LostWatches, WatchKind};
 use crate::meter::RequestMeter;
 use crate::pubsub::{Message, PubSubAction, Subscriptions};
 use crate::random::SplitMix64;
+use crate::recent_writes::RecentWrites;
 use crate::request::{ClientId, ClientSession, SharedState};
 use crate::settings::CommandSettings;
 use crate::tracking::InvalidationTracker;
@@ -95,6 +96,12 @@ impl CommandEngine {
     #[inline]
     pub fn lost_watches(&mut self) -> &mut LostWatches {
         &mut self.shared.lost_watches
+    }
+
+    /// Call this every second. A mark then lasts from when it is lost, however long its watch has been open.
+    pub fn renew_watch_marks(&mut self, now: cluster::ClockReading) {
+        let open = self.shared.sessions.values().map(|session| session.watches.open_marks());
+        self.shared.lost_watches.renew(open, now);
     }
 
     /// Forgets a client. Its watches may take milliseconds to drop, and thousands of clients may
@@ -224,9 +231,10 @@ impl CommandEngine {
         self.shared.sessions.get(&client).is_some_and(|session| session.queue.is_some())
     }
 
-    /// Whether the client's next request will get a reply.
-    pub fn has_replies_on(&self, client: ClientId) -> bool {
-        self.shared.sessions[&client].reply_mode == crate::request::ReplyMode::On
+    /// The node tells this of the time, and of the keys that come to it from elsewhere.
+    #[inline]
+    pub fn recent_writes(&mut self) -> &mut RecentWrites {
+        &mut self.shared.observers.recent_writes
     }
 
     /// The name that a client has given for its library, or an empty one.
