@@ -7,7 +7,7 @@ use resp::{BadRequest, ParseProgress, RequestSkipper};
 
 use crate::arg::ArgExt;
 use crate::engine::CommandEngine;
-use crate::request::ClientId;
+use crate::request::{ClientId, ReplyMode};
 
 pub const STAND_IN_NAME: &[u8] = b"dropped request";
 pub const NO_BUFFER: &str = "OOM the node's buffers have no room for this request beside other \
@@ -32,7 +32,8 @@ impl CommandEngine {
     /// The rest of the request in a client's `input`, if that is incomplete and the client would hear of a refusal.
     pub fn droppable_request(&self, client: ClientId, input: &[u8]) -> Option<DroppedRequest> {
         let mut skipper = RequestSkipper::default();
-        if !self.has_replies_on(client) || (skipper.skip(input) != Ok(None)) {
+        let hears_replies = self.shared.sessions[&client].reply_mode == ReplyMode::On;
+        if !hears_replies || (skipper.skip(input) != Ok(None)) {
             return None;
         }
         // Our own requests may depend on those before them, so none may run behind one that was left out.
