@@ -21,6 +21,6 @@ Two other ways were weighed and not built:
 
 A client whose replies are off is still closed, and so is a `STRIPEWELL` request, on which later ones may depend. So are clients whose whole requests or replies fill the buffers.
 
-**Tests.** `long_requests_that_do_not_fit_together_are_answered_and_keep_their_connections`, `a_request_that_outgrows_the_buffers_aborts_its_transaction`, `the_end_is_found_however_the_request_is_cut`.
+**Tests.** `long_requests_that_do_not_fit_together_are_answered_and_keep_their_connections`, `a_request_that_outgrows_the_buffers_aborts_its_transaction`, `the_end_is_found_however_the_request_is_cut`. The first two failed on the earlier program. At a gateway, the same writes had got `UNCERTAIN`, and now get `OOM`.
 
 **Cost.** One branch for each read of a client's socket, and 8 B for each connection.
