@@ -8,7 +8,8 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, ensure};
 use redis::cmd;
 use testkit::known_bug::{Outcome, expect_failure};
-use testkit::{ProcessId, Slot, TEST_TIMEOUT, TestCluster, wait_for};
+use testkit::program::CapturedRun;
+use testkit::{ClusterPlan, ProcessId, Slot, TEST_TIMEOUT, TestCluster, wait_for};
 
 use super::trials::refuse_unseen;
 use super::{
@@ -20,6 +21,8 @@ use crate::backups::{
     announced_moment, backup_dir, cut_power, expect_refusal, files_in, plan, start,
 };
 use crate::fixture::{await_status, lose};
+use crate::migration::succeed;
+use crate::program::stripewell;
 
 #[test]
 fn lost_slots_keep_their_later_writes_beside_an_unfinished_restore_to_a_moment() -> Result<()> {
@@ -97,16 +100,38 @@ fn a_cancel_that_comes_too_late_says_so_and_a_partial_count_is_called_that() -> 
     Ok(())
 }
 
-/// A pipe in the place of one part makes the trial last. With most votes lost, no controller can end it.
+/// Moves that part to `hidden`, and returns its former path. A trial then lasts until the pipe is opened.
+fn put_pipe_for_first_part(url: &str, hidden: &Path) -> Result<PathBuf> {
+    let is_first_part = |path: &PathBuf| path.to_string_lossy().contains("/pages/00000-");
+    let part = files_in(Path::new(url)).into_iter().find(is_first_part).context("no part")?;
+    fs::rename(&part, hidden)?;
+    ensure!(Command::new("mkfifo").arg(&part).status()?.success());
+    Ok(part)
+}
+
+#[test]
+fn a_cancel_stops_a_restore_that_its_command_is_trying() -> Result<()> {
+    let Some(released) = crate::released::plan_of("0.2.0") else { return Ok(()) };
+    let (dir, url) = backup_dir();
+    let old = ClusterPlan { binary: released.binary, ..plan(5, (3, 1), &["--backup", &url]) };
+    let (cluster, until) = spoil(start(old))?;
+    let pipe = put_pipe_for_first_part(&url, &dir.path().join("part"))?;
+    let restore = |flags: &str| stripewell(&format!("restore --at {} {flags}", cluster.address(0)));
+    let undo = CapturedRun::start(restore(&format!("--until {until} --replace --skip-damaged")))?;
+    undo.wait_for("Trying it here")?;
+    succeed(restore("--cancel"))?;
+    let _writer = fs::File::options().read(true).write(true).open(pipe)?;
+    undo.wait_for("has begun or ended meanwhile")?;
+    expect_all(&cluster, |_| Some("mistake"))
+}
+
+/// With most votes lost, no controller can end the trial.
 #[test]
 fn a_trial_that_a_loss_has_cut_short_binds_no_later_restore() -> Result<()> {
     let (dir, url) = backup_dir();
     let (mut cluster, until) = spoil(start(plan(9, (2, 1), &["--backup", &url])))?;
-    let is_first_part = |path: &PathBuf| path.to_string_lossy().contains("/pages/00000-");
-    let part = files_in(Path::new(&url)).into_iter().find(is_first_part).context("no part")?;
     let hidden = dir.path().join("part");
-    fs::rename(&part, &hidden)?;
-    ensure!(Command::new("mkfifo").arg(&part).status()?.success());
+    let part = put_pipe_for_first_part(&url, &hidden)?;
     let undo =
         ["restore", "--until", &until, "--replace", "--skip-damaged", "--stall-timeout", "1"];
     expect_refusal(&cluster, &undo, "has not finished")?;
