@@ -177,3 +177,35 @@ fn known_bug_a_long_string_cannot_be_overwritten_without_room_for_both() -> Resu
         Ok(Outcome::Held)
     })
 }
+
+#[test]
+fn known_bug_a_small_node_does_not_restore_all_that_it_dumps() -> Result<()> {
+    expect_failure(|| {
+        let (cluster, mut client, key) = start(&["--memory", "128MiB"])?;
+        for batch in 0..250 {
+            let members = (0..1000).map(|it| format!("m{batch:03}{it:03}"));
+            let words = Vec::from_iter(["SADD".into(), key.clone()].into_iter().chain(members));
+            wait_for(
+                "an addition",
+                TEST_TIMEOUT,
+                || Ok(ask(&mut client, &words)?.parse::<u64>()?),
+            )?;
+        }
+        let mut reader = redis::Client::open(format!("redis://{}", cluster.address(0)))?;
+        let payload: Vec<u8> = wait_for("the payload", TEST_TIMEOUT, || {
+            Ok(redis::cmd("DUMP").arg(&key).query(&mut reader)?)
+        })?;
+        let reply = ask(&mut client, &[b"RESTORE", key.as_bytes(), b"0", &payload, b"REPLACE"])?;
+        Ok(if reply == "OK" { Outcome::Held } else { Outcome::Shown(reply) })
+    })
+}
+
+#[test]
+fn a_small_node_refuses_a_request_that_is_longer_than_its_buffers() -> Result<()> {
+    let (_cluster, mut client, key) = start(&["--memory", "128MiB"])?;
+    let list = rdb::Value::List((0..15_000).map(|it| noise(it, 1000)).collect());
+    let refusal = ask(&mut client, &[b"RESTORE", key.as_bytes(), b"0", &rdb::dump(&list)])?;
+    ensure!(refusal.starts_with("-OOM"), "RESTORE gave {refusal}");
+    assert_eq!(ask(&mut client, &["EXISTS", &key])?, "0");
+    Ok(())
+}
