@@ -43,6 +43,10 @@ fn a_gateway_knows_a_repeat_of_a_write_whose_reply_has_crossed_its_timeout() -> 
         }
         // redis-py ends a connection in this way.
         first.stream.shutdown(Shutdown::Both)?;
+        if !reads_reply {
+            // A close sends this reset too, but not while a process that another test is starting shares the socket.
+            rustix::net::connect_unspec(&first.stream)?;
+        }
         drop(first);
         let reply = second.call(&["INCR", key])?;
         ensure!(reply.starts_with(if reads_reply { "2" } else { "-UNCERTAIN" }), "{reply}");
