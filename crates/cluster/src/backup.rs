@@ -96,6 +96,11 @@ impl RestoreSource {
         Self { url, cluster, is_import, until_us, announced_us, skips_damage, damaged_slots }
     }
 
+    /// Whether this is the backup of `cluster`, as of its latest moment.
+    pub fn is_latest_of(&self, cluster: ClusterId) -> bool {
+        self.cluster == cluster && self.until_us.is_none()
+    }
+
     /// Whether both are the same keys as of the same moment.
     pub fn has_same_keys(&self, other: &Self) -> bool {
         (&self.url, self.cluster, self.is_import, self.until_us)

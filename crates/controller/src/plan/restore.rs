@@ -167,7 +167,12 @@ pub(crate) fn begin_loading(
     builder.map.settings.shelved_restore.take_if(|_| job.source.is_some());
     let is_continued = |it: &RestoreJob| it.is_loading() || scope == RestoreScope::GivenUp;
     if let Some(former) = builder.map.settings.restore.take().filter(is_continued) {
+        // The lanes that have survived are at least as new as the cluster's latest backup.
+        let keeps_survivors = scope == RestoreScope::Lost
+            && job.source.as_ref().is_some_and(|it| it.is_latest_of(builder.map.cluster))
+            && !has_same_keys(&job, &former);
         let to_load = match job.source {
+            Some(_) if keeps_survivors => job.closed.clone(),
             Some(_) => job.closed.union(&former.to_be_loaded()),
             None => LaneSet::default(),
         };

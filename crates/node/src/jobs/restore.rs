@@ -66,6 +66,8 @@ pub struct RestoreScheduler {
     awaits_backup_until: Option<MonoTime>,
     /// Whether every controller can read [`LaneRestoreState::Replaced`].
     may_report_replaced: bool,
+    /// Whether the source is the cluster's latest backup, and so is right for a cancelled lane that was given up.
+    fills_empty_lanes: bool,
     skipped: Vec<String>,
     repaired_keys: Vec<Vec<u8>>,
     /// Whether the last turn wrote a step, so that the next may write one too.
@@ -155,6 +157,7 @@ impl RestoreScheduler {
             loaded_keys: 0,
             loaded_lanes: Vec::new(),
             awaits_backup_until: None,
+            fills_empty_lanes: job.source.as_ref().is_some_and(|it| it.is_latest_of(map.cluster)),
             may_report_replaced: map.settings.cluster_version >= RestorePhase::TRIAL_VERSION,
             skipped: Vec::new(),
             repaired_keys: Vec::new(),
@@ -376,6 +379,9 @@ impl RestoreScheduler {
                     && self.may_report_replaced =>
             {
                 self.report(LaneRestoreState::Replaced(()), Vec::new())
+            }
+            OverwriteStage::Intact if head.is_empty() && self.fills_empty_lanes => {
+                RestoreStep::Queued { ready_at: MonoTime::default(), error: None }
             }
             // A lane that was given up for this restore has no bytes, and the operator must not think that it has keys.
             OverwriteStage::Intact => {

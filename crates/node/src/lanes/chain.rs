@@ -53,6 +53,8 @@ pub struct Chain {
     pub checkpoint: Option<StoredCheckpoint>,
     /// The size of the deltas that have been logged since the latest checkpoint began.
     pub log_bytes: u64,
+    /// The count of keys in the latest segment.
+    pub keys: u64,
     /// The moment that the chain's stored segments reach.
     logged: Option<LeasedMoment>,
     spare: SpareBuffer,

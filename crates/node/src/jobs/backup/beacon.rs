@@ -37,10 +37,10 @@ impl BeaconWatcher {
     }
 
     /// Returns what a keeper with this `log` is to write.
-    pub fn begin_probe(&mut self, log: LogName, now: MonoTime) -> Mark {
+    pub fn begin_probe(&mut self, log: LogName, asks_for_marks: bool, now: MonoTime) -> Mark {
         self.probes += 1;
         self.probed_at = now;
-        Mark { log, number: self.probes, round: 0 }
+        Mark { log, number: self.probes, round: asks_for_marks.into() }
     }
 
     /// Returns whether the beacon has another writer than when it was last seen.
@@ -52,6 +52,11 @@ impl BeaconWatcher {
         self.unchanged_probes = 0;
         self.changed_at = now;
         self.last_seen.replace(beacon).is_some_and(|former| former.log != beacon.log)
+    }
+
+    /// A keeper that has missed objects has no other's beacon to go by, and so needs the others' marks soon.
+    pub fn asks_for_marks(&self) -> bool {
+        self.last_seen.is_some_and(|it| it.round > 0)
     }
 
     /// A probe that is not answered shows nothing, unless it is the keeper's, which then has not moved the beacon.

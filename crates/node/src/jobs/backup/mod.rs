@@ -294,7 +294,7 @@ impl BackupWriter {
             RequestPurpose::Doubt => self.record_doubts(table),
             RequestPurpose::Probe => {
                 if let StoreOutcome::Probed { lacks_object, beacon } = *outcome {
-                    surveyor.handle_probe(lacks_object, beacon, now.instant);
+                    surveyor.handle_probe(lacks_object, beacon, target.log.node, now.instant);
                 }
             }
             RequestPurpose::Predecessor if is_missing => surveyor.alert(),

@@ -181,7 +181,10 @@ impl StoreSurveyor {
         // Until the store is known to be shared, the others' checkpoints must be seen too.
         let is_thrifty = is_bucket && self.sharing == Sharing::Shared;
         let is_keeper = self.marks.keeper() == Some(context.target.log.node);
-        let intervals = if is_thrifty && !self.beacon.stands_still(is_keeper, interval, now) {
+        let intervals = if is_thrifty
+            && !self.beacon.stands_still(is_keeper, interval, now)
+            && !self.beacon.asks_for_marks()
+        {
             self.all_requests.min(MAX_PAID_LISTINGS) * INTERVALS_PER_PAID_LISTING
         } else {
             self.requests
@@ -231,8 +234,6 @@ impl StoreSurveyor {
     fn probe_if_due(&mut self, context: &mut BackupContext<'_, '_>) {
         let (log, cluster, now) = (context.target.log, context.target.cluster, context.now.instant);
         let is_keeper = self.marks.keeper() == Some(log.node);
-        // The keeper has no other's beacon to go by. If its bucket is another, the others soon accuse it.
-        self.missed_objects_at.take_if(|_| is_keeper);
         let is_eager = is_keeper || self.missed_objects_at.is_some();
         if !self.beacon.is_probe_due(is_eager, context.table.limits().backup_interval, now)
             || context.table.data_lanes().next().is_none()
@@ -240,7 +241,8 @@ impl StoreSurveyor {
         {
             return;
         }
-        let next_beacon = Some(self.beacon.begin_probe(log, now)).filter(|_| is_keeper);
+        let next_beacon = Some(self.beacon.begin_probe(log, self.missed_objects_at.is_some(), now))
+            .filter(|_| is_keeper);
         let serving = context.table.data_lanes().filter(|(_, data)| data.owner().is_serving());
         let latest = serving
             .filter_map(|(_, data)| data.backup().checkpoint())
@@ -250,8 +252,17 @@ impl StoreSurveyor {
     }
 
     /// The object may only have been pruned, and the beacon may only have a new keeper. So a survey must decide.
-    pub fn handle_probe(&mut self, lacks_object: bool, beacon: Option<Mark>, now: MonoTime) {
-        self.missed_objects_at.take_if(|_| *self.beacon_after_miss.get_or_insert(beacon) != beacon);
+    pub fn handle_probe(
+        &mut self,
+        lacks_object: bool,
+        beacon: Option<Mark>,
+        own: NodeId,
+        now: MonoTime,
+    ) {
+        if self.marks.keeper() != Some(own) {
+            self.missed_objects_at
+                .take_if(|_| *self.beacon_after_miss.get_or_insert(beacon) != beacon);
+        }
         let has_new_writer = self.beacon.record(beacon, now);
         self.is_alerted |= lacks_object || has_new_writer;
     }
