@@ -391,13 +391,6 @@ fn a_store_that_is_swapped_for_an_older_copy_is_noticed_with_the_next_write() {
             world.backup_status().uncopied_lanes > 0
         });
         assert!(is_noticed, "{url} after {calm_ms} ms: {:?}", world.backup_status());
-        let map = world.map();
-        let keeps_beacon = url.starts_with("s3")
-            && map
-                .slots
-                .iter()
-                .all(|it| map.owner(map.slots[0].lane).node <= map.owner(it.lane).node);
-        world.wait(if keeps_beacon { 7000 } else { 0 });
         for _ in 0..80 {
             world.wait(100);
             assert!(world.backup_status().uncopied_lanes > 0, "{url} is called current again");
@@ -611,8 +604,10 @@ fn the_backup_gets_the_last_writes_of_a_lane_that_a_restore_has_closed() {
     world.backup_checked_at = TrueTime::MAX;
     world.set("last");
     world.replace_everything(RestoreSource { cluster: ClusterId(0), ..world.restore_source(None) });
-    world.wait(1000);
+    world.wait(3000);
     world.assert_store_has("last", None);
+    let survey = BackupSurvey::read(&world.backup_store.objects, world.map().cluster).unwrap();
+    assert!(survey.plan(&[SlotSpan::ALL], None).unwrap().keys >= 100);
 }
 
 /// The cancel comes at each moment of the restore, also between a lane's last step and its opening.

@@ -107,6 +107,7 @@ impl LaneBackup {
                 id,
                 checkpoint: None,
                 log_bytes: 0,
+                keys: 0,
                 logged: None,
                 spare: SpareBuffer::default(),
             }

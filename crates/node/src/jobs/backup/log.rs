@@ -214,18 +214,21 @@ fn take_segment_entry(
     unix_us: u64,
     reuses_buffer: bool,
 ) -> Option<(SentEntry, (ChainEntry, Vec<Bytes>))> {
+    // A lane that has just come or been closed has no count, and a restore would call it empty.
+    let usage = data.progress().usage;
+    let is_uncounted = usage.index_bytes == 0 && data.owner().length() > 0;
     let (backup, owner) = data.backup_mut();
     let (chain, moment) = (backup.chain.as_mut()?, backup.leased?);
+    let keys = if is_uncounted { chain.keys.max(1) } else { usage.keys };
+    chain.keys = keys;
     let chain_id = chain.id;
     let checkpoint = chain.checkpoint;
     let log = chain.take_log(owner, unix_us, reuses_buffer);
-    // A lane that has just come may not have been read yet, and a restore would call it empty.
-    let is_uncounted = data.progress().usage.index_bytes == 0 && data.owner().length() > 0;
     let entry = ChainEntry {
         chain: chain_id,
         slots: data.superblock().slots().into(),
         complete_at_us: moment.unix_us,
-        keys: data.progress().usage.keys.max(is_uncounted.into()),
+        keys,
         has_writes: data.owner().shown().0 > 0,
         stored: checkpoint.map(|it| (it.name, it.taken_at_us)),
         pending,
