@@ -40,6 +40,9 @@ fn the_same_writes_give_the_golden_bytes() {
         let entry = KeyEntry { kind: *kind, expires_at_ms: *expires_at_ms, value };
         Keyspace::new(&mut memory, superblock(), 0).put(key, entry).unwrap();
     }
+    // The one difference is the mark that no earlier release has written the lane.
+    let changed = memory.bytes().iter().zip(GOLDEN_LANE).filter(|(new, old)| new != old);
+    assert_eq!(Vec::from_iter(changed), [(&0xff, &0); 4]);
     memory.set_suspect(true);
     let bytes = memory.read(0, memory.length()).unwrap();
     if bytes != GOLDEN_LANE {
@@ -54,6 +57,9 @@ fn the_golden_lane_is_read_with_nothing_but_its_own_superblock() {
     let found = Superblock::read(GOLDEN_LANE).unwrap();
     assert_eq!(found.slots(), 100..=199);
     let mut memory = memory_with(GOLDEN_LANE);
+    for (key, _, _, value) in contents().iter().filter(|it| it.1 == ValueKind::String) {
+        assert_eq!(Keyspace::new(&mut memory, found, 0).get(key).unwrap().unwrap().value, value);
+    }
     // Its hash is mere filler, which would be repaired as one field many times over.
     memory.set_suspect(false);
     let mut keys = Keyspace::new(&mut memory, found, 0);

@@ -399,6 +399,25 @@ fn a_store_that_is_swapped_for_an_older_copy_is_noticed_with_the_next_write() {
     }
 }
 
+/// One of the three owners keeps the beacon.
+#[test]
+fn no_owner_is_called_backed_up_in_a_copy_of_the_bucket_that_it_has_filled() {
+    for place in 0..3 {
+        let mut world = cluster_with_a_bucket();
+        let ActorId::Node(owner) = world.holder(place) else { unreachable!() };
+        let copy = world.backup_store.objects.clone();
+        let (name, taken_at_us) =
+            world.catalog().choose(None)[usize::from(place)].checkpoint.unwrap();
+        copy.objects.borrow_mut().remove(&name.manifest(world.map().cluster, taken_at_us)).unwrap();
+        world.backup_store.unmounted = Some((owner, copy));
+        world.wait(1500);
+        for _ in 0..70 {
+            assert!(world.backup_status().uncopied_lanes > 0, "place {place} is called current");
+            world.wait(100);
+        }
+    }
+}
+
 #[test]
 fn one_owner_that_misses_its_objects_copies_them_again_with_no_alarm() {
     for place in 0..3 {
@@ -602,6 +621,8 @@ fn a_cancelled_restore_keeps_the_keys_of_the_lanes_that_it_has_not_begun_to_writ
 fn the_backup_gets_the_last_writes_of_a_lane_that_a_restore_has_closed() {
     let mut world = backed_up_cluster(7);
     world.backup_checked_at = TrueTime::MAX;
+    DirectClient::fill_every_lane(&mut world, 100, "a value");
+    world.wait(2500);
     world.set("last");
     world.replace_everything(RestoreSource { cluster: ClusterId(0), ..world.restore_source(None) });
     world.wait(3000);

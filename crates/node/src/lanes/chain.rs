@@ -239,7 +239,14 @@ mod tests {
         };
         let spare = SpareBuffer::default();
         let mut backup = LaneBackup {
-            chain: Some(Chain { id: 0, checkpoint: None, log_bytes: 0, logged: moment(0), spare }),
+            chain: Some(Chain {
+                id: 0,
+                checkpoint: None,
+                log_bytes: 0,
+                keys: 0,
+                logged: moment(0),
+                spare,
+            }),
             leased: moment(200_000),
             standing: RankStanding::Highest,
             ..LaneBackup::default()

@@ -29,7 +29,7 @@ fn a_crowd_of_writes_waits_for_a_long_command_and_is_served() -> Result<()> {
             Ok(())
         })?;
     }
-    for sources in [4, 8, 16, 32, 64, 128] {
+    for sources in [4, 8, 16, 32, 64, 128, 256, 512] {
         let (count, has_ended, start) =
             (sources.to_string(), AtomicBool::new(false), Instant::now());
         let store = [vec!["ZUNIONSTORE", &union, &count], vec![&board; sources]].concat();
@@ -38,7 +38,7 @@ fn a_crowd_of_writes_waits_for_a_long_command_and_is_served() -> Result<()> {
             while !has_ended.load(Ordering::Relaxed) {
                 std::thread::sleep(Duration::from_millis(50));
                 let reply = writer.call(&["ZINCRBY", &board, "1", "player:0"])?;
-                ensure!(!reply.starts_with("-OVERLOADED"), reply);
+                ensure!(reply.parse::<u64>().is_ok(), reply);
             }
             Ok(())
         };

@@ -32,9 +32,11 @@ fn lost_slots_keep_their_later_writes_beside_an_unfinished_restore_to_a_moment()
         let undo = ["restore", "--until", &until, "--replace", "--skip-trial"];
         expect_refusal(&cluster, &undo, "is truncated")?;
         write_and_lose_slot_0(&mut cluster, &url)?;
-        expect_refusal(&cluster, &["restore", "--lost"], "is truncated")
+        // The last lane has survived, so it is not read from the backup, which may be behind it.
+        run_patiently(&cluster, &["restore", "--lost"])
     })?;
-    run_patiently(&cluster, &["restore", "--lost"])?;
+    let key = Slot(16_320).key("spread");
+    ensure!(ask::<String>(&mut client_of(&cluster), &key, cmd("GET").arg(&key))? == "mistake");
     expect_later_write(&cluster)
 }
 

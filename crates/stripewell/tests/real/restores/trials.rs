@@ -14,7 +14,7 @@ use super::{
 use crate::backup_load::{ask, client_of};
 use crate::backups::{backup_dir, expect_refusal, plan, start};
 use crate::fixture::{await_status, noise};
-use crate::program::{BINARY, stripewell};
+use crate::program::BINARY;
 
 #[test]
 fn a_backup_that_does_not_fit_replaces_no_key() -> Result<()> {
@@ -28,12 +28,10 @@ fn the_command_tries_a_backup_itself_for_nodes_of_0_2_0() -> Result<()> {
     check_damaged_backup(&released.binary)
 }
 
-/// Runs this build's `restore`, whatever the cluster's program is, and returns its error.
-fn restore(cluster: &TestCluster, words: &[&str]) -> Result<Option<String>> {
-    let mut command = stripewell(&format!("restore --at {}", cluster.address(0)));
-    let output = command.args(words).output()?;
-    let error = String::from_utf8(output.stderr)?;
-    Ok((!output.status.success()).then_some(error))
+/// Runs this build's `restore`, whatever the cluster's program is.
+fn restore(cluster: &TestCluster, words: &[&str]) -> Result<String> {
+    let operator = testkit::OperatorCli { binary: BINARY.into(), ..cluster.operator() };
+    operator.run(&[&["restore"], words].concat(), &cluster.address(0))
 }
 
 fn check_backup_that_does_not_fit(binary: &Path) -> Result<()> {
@@ -55,7 +53,10 @@ fn check_backup_that_does_not_fit(binary: &Path) -> Result<()> {
         ..plan(4, (2, 1), &[])
     });
     set_all(&small, "present")?;
-    let error = restore(&small, &["--from", &url, "--replace"])?.context("it has succeeded")?;
+    let error = restore(&small, &["--from", &url, "--replace"])
+        .err()
+        .context("it has succeeded")?
+        .to_string();
     ensure!(error.contains("nothing was changed") && error.contains("the keys do not fit"), error);
     expect_all(&small, |_| Some("present"))?;
     set_all(&small, "later")
@@ -73,11 +74,11 @@ fn check_damaged_backup(binary: &Path) -> Result<()> {
         ..plan(5, (3, 1), &["--backup", &url])
     }))?;
     let undo = ["--until", &until, "--replace"];
-    let error = while_truncated(&url, "/pages/00000-", || restore(&cluster, &undo))?;
-    let error = error.context("it has succeeded")?;
+    let error = while_truncated(&url, "/pages/00000-", || Ok(restore(&cluster, &undo).err()))?;
+    let error = error.context("it has succeeded")?.to_string();
     ensure!(error.contains("nothing was changed") && error.contains("is truncated"), error);
     expect_all(&cluster, |_| Some("mistake"))?;
-    ensure!(restore(&cluster, &undo)?.is_none());
+    restore(&cluster, &undo)?;
     expect_all(&cluster, |_| Some("good"))
 }
 
