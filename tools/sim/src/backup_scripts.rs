@@ -412,7 +412,11 @@ fn no_owner_is_called_backed_up_in_a_copy_of_the_bucket_that_it_has_filled() {
         world.backup_store.unmounted = Some((owner, copy));
         world.wait(1500);
         for _ in 0..70 {
-            assert!(world.backup_status().uncopied_lanes > 0, "place {place} is called current");
+            assert!(
+                world.backup_status().uncopied_lanes > 0,
+                "place {place} is called current at {:?}",
+                world.network.now
+            );
             world.wait(100);
         }
     }
