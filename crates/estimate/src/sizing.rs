@@ -37,7 +37,7 @@ impl ClusterSize {
         let node_bytes = (server_bytes as f64 * NODES_SHARE) as u64;
         let pod_hosts = code.pod_hosts() as u64;
         let room_of =
-            |servers: u64| node::room_for_lanes(node_bytes, servers.min(pod_hosts)) as f64;
+            |servers: u64| capacity::room_for_lanes(node_bytes, servers.min(pod_hosts)) as f64;
         let needed = |servers| (lane_bytes * CHURN_EXCESS / room_of(servers)).ceil() as u64;
         // A lane is rebuilt only on a server that has no other lane of its stripe.
         let minimum = (code.width() + cluster::SPARE_HOSTS) as u64;

@@ -110,6 +110,6 @@ fn room_at(map: &ClusterMap, code: ErasureCode) -> Option<f64> {
         compression: map.settings.compression,
         hash_key: map.seed,
     };
-    node::room_of_each_slot(&config.first_map(&nodes, map.seed, map.version()).ok()?)
+    capacity::room_of_each_slot(&config.first_map(&nodes, map.seed, map.version()).ok()?)
         .map(|bytes| bytes as f64)
 }

@@ -223,6 +223,7 @@ impl ClusterSettings {
             rebuilds_lost_racks: false,
             idle_retentions_s: None,
             shelved_restore: None,
+            least_counted_bytes: Default::default(),
             reshape: None,
             cluster_version: CONVERTED.newest,
             compression: self.compression,

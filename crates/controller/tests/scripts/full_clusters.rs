@@ -40,7 +40,7 @@ fn formed(code: ErasureCode, hosts: &[Host]) -> TestCluster {
 /// The length of each lane of each stripe, once writes have gone on until all are refused. A data lane grows until
 /// its owner or a parity refuses, and a parity is as long as the longest.
 fn lengths_when_full(map: &ClusterMap) -> Vec<Vec<u64>> {
-    let limits_of = |&node: &NodeId| (node, node::growth_limits(map, node));
+    let limits_of = |&node: &NodeId| (node, capacity::growth_limits(map, node));
     let mut left = BTreeMap::from_iter(map.members.keys().map(limits_of));
     let weights = map.stripe_weights();
     let mut lengths = Vec::from_iter(map.stripes.iter().map(|it| vec![0; it.code.k.into()]));
@@ -54,7 +54,7 @@ fn lengths_when_full(map: &ClusterMap) -> Vec<Vec<u64>> {
                 let length = lanes[place] + step;
                 let parity_step = length.saturating_sub(*lanes.iter().max().unwrap());
                 let parity_has_room = |it| {
-                    let room: &node::GrowthLimits = &left[it];
+                    let room: &capacity::GrowthLimits = &left[it];
                     room.total_bytes.min(room.parity_bytes) >= parity_step
                         && room.lane_bytes >= length
                 };
@@ -81,8 +81,13 @@ fn lengths_when_full(map: &ClusterMap) -> Vec<Vec<u64>> {
 
 /// Returns the part of the nodes' memory that the lanes take.
 fn fill(cluster: &mut TestCluster) -> f64 {
+    fill_to(cluster, 100)
+}
+
+fn fill_to(cluster: &mut TestCluster, percent: u64) -> f64 {
     let map = cluster.map();
-    let lengths = lengths_when_full(&map);
+    let mut lengths = lengths_when_full(&map);
+    lengths.iter_mut().flatten().for_each(|length| *length = *length * percent / 100);
     for node in &mut cluster.nodes {
         node.lane_lengths.clone_from(&lengths);
         node.count_memory();
@@ -199,9 +204,6 @@ fn a_full_cluster_with_a_few_lanes_on_each_node_repairs_two_hosts() {
 fn the_limit_on_writes_neither_falls_nor_rises_while_a_host_is_missing() {
     for lost in [0, 11] {
         let mut cluster = formed(SIX_TWO, &[hosts(8, 1, 1), hosts(4, 1, 2)].concat());
-        let data_bytes = |cluster: &TestCluster| {
-            lengths_when_full(&cluster.map()).iter().flat_map(|it| &it[..6]).sum::<u64>() as f64
-        };
         let before = data_bytes(&cluster);
         kill_hosts(&mut cluster, &[lost]);
         cluster.settle();
@@ -210,20 +212,57 @@ fn the_limit_on_writes_neither_falls_nor_rises_while_a_host_is_missing() {
     }
 }
 
-#[test]
-fn small_hosts_do_not_lower_what_the_others_would_hold_alone() {
-    for (code, large, small) in [
+/// Pods whose small hosts can take their part in a rebuild only if the large ones are far from full.
+fn pods_with_small_spares() -> [(ErasureCode, Vec<Host>, Vec<Host>); 4] {
+    [
         (SIX_TWO, hosts(8, 1, 4), hosts(1, 1, 1)),
         (SIX_TWO, hosts(8, 1, 4), hosts(3, 1, 1)),
         (SIX_TWO, hosts(9, 1, 4), hosts(1, 1, 1)),
         (FOUR_TWO, hosts(6, 3, 1), hosts(1, 1, 1)),
-    ] {
-        let data_bytes = |hosts: &[Host]| {
-            let lengths = lengths_when_full(&formed(code, hosts).map());
-            lengths.iter().flat_map(|it| &it[..code.k.into()]).sum::<u64>() as f64
-        };
-        let change = data_bytes(&[&large[..], &small].concat()) / data_bytes(&large);
+    ]
+}
+
+/// Adds hosts of one node each.
+fn join(cluster: &mut TestCluster, hosts: &[Host]) {
+    for host in hosts {
+        let profile = profile(cluster.nodes.len(), 1, None);
+        cluster.start(NodeProfile { memory_bytes: Some(host.node_gib * GIB), ..profile });
+        let lengths = cluster.nodes[0].lane_lengths.clone();
+        cluster.nodes.last_mut().unwrap().lane_lengths = lengths;
+    }
+    cluster.settle();
+    cluster.run(ms(3000));
+}
+
+fn data_bytes(cluster: &TestCluster) -> f64 {
+    let map = cluster.map();
+    lengths_when_full(&map).iter().flat_map(|it| &it[..map.code.k.into()]).sum::<u64>() as f64
+}
+
+#[test]
+fn small_hosts_do_not_lower_the_limit_of_a_pod_whose_data_needs_it() {
+    for (code, large, small) in pods_with_small_spares() {
+        let mut cluster = formed(code, &large);
+        let before = data_bytes(&cluster);
+        fill_to(&mut cluster, 50);
+        join(&mut cluster, &small);
+        let change = data_bytes(&cluster) / before;
         assert!(change > 0.95, "{small:?} beside {large:?}: {change:.2}");
+    }
+}
+
+#[test]
+fn a_full_pod_repairs_with_small_hosts_that_it_formed_with_or_that_joined_in_time() {
+    for (code, large, small) in pods_with_small_spares() {
+        let spares = (large.len() + small.len() - code.width()).min(2);
+        let mut grown = formed(code, &large);
+        fill_to(&mut grown, 10);
+        join(&mut grown, &small);
+        for mut cluster in [formed(code, &[large, small].concat()), grown] {
+            fill(&mut cluster);
+            kill_hosts(&mut cluster, &[0, 1][..spares]);
+            cluster.settle();
+        }
     }
 }
 
@@ -256,12 +295,13 @@ fn no_fleet_holds_much_less_than_if_all_its_hosts_were_the_smallest() {
     }
 }
 
-/// The limit is that of the nine large hosts, which can repair only one death.
+/// The small host would have to hold a lane of every stripe, which is over three times its memory.
 #[test]
 #[should_panic(expected = "are not repaired")]
-fn known_bug_a_full_pod_whose_spare_host_is_small_cannot_repair_two_deaths() {
-    let mut cluster = formed(SIX_TWO, &[hosts(9, 1, 4), hosts(1, 1, 1)].concat());
+fn known_bug_a_small_host_that_joins_a_full_pod_cannot_repair_a_second_death() {
+    let mut cluster = formed(SIX_TWO, &hosts(9, 1, 4));
     fill(&mut cluster);
+    join(&mut cluster, &hosts(1, 1, 1));
     kill_hosts(&mut cluster, &[0, 1]);
     cluster.run(ms(30_000));
     assert!(!cluster.map().whole_pods().is_empty(), "some stripes are not repaired");
@@ -281,20 +321,52 @@ fn a_drain_is_refused_if_it_would_take_the_room_for_rebuilds() {
     assert!(matches!(cluster.admin_request(request()), AdminReply::Draining { .. }));
 }
 
-#[test]
-#[should_panic(expected = "drained hosts raise the limit")]
-fn known_bug_drained_nodes_that_still_run_count_towards_the_limit_on_writes() {
-    let data_bytes = |cluster: &TestCluster| {
-        lengths_when_full(&cluster.map()).iter().flat_map(|it| &it[..4]).sum::<u64>() as f64
-    };
-    let mut cluster = formed(FOUR_TWO, &hosts(10, 1, 1));
-    for node in 0..2 {
-        let address = cluster.nodes[node].profile.client_address.clone();
-        cluster.admin_request(AdminRequest::Drain { address });
+/// Returns whether the drain was accepted, and if so lets it end.
+fn drain(cluster: &mut TestCluster, node: usize) -> bool {
+    let address = cluster.nodes[node].profile.client_address.clone();
+    if let AdminReply::Refused(_) = cluster.admin_request(AdminRequest::Drain { address }) {
+        return false;
     }
-    cluster.run(ms(60_000));
-    let gain = data_bytes(&cluster) / data_bytes(&formed(FOUR_TWO, &hosts(8, 1, 1)));
-    assert!(gain < 1.05, "drained hosts raise the limit {gain:.2} times");
+    cluster.run(ms(20_000));
+    assert!(!cluster.map().lane_counts().contains_key(&cluster.nodes[node].id));
+    true
+}
+
+fn in_racks(count: usize, racks: usize) -> Vec<Host> {
+    Vec::from_iter((0..count).map(|it| Host { nodes: 1, node_gib: 1, rack: Some(it % racks) }))
+}
+
+#[test]
+fn drained_nodes_that_still_run_do_not_count_towards_the_limit_on_writes() {
+    for (hosts, drained, lost) in
+        [(hosts(10, 1, 1), [0, 1], [2, 3]), (in_racks(18, 3), [0, 3], [6, 9])]
+    {
+        let mut cluster = formed(FOUR_TWO, &hosts);
+        assert!(drained.iter().all(|&node| drain(&mut cluster, node)));
+        fill(&mut cluster);
+        for hosts in [drained, lost] {
+            kill_hosts(&mut cluster, &hosts);
+            cluster.settle();
+        }
+    }
+}
+
+#[test]
+fn a_drain_is_refused_if_and_only_if_the_data_would_pass_the_limits_that_it_leaves() {
+    let two_sizes = [hosts(4, 1, 2), hosts(6, 1, 1)].concat();
+    for (hosts, drained) in
+        [(hosts(12, 1, 1), &[0, 1, 2][..]), (in_racks(15, 3), &[0]), (two_sizes, &[8, 9])]
+    {
+        let drained_at = |percent| {
+            let mut cluster = formed(FOUR_TWO, &hosts);
+            fill_to(&mut cluster, percent);
+            drained.iter().all(|&node| drain(&mut cluster, node)).then_some(cluster)
+        };
+        let left = data_bytes(&drained_at(0).unwrap()) / data_bytes(&formed(FOUR_TWO, &hosts));
+        println!("{hosts:?} keep {left:.2} of their room");
+        assert!(drained_at((93.0 * left) as u64).is_some(), "a drain that fits is refused");
+        assert!(drained_at((104.0 * left) as u64).is_none(), "a drain overfills the cluster");
+    }
 }
 
 #[test]

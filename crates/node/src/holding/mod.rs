@@ -17,6 +17,7 @@ mod stats;
 mod tenancy;
 mod unheard_heirs;
 
+use capacity::RackReserve;
 use cluster::{
     COVERED_LANES, ClockReading, ClusterId, ClusterMap, LaneId, MapVersion, MonoTime, NodeId,
     VersionRange,
@@ -34,7 +35,6 @@ use self::tenancy::Tenancy;
 use self::unheard_heirs::UnheardHeirs;
 use crate::continuity::Withheld;
 use crate::lanes::{LaneEvent, LaneTable};
-use crate::memory::rack_reserve::RackReserve;
 use crate::memory::tmpfs::TmpfsShare;
 use crate::transport::Envelope;
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use capacity::GrowthLimits;
 use cluster::{ClusterMap, Holder, LaneId, Layer, MapVersion, MonoTime, NodeId, Stripe, StripeId};
 use keyspace::Superblock;
 use probes::{RarePath, reach};
@@ -68,10 +69,11 @@ pub fn apply_map(
 pub fn set_memory_limits(holding: &mut Holding, table: &mut LaneTable, map: &ClusterMap) {
     let node = holding.tenancy.node();
     holding.limits_due_at = None;
-    let growth = table.limits().growth(map, node, &mut holding.rack_reserve);
-    table.reservations_mut().set_limits(growth);
+    let growth =
+        table.limits().lane_room().map(|it| it.growth(map, node, &mut holding.rack_reserve));
+    table.reservations_mut().set_limits(growth.unwrap_or(GrowthLimits::UNBOUNDED));
     if holding.state_dir.is_some() {
-        holding.tmpfs_share = TmpfsShare::of(map, node, *table.limits(), &mut holding.rack_reserve);
+        holding.tmpfs_share = TmpfsShare::of(map, node, &mut holding.rack_reserve);
     }
     let lane_bytes = table.limits().lane_bytes;
     table.reservations_mut().allow_for_restore(map, lane_bytes);
@@ -428,7 +430,7 @@ mod tests {
     use testkit::samples;
 
     use super::*;
-    use crate::memory::limits::{GrowthLimits, NodeLimits};
+    use crate::memory::limits::NodeLimits;
 
     fn new_node(node: NodeId, limits: NodeLimits) -> (Holding, LaneTable) {
         (Holding::new(node, lease::LeaseMode::Timed), LaneTable::new(node, limits, MonoTime(0)))

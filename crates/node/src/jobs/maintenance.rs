@@ -31,6 +31,8 @@ const MAX_CATCH_UP_STEP_BYTES: usize = 16 << 10;
 const FRUGAL_UNSAVED_DIVISOR: usize = 3;
 /// A step that only searches counts as this much compaction, so that every debt is paid in bounded time.
 const MIN_PAYMENT_BYTES: usize = 4 << 10;
+/// An overdrawn lane keeps so many times fewer holes. They then take under half of its allowance.
+const OVERDRAWN_FRUGALITY: u32 = 4;
 /// A step that has panicked would most likely do so again, and each panic costs its lane a survey.
 const REST_AFTER_PANIC: Duration = Duration::from_secs(5);
 
@@ -62,9 +64,14 @@ impl Job for MaintenanceScheduler {
             _ => usize::MAX,
         };
         let affordable_bytes = table.budget().hole_bytes / data_lanes as u64;
+        let unix_ms = table.options.unix_ms;
         for (id, data) in table.data_lanes_mut() {
             data.set_most_free_bytes(u32::MAX);
             if data.owner().is_whole() && !data.is_halted() {
+                let (tolerated_bytes, frugality) = match data.is_short_of_room(unix_ms) {
+                    true => (0, OVERDRAWN_FRUGALITY),
+                    false => (tolerated_bytes, frugality),
+                };
                 data.progress_mut().maintenance.tolerated_bytes = tolerated_bytes;
                 data.progress_mut().maintenance.least_strictness = frugality;
                 let usual_bytes = (data.owner().length() / MAX_FREE_RATIO).max(tolerated_bytes);

@@ -12,7 +12,7 @@ use super::copying::LaneService;
 use super::data::DataLane;
 use super::io::NodeLaneIo;
 use super::memory::{LaneMemory, ReadLane, to_abort};
-use super::overdraft::used_bytes;
+use super::overdraft::{ExpiryShortage, used_bytes};
 use super::txn::{LookBack, ReplyGate, TxnBuffers, TxnDenial, TxnOptions, TxnOutcome};
 
 /// A look back undoes and redoes all of a lane's unsaved writes, so a token bucket limits each lane
@@ -186,6 +186,14 @@ impl LaneHandle<'_> {
             match abort {
                 TxnAbort::Panicked | TxnAbort::DamagedValue => data.progress.audit.repeat(),
                 TxnAbort::Unchecked => data.progress.audit.handle_suspicion(),
+                TxnAbort::Full
+                    if memory.exempt.was_refused && (memory.soonest_deadline_ms < u64::MAX) =>
+                {
+                    data.expiry_shortage.handle_refusal(unix_ms);
+                    if data.expiry_shortage.may_pass(unix_ms) {
+                        return Err(TxnDenial::AwaitsCompaction);
+                    }
+                }
                 _ => {}
             }
             return Err(memory.deny(abort));
@@ -219,6 +227,9 @@ impl LaneHandle<'_> {
                 data.overdraft_ceiling
                     .check_write(&mut transaction, free_map, overdrawn_bytes, exempt)
                     .map_err(|error| TxnDenial::Aborted(to_abort(error)))?;
+            }
+            if exempt.added_bytes > 0 {
+                data.expiry_shortage = ExpiryShortage::default();
             }
         } else {
             data.admission.check_upkeep(&transaction, room)?;

@@ -7,6 +7,9 @@
 use keyspace::FreeMap;
 use stripe::{LaneTxn, TxnError};
 
+/// How long expiries wait for an overdraft. Compaction, the release of the room and a new claim each take a tick or two.
+const EXPIRY_PATIENCE_MS: u64 = 1000;
+
 /// The bytes of the lane that are not known to be free.
 #[inline]
 pub fn used_bytes(transaction: &LaneTxn<'_>, free_map: &FreeMap) -> u32 {
@@ -19,6 +22,8 @@ pub struct ExemptWrites {
     /// What the lane used as the present such write began, if one is running.
     pub began_at_bytes: Option<u32>,
     pub added_bytes: u32,
+    /// Whether such a write has found the allowance used up.
+    pub was_refused: bool,
 }
 
 /// The most that other writes may have the lane use. It is set by the first write that finds the lane overdrawn.
@@ -42,5 +47,23 @@ impl OverdraftCeiling {
             return Ok(());
         };
         if bytes > ceiling.max(before_bytes) { transaction.repay_overdraft() } else { Ok(()) }
+    }
+}
+
+/// Since when a lane has been refused the room for new expiries.
+///
+/// A first expiry moves its record, and leaves a hole that is just too small for the next. So most of what expiries
+/// overdraw comes back once the lanes have been compacted, which is worth waiting for (`journal/1724`).
+#[derive(Default)]
+pub struct ExpiryShortage(Option<u64>);
+
+impl ExpiryShortage {
+    pub fn handle_refusal(&mut self, unix_ms: u64) {
+        self.0.get_or_insert(unix_ms);
+    }
+
+    /// Whether the shortage is new enough for an expiry to wait. After that they are refused at once.
+    pub fn may_pass(&self, unix_ms: u64) -> bool {
+        self.0.is_some_and(|since_ms| unix_ms.abs_diff(since_ms) < EXPIRY_PATIENCE_MS)
     }
 }

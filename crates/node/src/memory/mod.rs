@@ -2,8 +2,5 @@
 
 pub mod ledger;
 pub mod limits;
-mod pod_hosts;
-mod pod_stripes;
-pub mod rack_reserve;
 pub mod reservations;
 pub mod tmpfs;

@@ -1,9 +1,8 @@
 //! The memory that lanes have set aside to grow into. A write runs only in room that its lane and
 //! every follower have reserved, so no follower has to refuse a delta.
 
+use capacity::GrowthLimits;
 use cluster::{ClusterMap, LaneId, LaneSet, RestoreRoom, StripeId};
-
-use crate::memory::limits::GrowthLimits;
 
 /// A restore may go beyond the limits by one part in this many. A lane that is built anew can be a little
 /// longer than it was, and a backup must fit into the cluster that made it, however full that was.

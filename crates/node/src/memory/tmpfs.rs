@@ -1,13 +1,11 @@
 //! How the nodes of a host share out its tmpfs.
 
+use capacity::{LaneRoom, RackReserve};
 use cluster::{ClusterMap, MemberState, NodeId};
-
-use super::limits::NodeLimits;
-use super::rack_reserve::RackReserve;
 
 /// Growth leaves this much of a node's part of its tmpfs for logs, or a sixteenth if that is less.
 const LOG_HEADROOM_BYTES: u64 = 32 << 20;
-/// A size for which [`NodeLimits::growth`] loses nothing to rounding.
+/// A size for which [`LaneRoom::growth`] loses nothing to rounding.
 const NOMINAL_BYTES: u64 = 1 << 36;
 
 /// How much of its tmpfs a node lets writes fill. Like `--memory`, that leaves room to rebuild others' lanes.
@@ -21,12 +19,7 @@ pub struct TmpfsShare {
 impl TmpfsShare {
     pub const ALL: Self = Self { nodes: 1, fillable: 1.0 };
 
-    pub fn of(
-        map: &ClusterMap,
-        node: NodeId,
-        limits: NodeLimits,
-        reserve: &mut RackReserve,
-    ) -> Self {
+    pub fn of(map: &ClusterMap, node: NodeId, reserve: &mut RackReserve) -> Self {
         let Some(me) = map.members.get(&node) else { return Self::ALL };
         let is_here =
             |node| map.members.get(&node).is_some_and(|it| it.profile.host == me.profile.host);
@@ -37,8 +30,7 @@ impl TmpfsShare {
             held += u32::from(stripe.holders().any(|(_, it)| it.node == node));
             inheritable += u32::from(!stripe.holders().any(|(_, it)| is_here(it.node)));
         }
-        let nominal =
-            NodeLimits { lane_bytes: Some(NOMINAL_BYTES), lane_overhead_bytes: 0, ..limits };
+        let nominal = LaneRoom { bytes: NOMINAL_BYTES, overhead_bytes: 0 };
         let growth = nominal.growth(map, node, reserve);
         // A host takes no second lane of a stripe, so it needs no room for one.
         let least = f64::from(held.max(1)) / f64::from(held.max(1) + inheritable);
@@ -68,7 +60,7 @@ mod tests {
     fn a_node_leaves_room_in_its_tmpfs_for_the_lanes_that_it_may_inherit() {
         let limit_bytes = |map: ClusterMap, used_bytes| {
             let node = map.stripes[0].places[0].unwrap().node;
-            TmpfsShare::of(&map, node, NodeLimits::real(None), &mut RackReserve::default())
+            TmpfsShare::of(&map, node, &mut RackReserve::default())
                 .limit_bytes(used_bytes, (1 << 30) - used_bytes)
         };
         for used_bytes in [0, 500 << 20, 1 << 30] {

@@ -1,9 +1,10 @@
 //! A node on real sockets that is sent more than it can run.
 
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use testkit::known_bug::{Outcome, expect_failure};
 use testkit::raw_client::RawClient;
 use testkit::{ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
 
@@ -49,6 +50,35 @@ fn a_crowd_that_outruns_a_node_is_refused_and_nothing_that_is_refused_is_applied
         wait_for("calm", TEST_TIMEOUT, || Ok(observer.call(&["GET", &key])?.parse()?))?;
     assert!((applied..=applied + uncertain).contains(&count), "{count}, after {applied} replies");
     Ok(())
+}
+
+/// The client sends faster than the node runs, in batches. So does a loader that would lose what was refused.
+#[test]
+fn known_bug_a_connection_that_only_writes_in_batches_queues_and_is_not_refused() -> Result<()> {
+    const BATCH: usize = 25;
+    const ROUNDS: usize = 30;
+    expect_failure(|| {
+        let cluster = TestCluster::start(small_plan())?;
+        let connect = |_| RawClient::connect(cluster.address(0));
+        let mut writers = (0..4).map(connect).collect::<Result<Vec<_>>>()?;
+        let key = connect(0)?.own_key()?;
+        for _ in 0..ROUNDS {
+            for writer in &mut writers {
+                writer.send(&["EVAL", COUNT_SLOWLY, "1", &key], BATCH)?;
+            }
+            sleep(Duration::from_millis(20));
+        }
+        let sent_at = Instant::now();
+        for _ in 0..ROUNDS * BATCH {
+            if writers[0].reply()?.starts_with("-OVERLOADED") {
+                break;
+            }
+            if sent_at.elapsed() > Duration::from_secs(2) {
+                return Ok(Outcome::Shown("writes still queued after 2 s".to_owned()));
+            }
+        }
+        Ok(Outcome::Held)
+    })
 }
 
 #[test]

@@ -16,17 +16,22 @@ struct FullQueue {
     client: DirectClient,
 }
 
+fn small_cluster() -> World {
+    let mut world = cluster("3+2", 7, |it| {
+        it.memory_bytes = Some(1 << 20);
+        it.layout.stripes = 14;
+        it.keys = 1;
+        it.network.latency = millis(1);
+        it.network.buffer_bytes = 1 << 20;
+        it.compression = CompressionMode::None;
+    });
+    world.set_load_level(LoadLevel::Idle);
+    world
+}
+
 impl FullQueue {
     fn new() -> Self {
-        let mut world = cluster("3+2", 7, |it| {
-            it.memory_bytes = Some(1 << 20);
-            it.layout.stripes = 14;
-            it.keys = 1;
-            it.network.latency = millis(1);
-            it.network.buffer_bytes = 1 << 20;
-            it.compression = CompressionMode::None;
-        });
-        world.set_load_level(LoadLevel::Idle);
+        let mut world = small_cluster();
         let client = DirectClient::connect(&mut world, "jobs");
         let mut queue = Self { world, client };
         queue.ask("XGROUP CREATE jobs workers 0 MKSTREAM");
@@ -68,7 +73,7 @@ impl FullQueue {
     }
 }
 
-fn words(request: &str) -> Vec<String> {
+pub(super) fn words(request: &str) -> Vec<String> {
     request.split(' ').map(String::from).collect()
 }
 
@@ -102,4 +107,28 @@ fn a_lane_with_an_overdraft_grows_again_once_other_lanes_have_shrunk() {
     }
     queue.world.wait(5000);
     assert!(queue.produce(2) > 100);
+}
+
+#[test]
+fn every_key_of_a_full_cluster_can_be_given_an_expiry() {
+    const KEYS: usize = 50;
+    let mut world = small_cluster();
+    DirectClient::fill_every_lane(&mut world, KEYS, &"v".repeat(1000));
+    world.fill_with_ballast().unwrap();
+    let clients = Vec::from_iter(DirectClient::tag_of_every_lane(&world).iter().map(|tag| {
+        let client = DirectClient::connect(&mut world, tag);
+        client.send_pipeline(
+            &mut world,
+            (0..KEYS).map(|it| words(&format!("EXPIRE {tag}{it} 9999"))),
+        );
+        client
+    }));
+    let mut replies = String::new();
+    while replies.lines().count() < clients.len() * KEYS {
+        world.wait(50);
+        replies.extend(clients.iter().map(|client| client.take_replies(&mut world)));
+    }
+    let refused = Vec::from_iter(replies.lines().filter(|&line| line != ":1"));
+    assert!(refused.is_empty(), "{} keys got {}", refused.len(), refused[0]);
+    world.audit().unwrap();
 }

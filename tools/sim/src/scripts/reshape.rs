@@ -2,11 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
+use std::time::Duration;
 
 use cluster::{ClusterMap, StripeStage};
 use controller::{AdminRequest, StripeCount};
 use probes::Rule;
 
+use super::full_queue::words;
 use super::{CONTROLLERS, cluster, play_seeds};
 use crate::actor::{ActorId, NodeAddress};
 use crate::clients::LoadLevel;
@@ -48,6 +50,24 @@ impl World {
         let client = DirectClient::connect(self, &key);
         client.ask(self, &["CLIENT", "SETINFO", "LIB-NAME", "ioredis"]);
         assert_eq!(client.ask_briefly(self, &["WATCH", &key], millis(1500)), "+OK\r\n");
+    }
+
+    /// Changes the code while a client repeats some requests. Returns how often it had sent them when the slots
+    /// closed, and how long those stayed closed.
+    fn time_a_closure_beside(&mut self, client: DirectClient, lines: &[&str]) -> (u32, Duration) {
+        let is_closed = |world: &World| world.map().stripes.iter().any(|it| it.is_closed());
+        self.begin_reshape("4+2", 1);
+        let mut rounds = 0;
+        while !is_closed(self) {
+            client.send_pipeline(self, lines.iter().map(|line| words(line)));
+            let until = self.network.now + millis(2);
+            self.wait_until(|world| world.network.now >= until || is_closed(world));
+            client.take_replies(self);
+            rounds += 1;
+        }
+        let closed_at = self.network.now;
+        self.wait_until(|world| !is_closed(world));
+        (rounds, self.network.now - closed_at)
     }
 
     fn ask_owner(&mut self, key: &str, words: &[&str]) -> String {
@@ -128,7 +148,6 @@ fn long_queues_that_keep_changing_are_copied_before_their_slots_close() {
     let mut world = cluster("3+2", 7, |_| {});
     world.stop_clients().unwrap();
     let client = DirectClient::connect(&mut world, "{q}");
-    let words = |line: &str| Vec::from_iter(line.split(' ').map(String::from));
     let value = "v".repeat(100);
     let pushes = [format!("LPUSH {{q}}list {value}"), format!("XADD {{q}}stream * field {value}")];
     for _ in 0..LENGTH / 5 {
@@ -136,23 +155,28 @@ fn long_queues_that_keep_changing_are_copied_before_their_slots_close() {
     }
     assert_eq!(client.ask(&mut world, &["XGROUP", "CREATE", "{q}stream", "g", "0"]), "+OK\r\n");
     let pops = ["RPOP {q}list", "XREADGROUP GROUP g c COUNT 1 STREAMS {q}stream >", "PING"];
-    let is_closed = |world: &World| world.map().stripes.iter().any(|it| it.is_closed());
-    world.begin_reshape("4+2", 1);
-    let mut rounds = 0;
-    while !is_closed(&world) {
-        let lines = pushes.iter().map(String::as_str).chain(pops);
-        client.send_pipeline(&mut world, lines.map(words));
-        let until = world.network.now + millis(2);
-        world.wait_until(|world| world.network.now >= until || is_closed(world));
-        client.take_replies(&mut world);
-        rounds += 1;
-    }
-    let closed_at = world.network.now;
-    world.wait_until(|world| !is_closed(world));
-    let closure = world.network.now - closed_at;
+    let lines = Vec::from_iter(pushes.iter().map(String::as_str).chain(pops));
+    let (rounds, closure) = world.time_a_closure_beside(client, &lines);
     assert!(closure < millis(6) && rounds > 4, "closed for {closure:?} after {rounds} rounds");
     assert_eq!(world.map().settings.reshape, None);
     world.assert_reaches("4+2");
+}
+
+/// The bound is that of the test above, whose keys are as large, and are only edited.
+#[test]
+#[should_panic(expected = "a replaced value keeps its slots closed")]
+fn known_bug_a_large_value_that_keeps_being_replaced_is_copied_while_its_slots_are_closed() {
+    let mut world = cluster("3+2", 7, |_| {});
+    world.stop_clients().unwrap();
+    let client = DirectClient::connect(&mut world, "{q}");
+    let push = words(&format!("LPUSH {{q}}list {}", "v".repeat(100)));
+    for _ in 0..500 {
+        client.exchange(&mut world, std::iter::repeat_n(push.clone(), 10), ":", 10);
+    }
+    let swaps = ["RENAME {q}list {q}spare", "RENAME {q}spare {q}list"];
+    let (_, closure) = world.time_a_closure_beside(client, &swaps);
+    world.assert_reaches("4+2");
+    assert!(closure < millis(6), "a replaced value keeps its slots closed for {closure:?}");
 }
 
 /// The survivors cannot tell whether the dead voters had let the switch win (`journal/1121`).

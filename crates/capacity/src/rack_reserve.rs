@@ -11,17 +11,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
 
 use arrayvec::ArrayVec;
-use cluster::{ClusterMap, ErasureCode, MemberState, NodeId, NodeSizes, Stripe};
+use cluster::{ClusterMap, ErasureCode, NodeId, NodeSizes, Stripe};
 use rustc_hash::{FxHashMap, FxHasher};
 
 const MAX_WIDTH: usize = (ErasureCode::MAX_K + ErasureCode::MAX_M) as usize;
 
-/// Remembers the last result of [`inherited_slots`], with a hash of all that it depends on.
+/// Remembers what a node may inherit, with a hash of all that it depends on.
 #[derive(Default)]
 pub struct RackReserve(Option<(u64, f64)>);
 
 impl RackReserve {
-    pub fn inherited_slots(
+    pub(crate) fn inherited_slots(
         &mut self,
         map: &ClusterMap,
         node: NodeId,
@@ -32,7 +32,7 @@ impl RackReserve {
         let mut hasher = FxHasher::default();
         (node, weights, spare_hosts).hash(&mut hasher);
         for (id, member) in &map.members {
-            (id, member.pod, member.state == MemberState::Up).hash(&mut hasher);
+            (id, member.pod, member.is_staying()).hash(&mut hasher);
         }
         map.settings.departures.values().for_each(|it| (&it.host, it.pod).hash(&mut hasher));
         for stripe in &map.stripes {
@@ -66,7 +66,7 @@ fn inherited_slots(map: &ClusterMap, node: NodeId, weights: &[u32], spare_hosts:
     }
 }
 
-/// The nodes that are up, by host and rack, and the stripes of one node's pod. Each node counts by its
+/// The nodes that stay, by host and rack, and the stripes of one node's pod. Each node counts by its
 /// [size](NodeSizes).
 struct Layout<'a> {
     numbers: BTreeMap<&'a str, usize>,
@@ -74,7 +74,7 @@ struct Layout<'a> {
     nodes_by_rack: Vec<usize>,
     own_host: usize,
     own_size: u32,
-    /// The hosts of each stripe's proper holders that are up, and the stripe's weight and code.
+    /// The hosts of each stripe's proper holders that stay, and the stripe's weight and code.
     stripes: Vec<(ArrayVec<usize, MAX_WIDTH>, u32, ErasureCode)>,
 }
 
@@ -98,7 +98,7 @@ impl<'a> Layout<'a> {
         let sizes = NodeSizes::of(map);
         let (mut numbers, mut racks) = (BTreeMap::new(), BTreeMap::new());
         let (mut hosts, mut host_of) = (Vec::new(), FxHashMap::default());
-        for (&id, member) in map.members.iter().filter(|(_, it)| it.state == MemberState::Up) {
+        for (&id, member) in map.members.iter().filter(|(_, it)| it.is_staying()) {
             let host = *numbers.entry(member.profile.host.as_str()).or_insert_with(|| {
                 let name = member.profile.rack.as_ref().ok_or(&member.profile.host);
                 let next = racks.len();
@@ -197,8 +197,10 @@ mod tests {
     use std::hint::black_box;
     use std::time::Instant;
 
+    use cluster::MemberState;
+
     use super::*;
-    use crate::memory::limits::tests::{SIX_TWO, first_map};
+    use crate::growth::tests::{SIX_TWO, first_map};
 
     /// The same as [`Layout::inherited_slots`], by listing the takers of each stripe.
     fn counted_slots(layout: &Layout, lost: &[usize]) -> f64 {

@@ -5,7 +5,7 @@
 
 use cluster::{ClusterMap, ErasureCode, PodId};
 
-use super::pod_hosts::MeanCode;
+use crate::pod_hosts::MeanCode;
 
 /// The [weight](ClusterMap::stripe_weights) of a pod's stripes of each code.
 ///

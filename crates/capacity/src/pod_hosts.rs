@@ -3,16 +3,16 @@
 //! A host holds at most one lane of a stripe, and a rack at most m. So memory helps only up to a point: a
 //! host never holds more than one *place* of every stripe, however large it is. At 6+2, the eight survivors
 //! of ten hosts must each hold exactly that, and so the smallest of them sets the pod's limit (`journal/1401`).
-//! But a few hosts that are far smaller than the others are left out of the count.
+//! But a host that would lower the limit counts only [once the data fits](cluster::ClusterSettings::least_counted_bytes).
 //!
 //! The limit follows from the sizes alone. It says that the lost lanes fit somewhere, and not that they fit
 //! beside the lanes as they lie now. If they do not, the controller moves other lanes out of their way.
 //!
 //! All amounts are [sizes](NodeSizes).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use cluster::{ClusterMap, MemberState, NodeSizes, PodId, SPARE_HOSTS, fillable_share};
+use cluster::{ClusterMap, NodeSizes, PodId, SPARE_HOSTS, fillable_share};
 use itertools::Itertools;
 
 /// The search for a limit halves its range this many times.
@@ -22,7 +22,7 @@ const MIN_GAIN: f64 = 1.01;
 /// Absorbs rounding, so that equal hosts are found to hold just what they add up to.
 const TOLERANCE: f64 = 1e-9;
 
-/// The hosts of one pod, the smallest first. Those that have failed lately still count.
+/// The hosts of one pod, the smallest first. Those that have failed lately still count, and those that are draining do not.
 pub struct PodHosts<'a> {
     hosts: Vec<Host<'a>>,
     racks: usize,
@@ -32,6 +32,7 @@ pub struct PodHosts<'a> {
 struct Host<'a> {
     name: &'a str,
     size: u64,
+    memory_bytes: u64,
     nodes: u32,
     largest_node: u64,
     /// `None` if the rack has too few hosts to matter, or if other pods have hosts that could take lanes.
@@ -45,27 +46,40 @@ pub struct MeanCode {
     pub m: f64,
 }
 
+/// A pod's hosts by name, each with the name of its rack.
+fn hosts_by_name(map: &ClusterMap, pod: PodId) -> BTreeMap<&String, (Host<'_>, &Option<String>)> {
+    let sizes = NodeSizes::of(map);
+    let staying = map.members.values().filter(|it| it.pod == pod && it.is_staying());
+    let staying = staying
+        .map(|it| &it.profile)
+        .map(|it| (&it.host, &it.rack, it.memory_bytes, sizes.size(it)));
+    let largest = staying.clone().map(|(.., size)| size).max().unwrap_or(NodeSizes::FULL);
+    let departed = map.settings.departures.values().filter(|it| it.pod == pod);
+    let departed = departed.map(|it| {
+        let size = it.memory_bytes.map_or(largest, |bytes| sizes.size_of_memory(bytes));
+        (&it.host, &it.rack, it.memory_bytes, size)
+    });
+
+    let mut by_name = BTreeMap::new();
+    for (name, rack, memory_bytes, size) in staying.chain(departed) {
+        let empty = Host { name, size: 0, memory_bytes: 0, nodes: 0, largest_node: 0, rack: None };
+        let (host, _) = by_name.entry(name).or_insert((empty, rack));
+        host.size += u64::from(size);
+        host.memory_bytes = host.memory_bytes.saturating_add(memory_bytes.unwrap_or(u64::MAX));
+        host.nodes += 1;
+        host.largest_node = host.largest_node.max(size.into());
+    }
+    by_name
+}
+
+/// The different amounts of memory that a pod's hosts have. That of a host with no bound is [`u64::MAX`].
+pub fn host_memories(map: &ClusterMap, pod: PodId) -> BTreeSet<u64> {
+    hosts_by_name(map, pod).into_values().map(|(host, _)| host.memory_bytes).collect()
+}
+
 impl<'a> PodHosts<'a> {
     pub fn of(map: &'a ClusterMap, pod: PodId, code: MeanCode) -> Self {
-        let sizes = NodeSizes::of(map);
-        let up = map.members.values().filter(|it| it.pod == pod && it.state == MemberState::Up);
-        let up = up.map(|it| &it.profile).map(|it| (&it.host, &it.rack, sizes.size(it)));
-        let largest = up.clone().map(|(.., size)| size).max().unwrap_or(NodeSizes::FULL);
-        let departed = map.settings.departures.values().filter(|it| it.pod == pod);
-        let departed = departed.map(|it| {
-            let size = it.memory_bytes.map_or(largest, |bytes| sizes.size_of_memory(bytes));
-            (&it.host, &it.rack, size)
-        });
-
-        let mut by_name = BTreeMap::new();
-        for (name, rack, size) in up.chain(departed) {
-            let empty = Host { name, size: 0, nodes: 0, largest_node: 0, rack: None };
-            let (host, _) = by_name.entry(name).or_insert((empty, rack));
-            host.size += u64::from(size);
-            host.nodes += 1;
-            host.largest_node = host.largest_node.max(size.into());
-        }
-
+        let mut by_name = hosts_by_name(map, pod);
         let is_only_pod = map.members.values().all(|it| it.pod == pod);
         let mut by_rack = BTreeMap::<_, Vec<&mut Host>>::new();
         for (host, rack) in by_name.values_mut().filter(|it| is_only_pod && it.1.is_some()) {
@@ -78,20 +92,21 @@ impl<'a> PodHosts<'a> {
         }
 
         let hosts = by_name.into_values().map(|(host, _)| host).sorted_by_key(|it| it.size);
-        Self { hosts: hosts.collect(), racks }.without_limiting_hosts(code)
+        let counted_bytes = map.settings.least_counted_bytes.get(&pod).copied();
+        Self { hosts: hosts.collect(), racks }.without_limiting_hosts(code, counted_bytes)
     }
 
     /// Leaves out the smallest hosts, if the others would hold more as a pod of their own. A small host that joins,
     /// or what is left of one that goes, would otherwise make the whole pod full at once (`journal/1411`).
-    fn without_limiting_hosts(mut self, code: MeanCode) -> Self {
+    /// A host with `counted_bytes` of memory or more is never left out.
+    fn without_limiting_hosts(mut self, code: MeanCode, counted_bytes: Option<u64>) -> Self {
         let (mut best_start, mut best_limit) = (0, self.own_place_limit(code));
-        // Many small hosts in racks are what those racks would repair with, and are no stray ones.
-        let most = if self.racks > 0 { SPARE_HOSTS } else { usize::MAX };
-        let has_spares = self.hosts.len() as f64 >= code.width + SPARE_HOSTS as f64;
-        for start in (1..self.hosts.len()).take(most) {
-            let (small, large) = (self.hosts[start - 1].size, self.hosts[start].size);
-            // A pod that has its spare hosts gives up their repairs only for a large gain.
-            if (small == large) || (has_spares && (2 * small > large)) {
+        for start in 1..self.hosts.len() {
+            let (small, large) = (self.hosts[start - 1], self.hosts[start]);
+            if counted_bytes.is_some_and(|least| small.memory_bytes >= least) {
+                break;
+            }
+            if small.size == large.size {
                 continue;
             }
             let larger = Self { hosts: self.hosts[start..].to_vec(), racks: self.racks };

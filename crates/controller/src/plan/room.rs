@@ -1,0 +1,94 @@
+//! Lowers a pod's limit on writes only as far as its data allows.
+//!
+//! Two changes lower that limit: a drain, and a small host that begins to count. Each is tried on the map, and
+//! judged by the limits that the nodes would then set themselves.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cluster::{ClusterMap, ClusterSettings, PodId};
+use itertools::Itertools;
+
+use super::PlanInput;
+
+/// A small host begins to count only if that leaves its pod no fuller than this. No client is then refused before
+/// an operator could have seen it coming.
+const MAX_FILL_PERCENT_TO_COUNT: u64 = 75;
+
+/// How full the cluster is by the limits that follow from `map`, unless some pod has none. Stripes move between
+/// pods, so all pods count together.
+pub(crate) fn fill_percent(map: &ClusterMap, input: &PlanInput) -> Option<u64> {
+    let rooms = pods(map).into_iter().map(|pod| capacity::room_of_pod(map, pod));
+    let room_bytes = rooms.sum::<Option<u64>>()?;
+    let held_bytes: u64 = pods(map).into_iter().map(|pod| held_bytes(map, pod, input)).sum();
+    Some((100 * held_bytes).div_ceil(room_bytes.max(1)))
+}
+
+/// Has the limits of a new, and so empty, cluster allow for all its hosts.
+pub(super) fn count_all_hosts(map: &mut ClusterMap) {
+    let smallest =
+        pods(map).into_iter().filter_map(|pod| Some((pod, small_hosts(map, pod).next()?)));
+    map.settings.least_counted_bytes = smallest.collect();
+}
+
+/// Has each pod's limit allow for the smallest hosts that its data leaves room for.
+pub(crate) fn count_small_hosts(map: &mut ClusterMap, input: &PlanInput) {
+    if map.settings.cluster_version < ClusterSettings::COUNTED_HOSTS_VERSION {
+        return;
+    }
+    // A host that has gone speaks for no other of its size that joins later.
+    let present = map.settings.least_counted_bytes.iter().filter_map(|(&pod, &least)| {
+        Some((pod, small_hosts(map, pod).find(|&bytes| bytes >= least)?))
+    });
+    map.settings.least_counted_bytes = present.collect();
+    for pod in pods(map) {
+        let counted_bytes = map.settings.least_counted_bytes.get(&pod).copied().unwrap_or(u64::MAX);
+        if let Some(bytes) = small_hosts(map, pod).rfind(|&bytes| bytes < counted_bytes)
+            && is_every_lane_reported(map, pod, input)
+            && let Some(room_bytes) = capacity::room_of_pod(map, pod)
+        {
+            let before = map.settings.least_counted_bytes.clone();
+            map.settings.least_counted_bytes.insert(pod, bytes);
+            let needed_bytes = held_bytes(map, pod, input) * 100 / MAX_FILL_PERCENT_TO_COUNT;
+            if capacity::room_of_pod(map, pod) < Some(needed_bytes.min(room_bytes)) {
+                map.settings.least_counted_bytes = before;
+            }
+        }
+    }
+}
+
+/// The amounts of memory that a pod's hosts have, the least first. The largest is left out, since it always counts.
+fn small_hosts(map: &ClusterMap, pod: PodId) -> impl DoubleEndedIterator<Item = u64> + use<> {
+    capacity::host_memories(map, pod).into_iter().dropping_back(1)
+}
+
+fn is_every_lane_reported(map: &ClusterMap, pod: PodId, input: &PlanInput) -> bool {
+    let has_stats = |node| input.reports.get(&node).is_some_and(|it| it.stats.is_some());
+    let mut places = map.stripes.iter().filter(|it| it.pod == pod).flat_map(|it| &it.places);
+    places.all(|it| it.is_some_and(|it| it.whole && has_stats(it.node)))
+}
+
+fn pods(map: &ClusterMap) -> BTreeSet<PodId> {
+    map.members.values().map(|member| member.pod).collect()
+}
+
+/// What the lanes of a pod count for against its nodes' limits.
+fn held_bytes(map: &ClusterMap, pod: PodId, input: &PlanInput) -> u64 {
+    let (mut lanes, mut file_overhead_bytes) = (BTreeMap::new(), 0);
+    for (node, member) in &map.members {
+        let Some(stats) = input.reports.get(node).and_then(|report| report.stats) else { continue };
+        for &(lane, bytes) in &stats.lane_bytes {
+            let stripe = map.stripes.get(usize::from(lane.stripe.0));
+            if stripe.is_some_and(|it| it.pod == pod && it.has_slots()) {
+                // A lane that is being moved is reported twice.
+                let longest: &mut u64 = lanes.entry(lane).or_default();
+                *longest = u64::from(bytes).max(*longest);
+            }
+        }
+        if member.pod == pod {
+            let lane_bytes: u64 = stats.lane_bytes.iter().map(|&(_, bytes)| u64::from(bytes)).sum();
+            file_overhead_bytes +=
+                stats.memory.state_files.saturating_sub(lane_bytes + stats.memory.dormant);
+        }
+    }
+    lanes.into_values().sum::<u64>() + file_overhead_bytes
+}
