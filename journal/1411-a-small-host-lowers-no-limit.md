@@ -1,6 +1,6 @@
 # 1411 A small host lowers no limit
 
-Subject: map. State: open.
+Subject: map. State: current.
 
 A few very small hosts do not lower their pod's limit on writes, though such a pod then cannot repair two deaths when it is full.
 
@@ -25,3 +25,5 @@ To refuse a small host's join was not built: it would mend only the first case.
 **Left open.** The same tester found that nine hosts of five kinds hold a third less than nine of the smallest, also in 0.2.0 (mended-protection-5). There was no time to trace it. `known_bug_a_pod_of_many_sizes_holds_less_than_one_of_its_smallest_hosts` shows it.
 
 **Tests.** `small_hosts_do_not_lower_what_the_others_would_hold_alone`, `a_change_of_the_code_can_be_turned_back_in_a_full_cluster`, `known_bug_a_full_pod_whose_spare_host_is_small_cannot_repair_two_deaths`.
+
+[1722](1722-a-small-host-counts-once-the-data-fits.md) has since replaced the rule for which hosts are left out.

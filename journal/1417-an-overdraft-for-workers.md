@@ -28,3 +28,5 @@ A tester (a model) who reviewed this gave every key of a full cluster an expiry,
 **Cost.** One field in a claim, in protocol version 3, and two tests of a flag in each write.
 
 **Tests.** Those of `tools/sim/src/scripts/full_queue.rs`, `a_lane_with_no_byte_free_gives_jobs_to_workers_and_expiries_to_keys`, and `known_bug_a_full_lane_gives_no_job_once_its_overdraft_is_used_up`.
+
+[1724](1724-expiries-wait-for-compaction.md) has since mended the holes that expiries leave.

@@ -1,6 +1,6 @@
 # 1418 A drain took the room for rebuilds
 
-Subject: operating. State: open.
+Subject: operating. State: current.
 
 A drain is refused if the lanes would then take over 95% of the room of all but two of the other hosts.
 
@@ -21,3 +21,5 @@ A tester (a model) who reviewed this found two more gaps, which 0.2.0 has too. N
 **Cost.** In a nearly full cluster, add the new host before you drain the old one.
 
 **Test.** `a_drain_is_refused_if_it_would_take_the_room_for_rebuilds`.
+
+[1720](1720-drained-nodes-counted-as-room.md) and [1721](1721-a-drain-asks-the-nodes-own-rule.md) have since closed both gaps.

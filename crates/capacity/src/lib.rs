@@ -1,7 +1,7 @@
 //! How much a pod may hold, if it is to have room to rebuild any two hosts.
 //!
 //! All of it follows from the map. A node holds its writes to these limits, and a controller asks the same code
-//! before it makes a change that would lower them. So the two cannot disagree (`journal/1720`).
+//! before it makes a change that would lower them. So the two cannot disagree (`journal/1721`).
 
 mod growth;
 mod pod_hosts;
