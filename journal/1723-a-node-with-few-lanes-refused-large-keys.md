@@ -2,7 +2,7 @@
 
 Subject: memory. State: current.
 
-A node's limits on all its lanes, and on all its parities, are never below its limit on one lane.
+A node's limits on all its lanes, and on all its parities, now leave room for a large key however few lanes it has.
 
 **Found by** a tester of racks (a model), as a lead: one episode had 132 `OOM` replies, in a cluster that was all but empty.
 
@@ -11,11 +11,12 @@ The episode's log shows a node that died with one lane: it had come back during 
 
 Two replays of the episode gave no `OOM`, so that this was its cause is inferred. A direct case shows it on real processes. A host joins twelve in four racks while moves are slow, and owns 18 slots. It refused a hash at 23 MB, which every other node took.
 
-**Fix.** The limit on one lane already allows for a large key, within what an heir can take. The two sums now allow for as much.
+**Fix.** The limit on one lane already allows for a large key, within what an heir can take. The two sums now allow for as much, up to a sixteenth of the node's even share.
 To give such a node its whole even share was not taken. In a full pod its one lane would then use the room that it keeps for its rack.
 
 **Wrong guesses.** That a stand-in's cache had given the `OOM`, or that a returning node's dormant lanes had counted against its limit. Reading ruled out both.
+The first fix lacked the sixteenth. In a very unequal pod, whose limit is low, it then raised the limits of many nodes, and a random fleet was no longer repaired.
 
-**Cost.** A node with few lanes may take up to a quarter of its spare room beyond its share, for one large key.
+**Cost.** A node with few lanes may take that sixteenth, out of the twentieth that heirs keep for unevenness.
 
 **Test.** `a_node_with_one_lane_has_room_for_as_large_a_key_as_any_other_node`.

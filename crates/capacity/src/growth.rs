@@ -142,11 +142,13 @@ impl LaneRoom {
         });
         let parity_bytes = (parity_size.sum::<f64>() * bytes_per_size) as u64;
         // The sums follow the slots that the node holds. One that has only a few lanes, as after a return, would
-        // refuse a large key while it was all but empty (`journal/1723`).
+        // refuse a large key while it was all but empty (`journal/1723`). The floor is beyond what heirs are sure to
+        // have room for, so it must not reach a node that has anything like its share of lanes.
+        let least_bytes = lane_bytes.min(even_bytes / 16);
         let limits = GrowthLimits {
-            total_bytes: total_bytes.max(lane_bytes),
+            total_bytes: total_bytes.max(least_bytes),
             lane_bytes,
-            parity_bytes: parity_bytes.max(lane_bytes),
+            parity_bytes: parity_bytes.max(least_bytes),
         };
         (limits, slot_bytes)
     }

@@ -179,6 +179,12 @@ fn whole_lanes_make_way_for_lost_ones_that_have_no_room() {
     check_random_fleets([3, 24, 25, 50]);
 }
 
+/// Each of these fleets has k+m large hosts, and spares of half their size or less.
+#[test]
+fn a_full_fleet_whose_spare_hosts_are_small_repairs_any_two() {
+    check_random_fleets([17, 46, 124]);
+}
+
 #[test]
 #[ignore = "it takes a quarter of an hour"]
 fn many_full_clusters_repair_any_two_hosts() {
