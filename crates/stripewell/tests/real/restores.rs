@@ -1,6 +1,7 @@
 //! Restores into real clusters: after a mistake or a loss, through faults, and from damaged backups.
 
 mod flushes;
+mod losses;
 mod trials;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -156,7 +157,14 @@ fn a_restore_that_is_run_again_never_moves_on_past_the_mistake() {
             status.restore.as_ref().is_some_and(|job| job.closed_slots.is_empty())
         })?;
         expect_refusal(&cluster, &again, "has finished meanwhile")?;
-        ensure!(ask::<String>(&mut client, "key", cmd("GET").arg("key"))? == "right");
+        ensure!(
+            ask::<String>(&mut client, "key", cmd("GETSET").arg("key").arg("later"))? == "right"
+        );
+        let advice = expect_refusal(&cluster, &again, "has finished meanwhile")?;
+        let advised = advice.split('`').nth(1).context("no command is advised")?;
+        let advised = Vec::from_iter(advised.split(' ').skip(1));
+        ensure!(run_patiently(&cluster, &advised)?.contains("not repeated"));
+        ensure!(ask::<String>(&mut client, "key", cmd("GET").arg("key"))? == "later");
         cluster.run(&again).map(drop)
     };
     scene().unwrap();
@@ -228,7 +236,10 @@ fn expect_all<'a>(cluster: &TestCluster, expected: impl Fn(u16) -> Option<&'a st
 
 /// A cluster whose keys were good at the moment that is returned, and have been spoilt since.
 fn spoilt_cluster(url: &str) -> Result<(TestCluster, String)> {
-    let cluster = start(plan(5, (3, 1), &["--backup", url]));
+    spoil(start(plan(5, (3, 1), &["--backup", url])))
+}
+
+fn spoil(cluster: TestCluster) -> Result<(TestCluster, String)> {
     set_all(&cluster, "good")?;
     cluster.run(&["backup"])?;
     let until = unix_seconds(SystemTime::now());
