@@ -10,6 +10,7 @@ A node's limits on all its lanes, and on all its parities, now leave room for a 
 The episode's log shows a node that died with one lane: it had come back during a reshape, which suspends rebalancing. By arithmetic that lane could take 3 MB of the node's 1 GiB, and the load copied sorted sets of about a megabyte.
 
 Two replays of the episode gave no `OOM`, so that this was its cause is inferred. A direct case shows it on real processes. A host joins twelve in four racks while moves are slow, and owns 18 slots. It refused a hash at 23 MB, which every other node took.
+A tester of queues (a model) saw four more, in pods of ten hosts with restarts and reshapes. There a node with one parity could let it take 3 MB, and a lane had 5 MB. That fits this cause, but two loads of ours did not repeat it.
 
 **Fix.** The limit on one lane already allows for a large key, within what an heir can take. The two sums now allow for as much, up to a sixteenth of the node's even share.
 To give such a node its whole even share was not taken. In a full pod its one lane would then use the room that it keeps for its rack.

@@ -4,6 +4,7 @@
 use anyhow::{Result, ensure};
 use procfs::process::{MMPermissions, MMapPath};
 use redis::{Cmd, cmd};
+use testkit::known_bug::{Outcome, expect_failure};
 use testkit::{ClusterClient, ClusterPlan, ProcessId, Slot, TEST_TIMEOUT, TestCluster, wait_for};
 
 use crate::fixture::{await_status, noise};
@@ -139,6 +140,21 @@ fn keys_that_are_deleted_in_a_slow_rebuild_leave_real_memory() -> Result<()> {
 fn keys_that_expire_in_a_slow_rebuild_leave_real_memory() -> Result<()> {
     const EXPIRE: &str = "for _, key in ipairs(KEYS) do redis.call('PEXPIRE', key, 1000) end";
     shrink_in_a_rebuild(|keys| cmd("EVAL").arg(EXPIRE).arg(keys.len()).arg(keys).clone())
+}
+
+#[test]
+fn known_bug_nodes_with_little_data_pass_the_promise() -> Result<()> {
+    const VALUE_BYTES: usize = 4000;
+    expect_failure(|| {
+        let measured = Measured::start()?;
+        let written_bytes = measured.for_each_batch(|slot| {
+            let value = noise(slot.0.into(), VALUE_BYTES);
+            (cmd("SET").arg(slot.key("session")).arg(value).clone(), VALUE_BYTES)
+        })?;
+        let sizes = measured.cluster.nodes().map(|node| measured.cluster.resident_bytes(node));
+        let ratio = sizes.sum::<Result<u64>>()? as f64 / written_bytes as f64;
+        Ok(if ratio < 1.7 { Outcome::Held } else { Outcome::Shown(format!("it is {ratio:.1}x")) })
+    })
 }
 
 /// The values are a twentieth of the size that would give each node 180 MB. Lanes are as uneven at any size.
