@@ -224,6 +224,7 @@ impl ClusterSettings {
             idle_retentions_s: None,
             shelved_restore: None,
             least_counted_bytes: Default::default(),
+            voters_given_up_at: None,
             reshape: None,
             cluster_version: CONVERTED.newest,
             compression: self.compression,

@@ -111,9 +111,9 @@ fn a_lane_with_an_overdraft_grows_again_once_other_lanes_have_shrunk() {
 
 #[test]
 fn every_key_of_a_full_cluster_can_be_given_an_expiry() {
-    const KEYS: usize = 50;
+    const KEYS: usize = 34;
     let mut world = small_cluster();
-    DirectClient::fill_every_lane(&mut world, KEYS, &"v".repeat(1000));
+    DirectClient::fill_every_lane(&mut world, KEYS, &"v".repeat(1500));
     world.fill_with_ballast().unwrap();
     let clients = Vec::from_iter(DirectClient::tag_of_every_lane(&world).iter().map(|tag| {
         let client = DirectClient::connect(&mut world, tag);
