@@ -16,9 +16,9 @@ struct FullQueue {
     client: DirectClient,
 }
 
-fn small_cluster() -> World {
+fn small_cluster(memory_bytes: u64) -> World {
     let mut world = cluster("3+2", 7, |it| {
-        it.memory_bytes = Some(1 << 20);
+        it.memory_bytes = Some(memory_bytes);
         it.layout.stripes = 14;
         it.keys = 1;
         it.network.latency = millis(1);
@@ -31,7 +31,7 @@ fn small_cluster() -> World {
 
 impl FullQueue {
     fn new() -> Self {
-        let mut world = small_cluster();
+        let mut world = small_cluster(1 << 20);
         let client = DirectClient::connect(&mut world, "jobs");
         let mut queue = Self { world, client };
         queue.ask("XGROUP CREATE jobs workers 0 MKSTREAM");
@@ -111,22 +111,22 @@ fn a_lane_with_an_overdraft_grows_again_once_other_lanes_have_shrunk() {
 
 #[test]
 fn every_key_of_a_full_cluster_can_be_given_an_expiry() {
-    const KEYS: usize = 34;
-    let mut world = small_cluster();
+    const KEYS: usize = 136;
+    // A lane may always keep 1 KiB of holes, so its part of the allowance must be more than that.
+    let mut world = small_cluster(4 << 20);
     DirectClient::fill_every_lane(&mut world, KEYS, &"v".repeat(1500));
     world.fill_with_ballast().unwrap();
-    let clients = Vec::from_iter(DirectClient::tag_of_every_lane(&world).iter().map(|tag| {
+    let mut replies = String::new();
+    for (done, tag) in DirectClient::tag_of_every_lane(&world).iter().enumerate() {
         let client = DirectClient::connect(&mut world, tag);
         client.send_pipeline(
             &mut world,
             (0..KEYS).map(|it| words(&format!("EXPIRE {tag}{it} 9999"))),
         );
-        client
-    }));
-    let mut replies = String::new();
-    while replies.lines().count() < clients.len() * KEYS {
-        world.wait(50);
-        replies.extend(clients.iter().map(|client| client.take_replies(&mut world)));
+        while replies.lines().count() < (done + 1) * KEYS {
+            world.wait(50);
+            replies += &client.take_replies(&mut world);
+        }
     }
     let refused = Vec::from_iter(replies.lines().filter(|&line| line != ":1"));
     assert!(refused.is_empty(), "{} keys got {}", refused.len(), refused[0]);
