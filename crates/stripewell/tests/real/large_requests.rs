@@ -5,6 +5,7 @@ use std::net::Shutdown;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
+use testkit::known_bug::{Outcome, expect_failure};
 use testkit::raw_client::RawClient;
 use testkit::{ClusterPlan, ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
 
@@ -118,5 +119,93 @@ fn a_small_node_restores_a_set_that_fits_and_names_the_limit_for_one_that_does_n
     let refusal = restore(300_000)?;
     ensure!(refusal.starts_with("-ERR") && refusal.contains("memory"), "RESTORE gave {refusal}");
     assert_eq!(ask(&mut client, &["SCARD", &key])?, "80000");
+    Ok(())
+}
+
+#[test]
+fn long_requests_that_do_not_fit_together_are_answered_and_keep_their_connections() -> Result<()> {
+    let (cluster, _, key) = start(&["--memory", "160MiB"])?;
+    // No part of a refused value may be taken for a request.
+    let value = "PING\r\n".repeat((8 << 20) / 6);
+    let request = redis::cmd("SET").arg(&key).arg(value).arg("EX").arg(999).get_packed_command();
+    let (most, rest) = request.split_at(request.len() - 1000);
+    let mut clients = Vec::new();
+    for _ in 0..4 {
+        clients.push_mut(RawClient::connect(cluster.address(0))?).stream.write_all(most)?;
+    }
+    let mut refusals = 0;
+    for client in &mut clients {
+        client.stream.write_all(&[rest, b"ECHO next\r\n"].concat())?;
+        let reply = client.reply()?;
+        ensure!(reply == "OK" || reply.starts_with("-OOM") || is_due_to_stall(&reply), "{reply}");
+        refusals += usize::from(reply.contains("buffers"));
+        assert_eq!(client.reply()?, "next");
+    }
+    ensure!((1..4).contains(&refusals), "{refusals} of four were refused");
+    Ok(())
+}
+
+#[test]
+fn a_request_that_outgrows_the_buffers_aborts_its_transaction() -> Result<()> {
+    let (_cluster, mut client, key) = start(&["--memory", "96MiB"])?;
+    assert_eq!(ask(&mut client, &["MULTI"])?, "OK");
+    assert_eq!(ask(&mut client, &["INCR", &key])?, "QUEUED");
+    let refusal = ask(&mut client, &[b"SET", key.as_bytes(), &noise(1, 8 << 20)])?;
+    ensure!(refusal.starts_with("-OOM"), "SET gave {refusal}");
+    ensure!(ask(&mut client, &["EXEC"])?.starts_with("-EXECABORT"));
+    assert_eq!(ask(&mut client, &["EXISTS", &key])?, "0");
+    Ok(())
+}
+
+#[test]
+fn known_bug_a_long_string_cannot_be_overwritten_without_room_for_both() -> Result<()> {
+    expect_failure(|| {
+        let (_cluster, mut client, tag) = start(&["--memory", "160MiB"])?;
+        let mut set = |number: u64, seed| {
+            let key = format!("{tag}{number}");
+            ask(&mut client, &[b"SET", key.as_bytes(), &noise(seed, 8 << 20)])
+        };
+        for number in 0..20 {
+            if set(number, 1)? != "OK" {
+                break;
+            }
+            let reply = set(number, 2)?;
+            if reply.starts_with("-OOM") {
+                return Ok(Outcome::Shown(format!("overwriting string {number} gave {reply}")));
+            }
+        }
+        Ok(Outcome::Held)
+    })
+}
+
+#[test]
+fn known_bug_a_small_node_does_not_restore_all_that_it_dumps() -> Result<()> {
+    expect_failure(|| {
+        let (cluster, mut client, key) = start(&["--memory", "128MiB"])?;
+        for batch in 0..250 {
+            let members = (0..1000).map(|it| format!("m{batch:03}{it:03}"));
+            let words = Vec::from_iter(["SADD".into(), key.clone()].into_iter().chain(members));
+            wait_for(
+                "an addition",
+                TEST_TIMEOUT,
+                || Ok(ask(&mut client, &words)?.parse::<u64>()?),
+            )?;
+        }
+        let mut reader = redis::Client::open(format!("redis://{}", cluster.address(0)))?;
+        let payload: Vec<u8> = wait_for("the payload", TEST_TIMEOUT, || {
+            Ok(redis::cmd("DUMP").arg(&key).query(&mut reader)?)
+        })?;
+        let reply = ask(&mut client, &[b"RESTORE", key.as_bytes(), b"0", &payload, b"REPLACE"])?;
+        Ok(if reply == "OK" { Outcome::Held } else { Outcome::Shown(reply) })
+    })
+}
+
+#[test]
+fn a_small_node_refuses_a_request_that_is_longer_than_its_buffers() -> Result<()> {
+    let (_cluster, mut client, key) = start(&["--memory", "128MiB"])?;
+    let list = rdb::Value::List((0..15_000).map(|it| noise(it, 1000)).collect());
+    let refusal = ask(&mut client, &[b"RESTORE", key.as_bytes(), b"0", &rdb::dump(&list)])?;
+    ensure!(refusal.starts_with("-OOM"), "RESTORE gave {refusal}");
+    assert_eq!(ask(&mut client, &["EXISTS", &key])?, "0");
     Ok(())
 }
