@@ -21,7 +21,7 @@ const BYTES_PER_US: usize = 512;
 pub const MAX_QUICK_REQUEST_BYTES: usize = 64 << 10;
 
 /// A connection's latest runs of one command that is not `Fast`. The shorter of two makes the
-/// prediction, since a run during which the process was preempted looks long.
+/// prediction, since one run may be unlike the others.
 #[derive(Clone, Copy, Default)]
 pub struct RecentRuns {
     command: &'static str,
@@ -56,10 +56,14 @@ impl CommandCosts {
         self.peak_us.get(command).copied().unwrap_or(UNKNOWN_COST_US)
     }
 
-    /// The prediction for a request that has failed its trial, and so is unlike its connection's others.
-    pub fn predict_costly_us(&self, command: &str) -> u64 {
-        let peak_us = self.peak_us.get(command).copied().unwrap_or(u64::MAX);
-        peak_us.clamp(2 * TRIAL_US, MAX_REQUEST_CPU_TIME.as_micros() as u64)
+    /// Returns the prediction for a request that has failed its trial, and so is unlike its connection's others.
+    pub fn handle_failed_trial(&mut self, command: &'static str) -> u64 {
+        let most_us = MAX_REQUEST_CPU_TIME.as_micros() as u64;
+        let Some(peak_us) = self.peak_us.get_mut(command) else { return most_us };
+        let expected_us = (*peak_us).clamp(2 * TRIAL_US, most_us);
+        // The rest of its crowd queues behind it. Otherwise each would get a trial ahead of the cheap requests.
+        *peak_us = (*peak_us).max(4 * TRIAL_US);
+        expected_us
     }
 }
 
