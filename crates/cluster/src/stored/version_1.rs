@@ -223,6 +223,7 @@ impl ClusterSettings {
             rebuilds_lost_racks: false,
             idle_retentions_s: None,
             shelved_restore: None,
+            least_counted_bytes: Default::default(),
             voters_given_up_at: None,
             reshape: None,
             cluster_version: CONVERTED.newest,
