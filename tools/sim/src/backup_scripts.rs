@@ -406,8 +406,8 @@ fn no_owner_is_called_backed_up_in_a_copy_of_the_bucket_that_it_has_filled() {
         let mut world = cluster_with_a_bucket();
         let ActorId::Node(owner) = world.holder(place) else { unreachable!() };
         let copy = world.backup_store.objects.clone();
-        let (name, taken_at_us) =
-            world.catalog().choose(None)[usize::from(place)].checkpoint.unwrap();
+        let index = world.map().slots.iter().position(|it| it.lane.place == place).unwrap();
+        let (name, taken_at_us) = world.catalog().choose(None)[index].checkpoint.unwrap();
         copy.objects.borrow_mut().remove(&name.manifest(world.map().cluster, taken_at_us)).unwrap();
         world.backup_store.unmounted = Some((owner, copy));
         world.wait(1500);
