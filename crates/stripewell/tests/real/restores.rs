@@ -195,15 +195,21 @@ fn interrupt(cluster: &TestCluster, url: &str, words: &[&str]) -> Result<String>
     await_status(cluster, "protection", |it| it.health == Health::Protected).map(|_| printed)
 }
 
-/// Kills and restarts the owner of slot 0 and another holder of its stripe, and returns the lost slots.
-fn lose_first_lane(cluster: &mut TestCluster) -> Result<Vec<SlotRange>> {
-    let status = await_status(cluster, "protection", |it| it.health == Health::Protected)?;
+/// The addresses of the owner of slot 0, and of another holder of its stripe.
+fn holders_of_first_lane(status: &status::ClusterStatus) -> Result<[String; 2]> {
     let has_slot_0 = |lane: &status::LaneStatus| lane.slots.iter().any(|it| it.0.0 == 0);
     let stripe = status.stripes.iter().find(|it| it.places.iter().flatten().any(has_slot_0));
     let mut lanes = Vec::from_iter(stripe.context("no stripe has slot 0")?.places.iter().flatten());
     lanes.sort_by_key(|lane| !has_slot_0(lane));
+    Ok([0, 1].map(|it| lanes[it].address.clone()))
+}
+
+/// Kills and restarts the owner of slot 0 and another holder of its stripe, and returns the lost slots.
+fn lose_first_lane(cluster: &mut TestCluster) -> Result<Vec<SlotRange>> {
+    let status = await_status(cluster, "protection", |it| it.health == Health::Protected)?;
     let node_at = |address| cluster.nodes().find(|&node| cluster.address(node) == address);
-    let victims = lanes[..2].iter().map(|it| node_at(it.address.clone()).map(ProcessId::Node));
+    let victims =
+        holders_of_first_lane(&status)?.into_iter().map(|it| node_at(it).map(ProcessId::Node));
     let victims = victims.collect::<Option<Vec<_>>>().context("a holder is no node")?;
     cluster.kill_at_once(&victims);
     victims.iter().try_for_each(|&node| cluster.restart(node))?;

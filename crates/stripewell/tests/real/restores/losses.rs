@@ -13,8 +13,8 @@ use testkit::{ClusterPlan, ProcessId, Slot, TEST_TIMEOUT, TestCluster, wait_for}
 
 use super::trials::refuse_unseen;
 use super::{
-    expect_all, interrupt, list_loss, lose_first_lane, run_patiently, spoil, spoilt_cluster,
-    while_truncated,
+    expect_all, holders_of_first_lane, interrupt, list_loss, lose_first_lane, run_patiently, spoil,
+    spoilt_cluster, while_truncated,
 };
 use crate::backup_load::{ask, client_of};
 use crate::backups::{
@@ -28,24 +28,27 @@ use crate::program::stripewell;
 fn lost_slots_keep_their_later_writes_beside_an_unfinished_restore_to_a_moment() -> Result<()> {
     let (_dir, url) = backup_dir();
     let (mut cluster, until) = spoilt_cluster(&url)?;
-    while_truncated(&url, &pages_of_last_lane(&cluster)?, || {
+    let (slot, pages) = surviving_lane(&cluster)?;
+    while_truncated(&url, &pages, || {
         let undo = ["restore", "--until", &until, "--replace", "--skip-trial"];
         expect_refusal(&cluster, &undo, "is truncated")?;
         write_and_lose_slot_0(&mut cluster, &url)?;
-        // The last lane has survived, so it is not read from the backup, which may be behind it.
+        // That lane has survived, so it is not read from the backup, which may be behind it.
         run_patiently(&cluster, &["restore", "--lost"])
     })?;
-    let key = Slot(16_320).key("spread");
+    let key = Slot(slot.next_multiple_of(64)).key("spread");
     ensure!(ask::<String>(&mut client_of(&cluster), &key, cmd("GET").arg(&key))? == "mistake");
     expect_later_write(&cluster)
 }
 
-/// A part of the paths of those objects.
-fn pages_of_last_lane(cluster: &TestCluster) -> Result<String> {
+/// The first slot of a lane whose owner outlives the loss of slot 0, and a part of the paths of that lane's pages.
+fn surviving_lane(cluster: &TestCluster) -> Result<(u16, String)> {
     let status = await_status(cluster, "the lanes", |_| true)?;
+    let victims = holders_of_first_lane(&status)?;
     let lanes = status.stripes.iter().flat_map(|it| it.places.iter().flatten());
-    let first_slot = lanes.flat_map(|it| &it.slots).map(|it| it.0.0).max();
-    Ok(format!("/pages/{}-", first_slot.context("there is no lane")?))
+    let slots = lanes.filter(|it| !victims.contains(&it.address)).flat_map(|it| &it.slots);
+    let first_slot = slots.map(|it| it.0.0).max().context("there is no such lane")?;
+    Ok((first_slot, format!("/pages/{first_slot:05}-")))
 }
 
 /// Writes a key, and once the backup has that, loses its lane and lists the loss.
@@ -163,10 +166,10 @@ fn with_loss_beside_foreign_restore<T>(
     work: impl FnOnce(&TestCluster, &str) -> Result<T>,
 ) -> Result<T> {
     let ((_old_dir, old_url), (_dir, url)) = (backup_dir(), backup_dir());
-    let last_lane = pages_of_last_lane(&spoilt_cluster(&old_url)?.0)?;
+    let (_, pages) = surviving_lane(&spoilt_cluster(&old_url)?.0)?;
     let mut cluster = start(plan(5, (3, 1), &["--backup", &url]));
     cluster.run(&["backup"])?;
-    while_truncated(&old_url, &last_lane, || {
+    while_truncated(&old_url, &pages, || {
         expect_refusal(&cluster, &["restore", "--from", &old_url], "is truncated")?;
         write_and_lose_slot_0(&mut cluster, &url)?;
         let id = cluster.status()?["cluster"].as_str().context("it has no id")?.to_owned();
