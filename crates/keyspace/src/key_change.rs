@@ -1,7 +1,6 @@
 //! The log of which keys have changed, in a lane that is being copied.
 
-use crate::memory::{KeyChange, TxnMemory};
-use crate::trim_copy::TrimmedRange;
+use crate::memory::{KeyChange, TrimmedRange, TxnMemory};
 
 /// The changes of a lane's transactions, in order.
 #[derive(Clone, Debug, Default)]

@@ -6,11 +6,10 @@
 use serde::{Deserialize, Serialize};
 
 use crate::collection::MemberUpdate;
-use crate::memory::TxnAbort;
+use crate::memory::{TrimmedRange, TxnAbort};
 use crate::meter::{Unmetered, ValueError};
 use crate::operations::Keyspace;
 use crate::sequence_copy::{SequenceLag, SequencePatch, SequenceProgress};
-use crate::trim_copy::TrimmedRange;
 use crate::value::{Value, ValuePiece};
 use crate::watch_marks::{MarkSet, WatchMarks};
 

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+
 use crate::free_map::FreeMap;
 
 /// Why a transaction cannot go on. Pass it up with `?`, and the memory's owner will roll back.
@@ -102,10 +104,24 @@ pub enum KeyChange {
     Sequence(Vec<u8>, SequenceChange),
     /// This key held a large sorted set, which has lost every member of this range. The entry is right only if its
     /// transaction commits, and a copy must follow it before it takes anything later.
-    Trimmed(Vec<u8>, crate::TrimmedRange),
+    Trimmed(Vec<u8>, TrimmedRange),
     /// Every key may have been removed.
     All,
 }
+
+/// A stretch of a sorted set's order in which a trim has left no member.
+///
+/// A copy that lags may have other members there than the original had. Each of those has changed, and so is sent
+/// again in any case.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrimmedRange {
+    pub(crate) start: TrimBound,
+    /// It is not part of the range.
+    pub(crate) end: TrimBound,
+}
+
+/// The bits of a score, and a name. `None` is beyond every member.
+pub(crate) type TrimBound = Option<(u64, Vec<u8>)>;
 
 /// What an edit has done to a list or a stream. Any edit may also have changed its state and its expiry.
 #[derive(Clone, Debug, PartialEq, Eq)]

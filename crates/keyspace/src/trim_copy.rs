@@ -2,27 +2,12 @@
 
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
-
 use crate::collection::{CollectionView, MemberUpdate};
 use crate::entry::ValueKind::SortedSet;
 use crate::member::Direction;
+use crate::memory::{TrimBound, TrimmedRange};
 use crate::meter::{Unmetered, ValueError, WorkMeter};
 use crate::operations::Keyspace;
-
-/// A stretch of a sorted set's order in which a trim has left no member.
-///
-/// A copy that lags may have other members there than the original had. Each of those has changed, and so is sent
-/// again in any case.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TrimmedRange {
-    start: Bound,
-    /// It is not part of the range.
-    end: Bound,
-}
-
-/// The bits of a score, and a name. `None` is beyond every member.
-type Bound = Option<(u64, Vec<u8>)>;
 
 impl TrimmedRange {
     /// The range that the members with these `ranks` have before they are trimmed.
@@ -55,11 +40,15 @@ impl TrimmedRange {
             Err(ValueError::WrongKind) => return Ok(()),
             set => set?,
         };
-        let rank_of = |bound: &Bound| match bound {
+        let rank_of = |bound: &TrimBound| match bound {
             Some((score, name)) => set.rank_of(f64::from_bits(*score), name),
             None => Ok(set.len()),
         };
         let ranks = rank_of(&self.start)?..rank_of(&self.end)?;
+        // The members that the original has kept may all be yet to come.
+        if ranks.len() == set.len() {
+            return Ok(keys.remove(key).map(drop)?);
+        }
         if !set.is_packed() && !ranks.is_empty() {
             return keys.trim(key, ranks, &Unmetered);
         }

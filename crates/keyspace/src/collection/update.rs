@@ -16,12 +16,11 @@ use crate::key::LookupKey;
 use crate::key_change::MemberChange;
 use crate::large::{Anchor, CollectionEdits, FoundMember, LargeCollection, NameKeys};
 use crate::member::{MAX_PACKED_BYTES, Member, max_packed_members, pack, packed_members};
-use crate::memory::{TransactionSize, TxnAbort};
+use crate::memory::{TransactionSize, TrimmedRange, TxnAbort};
 use crate::meter::{ValueError, WorkMeter};
 use crate::operations::Keyspace;
 use crate::packed::pairs;
 use crate::pairs::Pair;
-use crate::trim_copy::TrimmedRange;
 
 /// About what it takes to reclaim a few fields, or to free a branch with its leaves.
 const GARBAGE_STEP_NS: usize = 32 * SEARCH_NS;

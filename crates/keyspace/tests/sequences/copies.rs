@@ -243,3 +243,31 @@ fn a_copy_follows_the_trims_of_a_sorted_set_and_their_sweeps() {
         assert!(target.value(KEY) == source.value(KEY), "{seed}");
     }
 }
+
+#[test]
+fn a_trim_can_take_all_that_a_copy_has_so_far() {
+    let members = |numbers: std::ops::Range<u32>| {
+        Value::SortedSet(numbers.map(|it| (it.to_string().into(), it.into())).collect())
+    };
+    let mut source = Lane::default();
+    source.run(|keys| keys.write_piece(KEY, &members(0..2000), None, &Unmetered));
+    source.memory.changes = Some(ChangeLog::default());
+    source.run(|keys| keys.trim(KEY, 0..1000, &Unmetered));
+    let KeyChange::Trimmed(key, range) = source.memory.changes.unwrap().take().remove(0) else {
+        panic!("the trim was not logged")
+    };
+    let trim = KeyCopy::of_trim(key, range);
+    let former_value = Value::String(b"a former value".to_vec());
+    for (copied, left) in [
+        (members(0..0), None),
+        (members(0..10), None),
+        (members(0..1000), None),
+        (members(990..1010), Some(members(1000..1010))),
+        (former_value.clone(), Some(former_value)),
+    ] {
+        let mut target = Lane::default();
+        target.run(|keys| keys.write_piece(KEY, &copied, None, &Unmetered));
+        target.run(|keys| keys.apply_copy(&trim));
+        assert_eq!(target.value(KEY), left);
+    }
+}

@@ -77,6 +77,11 @@ impl Inflow {
                     }
                     return false;
                 }
+                // Another try would end in the same way, while the source may be closed.
+                Err(TxnDenial::Aborted(TxnAbort::Panicked | TxnAbort::DamagedValue)) => {
+                    self.fail(CopyState::Failed, table);
+                    return false;
+                }
                 // An event of the lane or a tick brings the next try.
                 Err(_) => return false,
             }
