@@ -133,6 +133,7 @@ What was decided.
 - [1456 A zone with one host stopped repairs](1456-a-zone-with-one-host-stopped-repairs.md). With `lost-rack rebuild`, a zone now counts for as many lanes as it has living hosts, up to m, where one host used to count for m.
 - [1458 Writes in two zones cannot outlast one of them](1458-no-memory-can-outlast-two-zones.md). No design keeps every key through a second zone's loss under `lost-rack rebuild` within the promised memory, and the partial ones save too little. *Open.*
 - [1605 Why a zone that was away cannot help](1605-two-zones-that-write-cannot-outlast-one.md). Under `lost-rack rebuild`, no design within the promised memory keeps every key through a second zone's loss, and the best partial one would save almost nothing. *Open.*
+- [1760 A burst ended a slow node's time as a suspect](1760-a-burst-ended-a-slow-nodes-time-as-a-suspect.md). A slow node in a noisy pod is now named even if bursts of traffic keep making it busy for a moment.
 
 ## State directories
 
@@ -259,7 +260,7 @@ What was decided.
 - [1400 Votes outrank the count of nodes](1400-votes-outrank-the-count-of-nodes.md). A controller that hears most votes replaces silent nodes, however few of the nodes it hears.
 - [1401 Unequal hosts limit the whole pod](1401-unequal-hosts-limit-the-whole-pod.md). Every node limits its writes to what its pod's survivors could hold, and whole lanes move out of the way of lost ones.
 - [1402 Limits on memory follow the stripes' own codes](1402-limits-follow-the-stripes-codes.md). A request for another code no longer changes what a node lets its lanes take.
-- [1411 A small host lowers no limit](1411-a-small-host-lowers-no-limit.md). A few very small hosts do not lower their pod's limit on writes, though such a pod then cannot repair two deaths when it is full. *Open.*
+- [1411 A small host lowers no limit](1411-a-small-host-lowers-no-limit.md). A few very small hosts do not lower their pod's limit on writes, though such a pod then cannot repair two deaths when it is full.
 - [1452 A death beside a stopping node crashed the controller](1452-a-death-beside-a-stopping-node-crashed-the-controller.md). A plan that replaced the heir which it had just chosen made a malformed map, and the controller ended on its own assertion.
 - [1453 A host remembers an accepted loss](1453-a-host-remembers-an-accepted-loss.md). The empty nodes that run when a loss is accepted now record that on their hosts, so the lost directories cannot undo the loss when they come back there. *Open.*
 - [1454 Protected once the nodes know it](1454-protected-once-the-nodes-know-it.md). `status` calls a rebuild or a drain finished only once most voters have the version that ends it, so m further failures then always leave a quorum.
@@ -318,6 +319,16 @@ What was decided.
 - [1417 An overdraft for workers](1417-an-overdraft-for-workers.md). `XREADGROUP`, the claims and the commands that set an expiry may pass a node's limits by a 64th, which no other write can take. *Open.*
 - [1419 What is left of room and overload](1419-what-is-left-of-room-and-overload.md). A shaped link did not show the overload in which requests wait for tens of seconds, and three kinds of full pod can still lack room for a repair. *Open.*
 - [1551 A large value counted twice](1551-a-large-value-counted-twice.md). A value that is being stored counts once among the clients' buffers, so a small node takes the strings that its limits state.
+- [1720 Drained nodes counted as room](1720-drained-nodes-counted-as-room.md). A node stops counting towards its pod's limit on writes as soon as it is drained.
+- [1722 A small host counts once the data fits](1722-a-small-host-counts-once-the-data-fits.md). The map records the smallest host that each pod's limit allows for, so a pod with small spare hosts repairs two deaths, and yet no join makes it full.
+- [1723 A node with few lanes refused large keys](1723-a-node-with-few-lanes-refused-large-keys.md). A node's limits on all its lanes, and on all its parities, now leave room for a large key however few lanes it has.
+- [1724 Expiries wait for compaction](1724-expiries-wait-for-compaction.md). An overdrawn lane is compacted at once, and a new expiry waits up to a second for the room that this gives back.
+- [1725 Sets of tiny names](1725-sets-of-tiny-names.md). A set of over 128 names that average under 4.5 B is kept as a tree, which takes less than packing it does. *Open.*
+- [1726 A few large keys in each lane](1726-a-few-large-keys-in-each-lane.md). Hashes of a megabyte keep the promise on memory only with fewer stripes, and no default gives both that and eightfold growth. *Open.*
+- [1727 Memory after growth and a reshape](1727-memory-after-growth-and-a-reshape.md). A reshape leaves each node about 3 MiB of heap and code, so a cluster of the assured size takes 1.50x afterwards, and only very small nodes pass 1.7x. *Open.*
+- [1764 A small node cannot restore 16 MiB](1764-a-small-node-cannot-restore-16-mib.md). To keep 0.2.0's word that every node restores 16 MiB would break the bound on memory, so the narrower limit is a known issue. *Open.*
+- [1852 A request with no buffer is refused](1852-a-request-with-no-buffer-is-refused.md). A long request that does not fit among the clients' buffers gets `OOM`, and its connection stays open.
+- [1853 A long string needs room beside the old](1853-a-long-string-needs-room-beside-the-old.md). Overwriting a string of over 1 MiB takes room for both strings, and that stays a known issue.
 
 ## Speed
 
@@ -383,6 +394,9 @@ What was decided.
 - [1406 A starved crowd is an overload](1406-a-starved-crowd-is-an-overload.md). A node is also overloaded once sixteen connections have had no request run for 1.5 s.
 - [1501 A waiting worker was refused in an overload](1501-a-waiting-worker-was-refused-in-an-overload.md). After its first round, a gateway takes `OVERLOADED` for an empty poll.
 - [1508 Each shared link had credit for one more script](1508-each-shared-link-had-credit-for-one-more-script.md). The share of time for costly requests is now kept for each command of a node, and not for each link.
+- [1680 Two flaky tests of the fair queue](1680-two-flaky-tests-of-the-fair-queue.md). Costs are now predicted from CPU time, and one failed trial sends the rest of its crowd to the queue.
+- [1686 A cheap script was taken for one of a crowd](1686-a-cheap-script-was-taken-for-one-of-a-crowd.md). A gateway's client keeps the link that it is sent off to, so that the node learns what its requests cost.
+- [1728 A writer in batches is a bulk load](1728-a-writer-in-batches-is-a-bulk-load.md). Connections that only write, in batches, show on one machine the requests that queue in an overload, and no rule can refuse them without refusing loaders. *Open.*
 - [1813 A crowd at a lock was taken for an overload](1813-a-crowd-at-a-lock-was-taken-for-an-overload.md). Sixteen or more writes that waited for a long command got `OVERLOADED` after 1.5 s, with no fault.
 
 ## Commands and clients
@@ -520,7 +534,7 @@ What was decided.
 - [1457 A reply waited for TCP after an outage](1457-a-reply-waited-for-tcp-after-an-outage.md). The blocked clients that heard nothing after a cut were waiting for TCP's next resend, and a bound on that wait had to be undone, since it lost replies. *Open.*
 - [1500 Logins took turns at a busy gateway](1500-logins-took-turns-at-a-busy-gateway.md). All clients that wait for a login or for the map are now woken together, and share the outcome.
 - [1502 A message to all members left a newcomer out](1502-a-message-to-all-members-left-a-newcomer-out.md). A node that has lately sent a message to every member tells each new member of a gap.
-- [1503 A dead client's watch refused transactions for an hour](1503-a-dead-clients-watch-refused-transactions-for-an-hour.md). A watch whose client is not heard of counts for two minutes, or for 10 s against a transaction with its own watch.
+- [1503 A dead client's watch refused transactions for an hour](1503-a-dead-clients-watch-refused-transactions-for-an-hour.md). A watch whose client is not heard of counts for two minutes, or for 10 s against a transaction with its own watch. *Replaced by [1681](1681-what-clears-a-transaction-of-a-left-watch.md).*
 - [1504 A flush did not break a watch that was left behind](1504-a-flush-did-not-break-a-watch-that-was-left-behind.md). A transaction now compares the keys of the watches that it may have left, just as it does its own.
 - [1505 Clients that waited for the cluster were displaced](1505-clients-that-waited-for-the-cluster-were-displaced.md). A gateway displaces no client while it is finding out whether that needs a password.
 - [1506 A divided transaction sorted its messages by slot](1506-a-divided-transaction-sorted-its-messages-by-slot.md). If dividing a transaction would reorder its messages, they follow all its writes.
@@ -535,7 +549,16 @@ What was decided.
 - [1646 Two needless errors of redis-py](1646-two-needless-errors-of-redis-py.md). With the guide's settings, a subscriber listens on after its gateway restarts, and a lost watch does not outlive its transaction.
 - [1647 Rounds and dedicated connections, again](1647-rounds-and-dedicated-connections-again.md). Two known issues were looked at afresh, and each new remedy would cost more than its bug. *Open.*
 - [1648 A close hid behind a waiting pipeline](1648-a-close-hid-behind-a-waiting-pipeline.md). A node reads on behind any request that is stuck, so that it sees its client time out and close.
+- [1649 Nagle keeps input back too](1649-nagle-keeps-input-back-too.md). Input that has waited for an acknowledgement is suspect only until it has run, and a slow reply no longer switches the test off.
+- [1650 A reader took its twin's place](1650-a-reader-took-its-twins-place.md). A reader that has taken its place from a stopping node is answered only once the readers that look the same have come too.
+- [1681 What clears a transaction of a left watch](1681-what-clears-a-transaction-of-a-left-watch.md). A watch that a gateway's client has left stops a newer connection's first transaction, unless something proves that the transaction does not need it.
+- [1682 A message came before its write](1682-a-message-came-before-its-write.md). Through a gateway, a message now waits for the earlier writes of its pipeline or transaction in every slot.
+- [1683 A plus skipped entries at a gateway](1683-a-plus-skipped-entries-at-a-gateway.md). A gateway replaces the `+` of a blocking `XREAD` by 0 if its stream is empty.
+- [1685 Clients were displaced while their passwords were checked](1685-clients-were-displaced-while-their-passwords-were-checked.md). A gateway never closes a client for a wait that is its own.
+- [1687 A queued UNWATCH discarded its transaction](1687-a-queued-unwatch-discarded-its-transaction.md). A gateway now queues `UNWATCH` after `MULTI`, as Redis does.
 - [1814 Waiters starved the holder of their lock](1814-waiters-starved-the-holder-of-their-lock.md). Fourteen scripts that waited for a `COPY` of 0.5 s stretched it to 5.8 s, since each ran again every 4 ms.
+- [1850 Small nodes refused reads within their limits](1850-small-nodes-refused-reads-within-their-limits.md). A read of a stream goes on in slices when it proves long, whatever was estimated, and `DUMP` of a string has the limit of `GET`.
+- [1851 A staged string is patched](1851-a-staged-string-is-patched.md). A script's long string may differ from the one that its earlier run had staged.
 
 ## Credentials and hostile input
 
@@ -568,6 +591,7 @@ What was decided.
 - [1325 Names of keys leaked to users who may not list them](1325-names-of-keys-leaked-to-users-who-may-not-list-them.md). Events follow the rules on keys, and a forbidden scan cannot be got round.
 - [1345 A client could send the gateway's own ping](1345-a-client-could-send-the-gateways-own-ping.md). The ping that needs no right now names its link's random number.
 - [1346 Beside old nodes, a gateway took no answer for yes](1346-beside-old-nodes-a-gateway-took-no-answer-for-yes.md). If a node of 0.2.0 does not know a question about rights, the gateway tries the thing itself.
+- [1684 A transaction needed the right to EVAL](1684-a-transaction-needed-the-right-to-eval.md). A gateway turns a queued `EVALSHA` into `EVAL` only for a user who may send that.
 - [1811 Two more bad certificates were taken up](1811-two-more-bad-certificates-were-taken-up.md). A reload accepted a chain that repeats its bundle, and at a controller, a certificate without the controller's name.
 
 ## Backups, and moving in
@@ -754,9 +778,10 @@ What was decided.
 - [1284 A stamp that expiry does not change](1284-a-stamp-that-expiry-does-not-change.md). A key whose value has changed under its stamp is tried again by the master's count of writes.
 - [1285 The dry run missed a source with no EVAL](1285-the-dry-run-missed-a-source-with-no-eval.md). `import` refuses a source that cannot run scripts, before it copies anything.
 - [1286 A restored cluster served beside its source](1286-a-restored-cluster-served-beside-its-source.md). `go-back --from` also closes a cluster that has a node at an address which the fence names.
-- [1418 A drain took the room for rebuilds](1418-a-drain-took-the-room-for-rebuilds.md). A drain is refused if the lanes would then take over 95% of the room of all but two of the other hosts. *Open.*
+- [1418 A drain took the room for rebuilds](1418-a-drain-took-the-room-for-rebuilds.md). A drain is refused if the lanes would then take over 95% of the room of all but two of the other hosts.
 - [1450 No lanes are given up unlisted](1450-no-lanes-are-given-up-unlisted.md). If its controller knows of no list, `accept-loss --yes` or `restore --lost` now shows one and changes nothing.
 - [1455 Silence in a standstill is only a doubt](1455-silence-in-a-standstill-is-only-a-doubt.md). A controller with no quorum now lists a silent owner's slots as doubtful, and not as refused, if enough holders for a lease are silent with it. *Open.*
+- [1721 A drain asks the nodes' own rule](1721-a-drain-asks-the-nodes-own-rule.md). The limit on writes has moved to a crate of its own, and a controller runs it on the map that a drain would make.
 - [1800 A dry run of import cancel was a real one](1800-a-dry-run-of-import-cancel-was-a-real-one.md). `import --cancel --dry-run` deleted every key, since the parser waives a required flag when another conflicts with it.
 - [1801 A power cut on the way back left no way out](1801-a-power-cut-on-the-way-back-left-no-way-out.md). With half of the votes lost after a cut-over, every command refused and named another that refused too.
 - [1802 Lanes that were given up were sent to the source](1802-lanes-that-were-given-up-were-sent-to-the-source.md). After an interrupted `go-back` and `accept-loss`, the advised `go-back --resend` deleted every key of the source.
@@ -822,6 +847,9 @@ What was decided.
 - [1554 Nine more places where the documents disagreed](1554-nine-more-contradictions.md). Two of nine contradictions between the documents were bugs, six were mistakes of wording, and one is an open bug.
 - [1555 Five flaky tests](1555-five-flaky-tests.md). Three of five flaky tests failed again on starved cores, and one of those is mended.
 - [1556 Seven tests that had become looser](1556-seven-looser-tests.md). Of seven loosenings since 0.1.0, five are undone, one cost no strictness, and one stays as the price of two designs.
+- [1761 A held-up controller ends a move beside a handover](1761-a-held-up-controller-ends-a-move-beside-a-handover.md). A second script shows the `UNCERTAIN` of a planned restart, by holding the controller up in place of the owner's messages.
+- [1762 Four ways for one test to fail](1762-four-ways-for-one-test-to-fail.md). The test of a nearly full cluster beside a paused parity node failed for reasons of its own set-up, and three of four are mended.
+- [1763 A verdict on thirty looser tests](1763-a-verdict-on-thirty-looser-tests.md). Of thirty places where a test or a checker became less strict between 0.1.0 and 0.2.0, this says which are strict again, and why the others stay.
 
 ## Runs on separate machines
 
