@@ -12,4 +12,4 @@ Through a gateway, a message now waits for the earlier writes of its pipeline or
 
 **Tests.** `a_divided_transaction_publishes_nothing_of_a_write_that_is_forbidden` and `a_script_s_message_waits_for_its_pipeline_s_writes_in_other_slots`.
 
-**Cost.** Such a script takes one more round trip in a pipeline. A script that spells `PUBLISH` from pieces is still not known to publish.
+**Cost.** Such a script takes one more round trip in a pipeline. A transaction with publishing scripts in two slots, each behind a write of the other, now gets `CROSSSLOT` (a tester, a model, as third-gateway-4). To cut a slot's share in two would break its atomicity. A script that spells `PUBLISH` from pieces is still not known to publish.

@@ -8,7 +8,7 @@ A gateway turns a queued `EVALSHA` into `EVAL` only for a user who may send that
 
 **Cause.** The gateway sends the body, since a missing script would fail after the commands before it had run.
 
-**Fix.** It asks a node for the right, once for each login and again after a failed transaction. The tester suggested sending a discarded transaction again as it came, but that has lost its watch by then.
+**Fix.** It asks the script's node for the right, once for each login and again after a failed transaction. At first it asked any node, and so waited for a frozen one (a tester, a model, as third-gateway-4). The tester suggested sending a discarded transaction again as it came, but that has lost its watch by then.
 
 **Test.** `a_user_with_no_right_to_eval_runs_loaded_scripts_in_transactions`.
 

@@ -1,8 +1,8 @@
 # 1686 A cheap script was taken for one of a crowd
 
-Subject: overload. State: current.
+Subject: overload. State: open.
 
-A gateway's client keeps the link that it is sent off to, so that the node learns what its requests cost.
+A link for each client let a node tell a gateway's cheap scripts from a crowd's, but filled the node's connections, and was undone.
 
 **Found** by a tester of gateways and clients (a model), as doors-7. Beside 900 clients with costly scripts, a bystander's one-line script was slow, and mostly refused. At a node it was neither.
 
@@ -14,10 +14,10 @@ A gateway's client keeps the link that it is sent off to, so that the node learn
 |with a link for each client|0.63 s|84 to 87%|6 to 12%|
 |**and with `STAMP` as a `Fast` command**|0.04 s|9 to 10%|2 to 6%|
 
-**Fix.** Both. The client sends all its requests for that node over its link, until the next review of spare links, which comes every 10 s. A link is closed at the review after that, unless its client has been sent off again. To keep it for good would have left a connection for each client after one crowd.
+**The attempt** did both. The client sends all its requests for that node over its link, until the next review of spare links, which comes every 10 s. A link is closed at the review after that, unless its client has been sent off again. To keep it for good would have left a connection for each client after one crowd.
 
-**Tests.** `clients_that_are_sent_off_a_shared_link_do_not_swap_their_own_links` and `a_gateway_s_stamp_does_not_hide_that_a_link_s_scripts_are_cheap`.
+**Why it was undone.** A tester of this change (a model) found, as third-gateway-3, that links now followed the clients and not the requests. 11,000 clients that sent eight cheap scripts at a time took a node from 33 connections to its limit of 10,000, which shut others out. That is worse than the bug. `STAMP` stays `Fast`, which was not measured by itself.
 
-**What remains.** At a node, the tester saw no bystander refused. The rest was not traced.
+**What to try next.** Bound the reserved links of each node, or have the node keep its predictions by the client that `STAMP` names.
 
-**Cost.** One link for each such client, for up to 20 s.
+**Tests.** `known_bug_clients_that_are_sent_off_a_shared_link_swap_their_own_links` and `a_gateway_s_stamp_does_not_hide_that_a_link_s_scripts_are_cheap`.

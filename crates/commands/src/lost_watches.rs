@@ -13,7 +13,6 @@
 //! newer connection, unless something proves that the transaction does not need that watch (journal/1681).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Range;
 use std::time::Duration;
 
 use cluster::timeouts::LOST_WATCH_MEMORY;
@@ -31,9 +30,6 @@ const STALE_MAP_TIME: Duration = Duration::from_secs(3);
 /// For this long after a gateway's last word of a watch's client, that client may still connect anew. A load
 /// balancer's health checks can take over a minute.
 const RECONNECTION_TIME: Duration = Duration::from_secs(120);
-/// A gateway that still speaks for its client fails that client's transaction itself, if the lane moves. So its marks
-/// are renewed only while it has been silent for so long.
-const RENEWED_SILENCES: Range<Duration> = Duration::from_secs(5)..RECONNECTION_TIME;
 /// The most transactions of one gateway's link that await receipts. Beyond that the oldest counts as received.
 const MAX_RELAYED_ANSWERS: usize = 1024;
 /// This `EXEC` runs nothing. But it may be the library's second try at one that has run, and whose reply was lost.
@@ -106,16 +102,8 @@ struct RelayedClient {
     present_at: MonoTime,
     /// When the gateway last spoke for it. The next report is of a later sign of life, however long it is delayed.
     reported_at: MonoTime,
-    /// The transaction that it has sent for them, if any.
-    transaction: Option<TransactionKeys>,
-}
-
-/// What tells one transaction from another. The other words do not count, since a library that repeats a script may
-/// send its body in place of its digest.
-#[derive(Clone, Copy)]
-pub struct TransactionKeys {
-    pub watched: Fingerprint,
-    pub queued: Fingerprint,
+    /// The keys of the transaction that it has sent for them, if any.
+    transaction: Option<Fingerprint>,
 }
 
 impl SessionMarks {
@@ -133,14 +121,14 @@ impl SessionMarks {
         self.relayed_client.is_some()
     }
 
-    pub fn handle_relayed_exec(&mut self, transaction: TransactionKeys) {
+    pub fn handle_relayed_exec(&mut self, transaction: Fingerprint) {
         self.relayed_client.iter_mut().for_each(|client| client.transaction = Some(transaction));
     }
 
-    /// Whether `other` may be the transaction of these marks again, without its watches.
-    pub fn may_be_repeated_by(&self, other: TransactionKeys) -> bool {
+    /// Whether `other` may be the transaction of these marks again.
+    pub fn may_be_repeated_by(&self, other: Fingerprint) -> bool {
         let own = self.relayed_client.and_then(|client| client.transaction);
-        own.is_none_or(|own| own.queued == other.queued && own.watched != other.watched)
+        own.is_none_or(|own| own == other)
     }
 
     pub fn handle_heard(&mut self, now: MonoTime) {
@@ -295,9 +283,7 @@ impl LostWatches {
             self.outdated.extend(marks.values().filter(is_here).map(|mark| mark.lane));
         };
         let is_due = |marks: &&SessionMarks| {
-            marks
-                .relayed_client
-                .is_none_or(|it| RENEWED_SILENCES.contains(&(now.instant - it.reported_at)))
+            marks.relayed_client.is_none_or(|it| now.instant - it.reported_at <= RECONNECTION_TIME)
         };
         open.filter(is_due).for_each(|marks| renew(&marks.by_slot));
         self.relayed.values().flatten().filter(is_due).for_each(|marks| renew(&marks.by_slot));

@@ -9,7 +9,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use siphasher::sip::SipHasher13;
 
-use crate::host::Fingerprint;
 use crate::lost_watches::{SessionMarks, WatchKind};
 
 /// About what one watch costs, beside its key.
@@ -45,11 +44,6 @@ impl SessionWatches {
 
     pub fn open_marks(&self) -> &SessionMarks {
         &self.marks
-    }
-
-    /// It is the same for any client of this node that watches the same keys.
-    pub fn fingerprint(&self) -> Fingerprint {
-        Fingerprint(self.by_key.values().fold(0, |all, watch| all ^ watch.hash))
     }
 
     pub fn kind(&self) -> WatchKind {

@@ -10,6 +10,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cluster::HashSlot;
 use commands::PublisherStamp;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::{Instant, timeout_at};
@@ -70,12 +71,6 @@ struct Shipment {
     indexes: Vec<usize>,
 }
 
-impl Drop for Caller {
-    fn drop(&mut self) {
-        self.pool.release(self.connection);
-    }
-}
-
 impl Caller {
     pub fn new(
         nodes: Rc<Nodes>,
@@ -107,7 +102,6 @@ impl Caller {
         if !Rc::ptr_eq(&self.pool, &pool) {
             self.own_link = None;
             self.blocking_link = None;
-            self.pool.release(self.connection);
             self.pool = pool;
         }
     }
@@ -222,19 +216,14 @@ impl Caller {
     }
 
     async fn try_once(&mut self, parts: &mut [Part], via: Via, keeps_order: bool, now: Instant) {
-        let is_poll = parts.iter().any(|part| part.kind == PartKind::Poll);
-        let may_reserve = via == Via::Shared && !is_poll;
         let mut body_bytes = 0;
         let sent = Vec::from_iter(self.plan_shipments(parts).into_iter().map(|shipment| {
-            let reserved =
-                self.pool.reserved_link(self.connection, &shipment.node, shipment.needs_own_link);
-            let link = reserved
-                .filter(|_| may_reserve)
-                .unwrap_or_else(|| self.link_for(&shipment, via, now));
+            let link = self.link_for(&shipment, via, now);
             let pending = self.send(&link, parts, &shipment.indexes, keeps_order, &mut body_bytes);
             (shipment, link, pending)
         }));
         self.account.set(Holding::ScriptBodies, body_bytes);
+        let is_poll = parts.iter().any(|part| part.kind == PartKind::Poll);
         let patience = if is_poll { POP_PATIENCE } else { WRITE_PATIENCE };
         let mut sent = sent.into_iter();
         while let Some((shipment, link, pending)) = sent.next() {
@@ -252,9 +241,7 @@ impl Caller {
                 return;
             }
             self.handle_replies(parts, &shipment, &link, replies);
-            if shipment.needs_own_link && may_reserve {
-                self.pool.reserve(self.connection, shipment.node, link);
-            } else if shipment.needs_own_link {
+            if shipment.needs_own_link {
                 self.pool.keep_spare(&shipment.node, link);
             }
         }
@@ -461,14 +448,15 @@ impl Caller {
     }
 
     /// The error that the user's rules give a request, if they forbid it. The request must change nothing.
-    pub async fn denial_of(&mut self, words: &[&[u8]]) -> Option<Bytes> {
+    /// The owner of `slot` is asked.
+    pub async fn denial_of(&mut self, slot: Option<HashSlot>, words: &[&[u8]]) -> Option<Bytes> {
         let check = frames::request(&[&[&b"STRIPEWELL"[..], b"GATEWAY", b"CHECK"], words].concat());
-        let reply = self.call(Part::new(None, check, true), Via::Shared).await;
+        let reply = self.call(Part::new(slot, check, true), Via::Shared).await;
         if !reply.starts_with(b"-ERR") {
             return Some(reply).filter(frames::is_error);
         }
         // A node of 0.2.0 does not know the question, and so gets the request itself.
-        let reply = self.call(Part::new(None, frames::request(words), true), Via::Shared).await;
+        let reply = self.call(Part::new(slot, frames::request(words), true), Via::Shared).await;
         Some(reply)
             .filter(|reply| reply.starts_with(b"-NOPERM") || *reply == frames::error(NO_NODE))
     }

@@ -108,7 +108,7 @@ pub async fn load_script(caller: &Caller, args: RequestArgs<'_>) -> Bytes {
 }
 
 pub async fn find_scripts(caller: &mut Caller, args: RequestArgs<'_>) -> Bytes {
-    if let Some(denial) = caller.denial_of(&[b"SCRIPT", b"EXISTS", b""]).await {
+    if let Some(denial) = caller.denial_of(None, &[b"SCRIPT", b"EXISTS", b""]).await {
         return denial;
     }
     let exists =
@@ -171,7 +171,7 @@ pub async fn scan(caller: &mut Caller, args: RequestArgs<'_>) -> Bytes {
 }
 
 pub async fn list_keys(caller: &mut Caller, args: RequestArgs<'_>) -> Bytes {
-    if let Some(denial) = caller.denial_of(&[b"KEYS", b""]).await {
+    if let Some(denial) = caller.denial_of(None, &[b"KEYS", b""]).await {
         return denial;
     }
     let (mut cursor, mut all) = (Some(b"0".to_vec()), Vec::new());

@@ -68,8 +68,6 @@ pub struct LinkPool {
     links: RefCell<FxHashMap<Address, Vec<Rc<Link>>>>,
     /// For some nodes, idle links that are not shared.
     spares: RefCell<FxHashMap<Address, Vec<Rc<Link>>>>,
-    /// The links that clients keep after a costly request, by the numbers of their connections.
-    reserved: RefCell<FxHashMap<i64, ReservedLink>>,
     /// Whether the identity's user takes any password, as of the last check that could tell.
     is_open_user: Cell<Option<bool>>,
     /// When the identity was last tried on a new link, and with what outcome.
@@ -77,43 +75,7 @@ pub struct LinkPool {
     check: SharedQuestion,
 }
 
-/// A node is fair among connections, and learns what each one's requests cost. So a client that has been sent off a
-/// shared link must not swap links with the crowd that is the cause (journal/1686).
-struct ReservedLink {
-    node: Address,
-    link: Rc<Link>,
-    /// Whether the client has been sent off since the last review, and so need not try a shared link first.
-    is_fresh: bool,
-}
-
 impl LinkPool {
-    /// The link that a client keeps for `node`. Unless a request `must_avoid_shared` links, it must be fresh.
-    pub fn reserved_link(
-        &self,
-        client: i64,
-        node: &Address,
-        must_avoid_shared: bool,
-    ) -> Option<Rc<Link>> {
-        let reserved = self.reserved.borrow();
-        let own = reserved.get(&client).filter(|own| own.node == *node && own.link.is_usable())?;
-        (own.is_fresh || must_avoid_shared).then(|| own.link.clone())
-    }
-
-    /// Keeps an unshared link for `client`, in place of any other.
-    pub fn reserve(&self, client: i64, node: Address, link: Rc<Link>) {
-        let own = ReservedLink { node, link: link.clone(), is_fresh: true };
-        let former = self.reserved.borrow_mut().insert(client, own);
-        if let Some(former) = former.filter(|former| !Rc::ptr_eq(&former.link, &link)) {
-            self.keep_spare(&former.node, former.link);
-        }
-    }
-
-    pub fn release(&self, client: i64) {
-        if let Some(own) = self.reserved.borrow_mut().remove(&client) {
-            self.keep_spare(&own.node, own.link);
-        }
-    }
-
     /// The outcome for a client that began to log in at `since`, if the last check will do for it.
     fn login_outcome(&self, since: Instant) -> Option<Result<(), LinkFailure>> {
         let (at, outcome) = self.last_check.borrow().clone()?;
@@ -247,7 +209,6 @@ impl Nodes {
                 identity: identity.clone(),
                 links: RefCell::default(),
                 spares: RefCell::default(),
-                reserved: RefCell::default(),
                 is_open_user: Cell::default(),
                 last_check: RefCell::default(),
                 check: SharedQuestion::default(),
@@ -296,7 +257,6 @@ impl Nodes {
         loop {
             tokio::time::sleep(SPARE_REVIEW_INTERVAL).await;
             for pool in self.pools.borrow().values() {
-                pool.reserved.borrow_mut().retain(|_, own| std::mem::take(&mut own.is_fresh));
                 pool.spares
                     .borrow_mut()
                     .values_mut()

@@ -149,7 +149,7 @@ impl Transaction {
             return request;
         };
         if let Entry::Vacant(right) = self.eval_rights.entry(name) {
-            let denial = caller.denial_of(&[name.as_bytes(), b"return", b"0"]).await;
+            let denial = caller.denial_of(route.slot, &[name.as_bytes(), b"return", b"0"]).await;
             right.insert(denial.is_none_or(|error| !error.starts_with(b"-NOPERM")));
         }
         if self.eval_rights[name] { eval } else { request }

@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use testkit::ProcessId;
+use testkit::known_bug::{Outcome, expect_failure};
 
 use super::*;
 
@@ -85,7 +86,11 @@ fn a_cheap_request_does_not_wait_behind_a_gateway_s_crowd_of_costly_ones() -> Re
 }
 
 #[test]
-fn clients_that_are_sent_off_a_shared_link_do_not_swap_their_own_links() -> Result<()> {
+fn known_bug_clients_that_are_sent_off_a_shared_link_swap_their_own_links() -> Result<()> {
+    expect_failure(find_swapped_link)
+}
+
+fn find_swapped_link() -> Result<Outcome> {
     // This node names the link on which it has run a script.
     let (gateway, _dir) = TestGateway::to_scripted_node(1, |socket| {
         let (port, name) = (socket.local_addr()?.port(), socket.peer_addr()?);
@@ -105,9 +110,12 @@ fn clients_that_are_sent_off_a_shared_link_do_not_swap_their_own_links() -> Resu
     let mut users_of_links = BTreeMap::new();
     for client in (0..6).cycle().take(18) {
         let link = clients[client].call(&["EVAL", "return", "1", "key"])?;
-        assert_eq!(*users_of_links.entry(link).or_insert(client), client);
+        let first_user = *users_of_links.entry(link).or_insert(client);
+        if first_user != client {
+            return Ok(Outcome::Shown(format!("client {client} has the link of {first_user}")));
+        }
     }
-    Ok(())
+    Ok(Outcome::Held)
 }
 
 /// A node takes half a second to refuse a password, so these logins would time out if they took turns.

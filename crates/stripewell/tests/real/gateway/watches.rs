@@ -183,7 +183,12 @@ fn a_dead_client_s_watch_stops_no_transaction_that_does_not_need_it() -> Result<
         let _dead = die(client)?;
         // The watch is intact until this has run.
         assert_new_connection_runs(&gateway, &format!("get {key}, multi, set {key} 1, exec"))?;
-        assert_new_connection_runs(&gateway, &format!("watch {key}, multi, set {key} 2, exec"))?;
+
+        // This may be the same program, which has read the key under its first watch. Its next try cannot be.
+        let (mut client, requests) =
+            (gateway.client()?, format!("watch {key}, multi, set {key} 2, exec"));
+        assert_eq!(pipeline(&mut client, &requests)?[3], r"exec -> *-1\r\n");
+        ensure!(pipeline(&mut client, &requests)?[3].contains("+OK"));
     }
     Ok(())
 }
@@ -194,7 +199,6 @@ fn a_transaction_whose_reply_is_lost_stops_only_its_own_repeat() -> Result<()> {
     let gateway = TestGateway::start(&cluster, "")?;
     let _dead = lose_reply_to_exec(&gateway, "gems")?;
     assert_new_connection_runs(&gateway, "multi, set {gems}other 1, exec")?;
-    assert_new_connection_runs(&gateway, "watch gems, multi, set gems saved, exec")?;
     assert_stale_transaction_is_refused(&gateway, "gems")
 }
 
@@ -232,6 +236,19 @@ fn no_transaction_runs_without_its_watch_after_its_gateway_has_hung_for_long() -
     assert_stale_transaction_is_refused(&other, &moving)?;
     drop(hung);
     assert_stale_transaction_is_refused(&other, &staying)
+}
+
+#[test]
+fn no_transaction_runs_without_a_long_watch_whose_node_and_gateway_die_together() -> Result<()> {
+    let mut cluster = TestCluster::start(small_plan())?;
+    let (dying, other) = (TestGateway::start(&cluster, "")?, TestGateway::start(&cluster, "")?);
+    let key = RawClient::connect(cluster.address(0))?.own_key()?;
+    let _client = break_watch(&dying, &key)?;
+    std::thread::sleep(LOST_WATCH_MEMORY + Duration::from_secs(2));
+    cluster.kill(ProcessId::Node(0));
+    drop(dying);
+    await_value(&other, &key, "saved")?;
+    assert_stale_transaction_is_refused(&other, &key)
 }
 
 /// A client that returns through another load balancer sends these very bytes, and its transaction must not run.
