@@ -61,7 +61,7 @@ No rule can be exact, since a proxy can give a healthy client's packets and a la
 - A late write runs if its close comes with it, or if the server is too busy to time the close. So does one in a TLS record of several packets, and a script that makes its keys' names up.
 - A healthy close can fall in the test's window of a round trip and 0.4 ms.
 
-A late write whose key was only read meanwhile now runs after a short outage. The promises have always allowed that.
+A late write whose key was only read meanwhile now runs after a short outage. It is linearizable, but 0.2.0 dropped it, and so did 1372 for its four libraries. They also dropped a late write whose close came with it. Both are the price of serving healthy clients.
 
 **Cost.** Each write hashes its key and touches a cache line. A tested write takes about 5 ms longer. By 842, one key in 200 seems written after a silence of 2 s, at 1,250 writes a second. By arithmetic most do after a minute. The four libraries no longer wait 1 to 2 ms after every silence. A gateway spends one more round trip on a write after a silence.
 

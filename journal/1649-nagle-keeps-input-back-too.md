@@ -12,7 +12,7 @@ Input that has waited for an acknowledgement is suspect only until it has run, a
 
 **The fix.** That evidence ends with the input that gave it. A close sends all that Nagle holds, so a close is never kept back by it.
 
-The same tester's cases showed a gap on the other side. After a reply that took over 40 ms, as a `BLPOP`'s does, TCP acknowledges the next request at once, so its close could not be timed. The server now turns the delay on again with such a reply.
+The same tester found a gap on the other side, as third-clients-3. After a reply that took over 40 ms, as a `BLPOP`'s does, TCP acknowledges the next request at once, so its close could not be timed. The server now turns the delay on again with such a reply.
 
 **Cost.** One system call for each slow reply.
 

@@ -237,6 +237,11 @@ impl CommandEngine {
         &mut self.shared.observers.recent_writes
     }
 
+    /// Whether the client's next request will get a reply.
+    pub fn has_replies_on(&self, client: ClientId) -> bool {
+        self.shared.sessions[&client].reply_mode == crate::request::ReplyMode::On
+    }
+
     /// The name that a client has given for its library, or an empty one.
     pub fn library(&self, client: ClientId) -> &str {
         self.shared.sessions.get(&client).map_or("", |session| &session.library)

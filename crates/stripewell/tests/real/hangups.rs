@@ -20,7 +20,7 @@ const SILENCES: [Duration; 2] = [Duration::from_millis(600), Duration::from_mill
 /// This is long enough for two keepalives. `short_outages.rs` has those that fall between two.
 const OUTAGE: Duration = Duration::from_millis(2500);
 /// Requests that each make the key `@`.
-const WRITES: [&str; 7] = [
+pub const WRITES: [&str; 7] = [
     "SET @ v EX 100",
     "HSET @ field v",
     "MULTI\r\nHSET @ field v\r\nEXPIRE @ 100\r\nEXEC",
@@ -128,6 +128,9 @@ fn a_long_pipeline_that_has_timed_out_at_its_node_undoes_nothing() -> Result<()>
     let padding = format!("ECHO {}\r\n", "x".repeat(1000)).repeat(2000);
     socket.write_all(format!("SET {key} late\r\n{padding}").as_bytes())?;
     sleep(SILENCES[1]);
+    // A shared connection goes on sending until its oldest request times out.
+    socket.write_all(b"PING\r\n")?;
+    client.call(&["PING"])?;
     drop(socket);
     assert_eq!(client.call(&["CLIENT", "UNPAUSE"])?, "OK");
     await_only_client(&mut client)?;

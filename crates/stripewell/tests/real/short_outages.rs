@@ -14,7 +14,7 @@ use testkit::raw_client::RawClient;
 use testkit::{TEST_TIMEOUT, TestCluster};
 
 use crate::hangups::{
-    at_a_node_and_a_gateway, await_only_client, requests_that_undo, write_with_hangup,
+    WRITES, at_a_node_and_a_gateway, await_only_client, requests_that_undo, write_with_hangup,
 };
 use crate::program::small_plan;
 
@@ -22,6 +22,7 @@ const SILENCES: [Duration; 2] = [Duration::from_millis(600), Duration::from_mill
 const LIBRARIES: [&str; 5] = ["", "redis-py", "valkey-py", "go-redis(,go1.24)", "jedis"];
 /// After 40 ms, TCP acknowledges a request by itself. A server that stalls for that long cannot test the connection.
 const STALL: Duration = Duration::from_millis(15);
+const MAX_STALLED_ROUNDS: usize = 3;
 
 /// Has a socket lose all that it sends, or stop doing so. It signs its packets, which the other end then drops.
 #[allow(unsafe_code)]
@@ -72,7 +73,7 @@ fn assert_nothing_is_undone(
     requests: &[String],
     (outage, later): (Duration, &[&str]),
 ) -> Result<()> {
-    let (mut client, began) = (RawClient::connect(address)?, Instant::now());
+    let (mut client, mut stalled_rounds) = (RawClient::connect(address)?, 0);
     loop {
         let mut sockets = Vec::new();
         for (request, library) in requests.iter().zip(LIBRARIES.iter().cycle()) {
@@ -87,8 +88,10 @@ fn assert_nothing_is_undone(
             sockets.push(socket);
         }
         sleep(outage);
-        RawClient::connect(elsewhere)?.call(later)?;
-        let latest = client.call(&["GET", key])?;
+        let (reply, latest) =
+            (RawClient::connect(elsewhere)?.call(later)?, *later.get(2).unwrap_or(&"Null"));
+        ensure!(!reply.starts_with('-'), "{reply}");
+        assert_eq!(client.call(&["GET", key])?, latest);
         for socket in sockets {
             set_output_lost(&socket, false)?;
         }
@@ -97,7 +100,12 @@ fn assert_nothing_is_undone(
         if value == latest {
             return Ok(());
         }
-        ensure!(has_stalled && began.elapsed() < TEST_TIMEOUT, "{later:?} was undone: {value}");
+        stalled_rounds += 1;
+        ensure!(
+            has_stalled && stalled_rounds <= MAX_STALLED_ROUNDS,
+            "{later:?} was undone: {value}"
+        );
+        eprintln!("the server has stalled, and {later:?} was undone");
     }
 }
 
@@ -188,28 +196,53 @@ fn a_client_whose_kernel_has_kept_a_request_back_may_write_and_close_next() -> R
 
 /// Has `send` write and close after a silence in which another client has set the key, which should then be `right`.
 fn expect_other_value(right: &str, send: impl Fn(TcpStream, &str) -> Result<()>) -> Result<()> {
-    let cluster = TestCluster::start(small_plan())?;
-    let mut client = RawClient::connect(cluster.address(0))?;
-    let key = client.own_key()?;
-    let sockets = (0..20).map(|_| used_connection(&cluster.address(0), ""));
-    let sockets = sockets.collect::<Result<Vec<_>>>()?;
-    sleep(SILENCES[0]);
-    let keys = Vec::from_iter((0..sockets.len()).map(|index| format!("{{{key}}}:{index}")));
-    for (socket, key) in sockets.into_iter().zip(&keys) {
-        assert_eq!(client.call(&["SET", key, "other"])?, "OK");
-        send(socket, &format!("SET {key} own\r\n"))?;
-    }
-    await_only_client(&mut client)?;
+    at_a_node_and_a_gateway(|address, tag| {
+        let mut client = RawClient::connect(address)?;
+        let sockets = LIBRARIES.iter().cycle().take(20).map(|it| used_connection(address, it));
+        let sockets = sockets.collect::<Result<Vec<_>>>()?;
+        sleep(SILENCES[0]);
+        let keys = Vec::from_iter((0..sockets.len()).map(|index| format!("{{{tag}}}:{index}")));
+        for (socket, key) in sockets.into_iter().zip(&keys) {
+            assert_eq!(client.call(&["SET", key, "other"])?, "OK");
+            send(socket, &format!("SET {key} own\r\n"))?;
+        }
+        expect_other_replies(&mut client, "GET", &keys, right)
+    })
+}
+
+fn expect_other_replies(
+    client: &mut RawClient<TcpStream>,
+    command: &str,
+    keys: &[String],
+    right: &str,
+) -> Result<()> {
+    await_only_client(client)?;
     let mut wrong = 0;
-    for key in &keys {
-        wrong += usize::from(client.call(&["GET", key])? != right);
+    for key in keys {
+        wrong += usize::from(client.call(&[command, key])? != right);
     }
-    expect_failure(|| {
-        Ok(if wrong == 0 {
-            Outcome::Held
-        } else {
-            Outcome::Shown(format!("{wrong} keys are wrong"))
-        })
+    let evidence = format!("{wrong} keys of {} are wrong", keys.len());
+    expect_failure(|| Ok(if wrong == 0 { Outcome::Held } else { Outcome::Shown(evidence) }))
+}
+
+/// Its client may have read the key since, and have acted on finding that the write had failed.
+#[test]
+fn known_bug_a_write_that_was_lost_in_a_short_outage_runs_if_no_other_followed_it() -> Result<()> {
+    at_a_node_and_a_gateway(|address, tag| {
+        let keys =
+            Vec::from_iter((0..WRITES.len()).map(|index| format!("{{{tag}}}:{address}:{index}")));
+        // Every key counts as written when its lane arrives.
+        sleep(SILENCES[0]);
+        let mut sockets = Vec::new();
+        for (request, key) in WRITES.into_iter().zip(&keys) {
+            let mut socket = used_connection(address, "redis-py")?;
+            set_output_lost(&socket, true)?;
+            socket.write_all((request.replace('@', key) + "\r\n").as_bytes())?;
+            sockets.push(socket);
+        }
+        sleep(SILENCES[0]);
+        sockets.into_iter().try_for_each(|it| set_output_lost(&it, false))?;
+        expect_other_replies(&mut RawClient::connect(address)?, "EXISTS", &keys, "0")
     })
 }
 

@@ -289,6 +289,17 @@ fn a_watch_of_a_lettuce_that_gives_no_name_is_marked() {
 }
 
 #[test]
+#[should_panic(expected = "it has run without its watch")]
+fn known_bug_a_watch_of_a_lettuce_that_gives_no_name_is_not_marked_over_resp2() {
+    let (mut world, key) = cluster_and_key();
+    let first = Ioredis(DirectClient::connect(&mut world, &key));
+    assert_eq!(first.ask(&mut world, &["WATCH", &key]), "+OK\r\n");
+    disturb_owner(&mut world, 0);
+    let second = Ioredis(DirectClient::connect(&mut world, &key));
+    assert_ne!(second.transact(&mut world, &key), RAN, "it has run without its watch");
+}
+
+#[test]
 fn a_client_with_no_name_has_its_watch_marked_if_it_spells_as_ioredis_does() {
     for (words, expected) in
         [(["watch", "multi", "exec"], REFUSED), (["WATCH", "MULTI", "EXEC"], RAN)]
