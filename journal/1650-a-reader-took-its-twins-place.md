@@ -15,3 +15,10 @@ A reader that has taken its place from a stopping node is answered only once the
 **What is left.** A twin that is slower than that starts from its new `$`. So does one whose place goes to a twin that was between two requests. The known issue says so.
 
 **Test.** `a_quick_reader_does_not_take_the_place_of_its_twin_as_well`.
+
+## Two stops close together
+
+The same tester found two more ways to skip an entry, as third-clients-5.
+
+- A node gave up on its handover, and sent the places to another holder. The map with the heirs came a moment later, and the readers were sent to those. A place is now sent again whenever its reader's next node changes: `a_readers_place_follows_a_handover_that_its_node_had_given_up_on`.
+- The heir was stopped before a reader had come. It could pass its waiting places on, but the first node may be doing so too, and a spare place gives an entry twice. That was not built, and it is a known issue.

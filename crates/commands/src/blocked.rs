@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cluster::{LaneId, MonoTime};
+use cluster::{LaneId, MonoTime, NodeId};
 use keyspace::StreamId;
 use rustc_hash::FxHashMap;
 
@@ -98,8 +98,8 @@ struct Waiter {
     lane: LaneId,
     key_hashes: Vec<u64>,
     request: WaitRequest,
-    /// When the reader's place was sent to another node, if it has been.
-    handed_over_at: Option<MonoTime>,
+    /// Where the reader's place was last sent, and when.
+    handed_over: Option<(NodeId, MonoTime)>,
     ends_at: Option<MonoTime>,
     /// When it is to run next. It is absent from `due` from then until it has run.
     due_at: MonoTime,
@@ -159,7 +159,7 @@ impl BlockedClients {
             attempt.is_last = waiter.ends_at.is_some_and(|ends_at| ends_at <= now);
             attempt.has_looked = waiter.has_looked;
             attempt.after_ids.clone_from(&waiter.request.after_ids);
-            attempt.handed_over_at = waiter.handed_over_at;
+            attempt.handed_over_at = waiter.handed_over.map(|(_, at)| at);
         }
         self.attempt = Some(attempt);
         Ok(())
@@ -205,7 +205,7 @@ impl BlockedClients {
                 key_hashes,
                 ends_at: request.timeout.map(|timeout| now + timeout),
                 request,
-                handed_over_at: None,
+                handed_over: None,
                 due_at: now,
                 is_called: false,
                 deferrals: 0,
@@ -236,16 +236,20 @@ impl BlockedClients {
         }
     }
 
-    /// Notes that a client's place goes to another node. Returns its ids, and when its time is up. It does so once.
+    /// Notes that a client's place goes to `next`, unless it has gone there already.
+    /// Returns its ids, and when its time is up.
     pub fn hand_over(
         &mut self,
         client: ClientId,
+        next: NodeId,
         now: MonoTime,
     ) -> Option<(&[StreamId], Option<MonoTime>)> {
         let waiter = self.waiter_mut(*self.tickets.get(&client)?);
-        let is_first = waiter.handed_over_at.is_none();
-        waiter.handed_over_at.get_or_insert(now);
-        is_first.then_some((&waiter.request.after_ids, waiter.ends_at))
+        if waiter.handed_over.is_some_and(|(to, _)| to == next) {
+            return None;
+        }
+        waiter.handed_over = Some((next, now));
+        Some((&waiter.request.after_ids, waiter.ends_at))
     }
 
     /// The place for the [`Relay`] of a client that waits.

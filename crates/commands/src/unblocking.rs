@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use cluster::{HashSlot, LaneId, MonoTime};
+use cluster::{HashSlot, LaneId, MonoTime, NodeId};
 use resp::RespVersion;
 
 use crate::acl::AclUser;
-use crate::category::Category;
 use crate::engine::CommandEngine;
-use crate::groups::{COMMAND_TABLE, has_relative_ids, reader_of};
+use crate::groups::{has_relative_ids, reader_of};
 use crate::late_write::peek;
 use crate::observers::TxnObservers;
 use crate::relayed_reads::{ReaderPlace, RelayedRead};
@@ -34,13 +33,10 @@ impl CommandEngine {
         }
     }
 
-    /// It has done so while a lock or a pause held its request. For a blocking command, that is a wait like any other.
+    /// It has done so while a lock or a pause held its request. For its blocking commands, that is a wait like any other.
     pub fn forbid_pops(&mut self, client: ClientId) {
         if let Some(session) = self.shared.sessions.get_mut(&client) {
-            let command =
-                COMMAND_TABLE.all_with_subcommands().find(|it| it.name == session.latest_command);
-            session.is_broken |=
-                command.is_some_and(|it| it.categories.contains(Category::Blocking));
+            session.is_broken = true;
         }
     }
 
@@ -82,24 +78,28 @@ impl CommandEngine {
         self.shared.observers.blocked.forget_ids(client);
     }
 
-    /// The slot and the place of a client that waits in `XREAD $`, with which its `input` begins. From now on that
-    /// request is redirected as any other.
+    /// The place of a client that waits in `XREAD $`, with which its `input` begins, and the node to send it to. That is
+    /// what `next_of` gives for its slot, unless that node has it already. The request is then redirected as any other.
     pub fn hand_over_reader(
         &mut self,
         client: ClientId,
         input: &[u8],
+        next_of: impl FnOnce(HashSlot) -> Option<NodeId>,
         now: MonoTime,
-    ) -> Option<(HashSlot, ReaderPlace)> {
-        let (ids, ends_at) = self.shared.observers.blocked.hand_over(client, now)?;
+    ) -> Option<(NodeId, ReaderPlace)> {
+        if !self.is_blocked(client) || self.shared.sessions[&client].latest_command != "xread" {
+            return None;
+        }
         let session = &self.shared.sessions[&client];
         let (command, request) = peek(&mut self.parser, session, input)?;
+        let next = next_of(command.slot(request.args).ok()??)?;
+        let (ids, ends_at) = self.shared.observers.blocked.hand_over(client, next, now)?;
         let place = ReaderPlace {
             reader: reader_of(session, request.args),
             after_ids: ids.iter().map(|id| (id.ms, id.seq)).collect(),
             timeout_ms: ends_at.map(|at| (at.max(now) - now).as_millis() as u64),
         };
-        let slot = command.slot(request.args).ok()??;
-        has_relative_ids(request.args, ids.len()).then_some((slot, place))
+        has_relative_ids(request.args, ids.len()).then_some((next, place))
     }
 
     /// A stopping node is about to redirect a reader to this one.

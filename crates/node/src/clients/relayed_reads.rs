@@ -46,12 +46,14 @@ impl Node {
     pub(super) fn hand_over_readers(&mut self, now: MonoTime) {
         let Some(map) = self.membership.map() else { return };
         let (engine, mut places) = (&mut self.clients.runner.engine, Vec::new());
+        let next_of = |slot| {
+            let next = next_node_after(self.id, map.lane_of(slot), map);
+            next.filter(|it| map.members[it].profile.versions.newest >= RelayMessage::SINCE)
+        };
         for conn in self.clients.conns.values_mut() {
             if conn.pipeline.settle_place(engine, &self.lanes).is_none()
-                && let Some((slot, place)) =
-                    engine.hand_over_reader(conn.pipeline.client, conn.input(), now)
-                && let Some(next) = next_node_after(self.id, map.lane_of(slot), map)
-                && (map.members[&next].profile.versions.newest >= RelayMessage::SINCE)
+                && let Some((next, place)) =
+                    engine.hand_over_reader(conn.pipeline.client, conn.input(), next_of, now)
             {
                 places.push((next, place));
             }

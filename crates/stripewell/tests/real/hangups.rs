@@ -262,7 +262,9 @@ fn nothing_is_popped_for_a_client_that_has_closed_while_its_request_was_held() -
     assert_eq!(client.call(&["RPUSH", &key, "job"])?, "1");
     assert_eq!(client.call(&["CLIENT", "PAUSE", "600000", "WRITE"])?, "OK");
     let mut worker = RawClient::connect(cluster.address(0))?;
-    worker.stream.write_all(format!("PING\r\nBLPOP {key} 0\r\n").as_bytes())?;
+    worker
+        .stream
+        .write_all(format!("PING\r\nINCR {{{key}}}:count\r\nBLPOP {key} 0\r\n").as_bytes())?;
     assert_eq!(worker.reply()?, "PONG");
     // A request that had to wait for the next turn has been tried by now.
     client.call(&["PING"])?;

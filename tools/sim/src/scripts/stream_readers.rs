@@ -153,15 +153,45 @@ fn a_blocked_xread_of_new_entries_skips_none_when_its_node_is_stopped() {
     }
 }
 
+fn readers_at_a_node_that_keeps_its_lanes(count: usize) -> (World, String) {
+    let mut world = cluster("3+2", 8, |it| it.keeps_lanes = true);
+    world.stop_clients().unwrap();
+    let (key, owner) = (world.key_at(0), world.holder(0));
+    add(&mut world, &key, "1-1");
+    (0..count).for_each(|_| assert_eq!(read_new_entries(&mut world, owner, &key, 100), ""));
+    (world, key)
+}
+
+#[test]
+fn a_readers_place_follows_a_handover_that_its_node_had_given_up_on() {
+    let (world, key) = &mut readers_at_a_node_that_keeps_its_lanes(1);
+    let former = world.holder(0);
+    world.terminate(former);
+    world.inject(Fault::Pause(CONTROLLERS.to_vec(), millis(580)));
+    world.wait(700);
+    assert_ne!(world.holder(0), former);
+    add(world, key, "2-1");
+    assert_has_second_entry(&read_new_entries(world, world.holder(0), key, 100), "*1");
+}
+
+#[test]
+#[should_panic(expected = "the reader has skipped the entry")]
+fn known_bug_a_reader_skips_an_entry_if_its_next_node_is_stopped_before_it_comes() {
+    let (world, key) = &mut readers_at_a_node_that_keeps_its_lanes(1);
+    for _ in 0..2 {
+        world.terminate(world.holder(0));
+        world.wait(200);
+    }
+    add(world, key, "2-1");
+    let reply = read_new_entries(world, world.holder(0), key, 100);
+    assert!(reply.contains("2-1"), "the reader has skipped the entry");
+}
+
 #[test]
 fn a_quick_reader_does_not_take_the_place_of_its_twin_as_well() {
     for does_twin_come in [true, false] {
-        let world = &mut cluster("3+2", 8, |it| it.keeps_lanes = true);
-        world.stop_clients().unwrap();
-        let (key, former) = (&world.key_at(0), world.holder(0));
-        add(world, key, "1-1");
-        (0..2).for_each(|_| assert_eq!(read_new_entries(world, former, key, 100), ""));
-        world.terminate(former);
+        let (world, key) = &mut readers_at_a_node_that_keeps_its_lanes(2);
+        world.terminate(world.holder(0));
         world.wait(500);
         add(world, key, "2-1");
         let (quick, request) =
