@@ -10,7 +10,7 @@
 //! be the watch's: any `EXEC` may end a watch, so a program sends none between its `WATCH` and its own.
 //!
 //! A gateway's link can outlast its client's connection. So its marks also count against the first transaction of any
-//! newer connection, until the gateway shows that their own client is still there.
+//! newer connection, unless something proves that the transaction does not need that watch (journal/1681).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -23,16 +23,17 @@ use resp::RespVersion;
 use rustc_hash::FxHashMap;
 
 use crate::client_id::ClientId;
+use crate::host::Fingerprint;
 
 /// For this long after a lane has arrived, a client may still be given a map that leaves this node out. ioredis
 /// then closes its connection, and tells the program nothing.
 const STALE_MAP_TIME: Duration = Duration::from_secs(3);
-/// For this long after a gateway has fallen silent about a watch's client, that client may still come to another
-/// gateway. A load balancer's health checks can take over a minute.
-pub const SILENT_WATCH_MEMORY: Duration = Duration::from_secs(120);
+/// For this long after a gateway's last word of a watch's client, that client may still connect anew. A load
+/// balancer's health checks can take over a minute.
+const RECONNECTION_TIME: Duration = Duration::from_secs(120);
 /// A gateway that still speaks for its client fails that client's transaction itself, if the lane moves. So its marks
 /// are renewed only while it has been silent for so long.
-const RENEWED_SILENCES: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(120);
+const RENEWED_SILENCES: Range<Duration> = Duration::from_secs(5)..RECONNECTION_TIME;
 /// The most transactions of one gateway's link that await receipts. Beyond that the oldest counts as received.
 const MAX_RELAYED_ANSWERS: usize = 1024;
 /// This `EXEC` runs nothing. But it may be the library's second try at one that has run, and whose reply was lost.
@@ -69,7 +70,7 @@ pub struct LossStamp(u64);
 #[derive(Clone, Copy)]
 pub struct Mark {
     lane: LaneId,
-    generation: u64,
+    pub generation: u64,
     bit: u64,
     /// Whether any lane has ever moved, so that a client can have been given an outdated map.
     follows_move: bool,
@@ -105,6 +106,16 @@ struct RelayedClient {
     present_at: MonoTime,
     /// When the gateway last spoke for it. The next report is of a later sign of life, however long it is delayed.
     reported_at: MonoTime,
+    /// The transaction that it has sent for them, if any.
+    transaction: Option<TransactionKeys>,
+}
+
+/// What tells one transaction from another. The other words do not count, since a library that repeats a script may
+/// send its body in place of its digest.
+#[derive(Clone, Copy)]
+pub struct TransactionKeys {
+    pub watched: Fingerprint,
+    pub queued: Fingerprint,
 }
 
 impl SessionMarks {
@@ -114,7 +125,22 @@ impl SessionMarks {
 
     /// A client that had gone before its first `WATCH` arrived has no reply to it, and sends it again.
     pub fn handle_relayed_watch(&mut self, now: MonoTime) {
-        self.relayed_client.get_or_insert(RelayedClient { present_at: now, reported_at: now });
+        let client = RelayedClient { present_at: now, reported_at: now, transaction: None };
+        self.relayed_client.get_or_insert(client);
+    }
+
+    pub fn is_relayed(&self) -> bool {
+        self.relayed_client.is_some()
+    }
+
+    pub fn handle_relayed_exec(&mut self, transaction: TransactionKeys) {
+        self.relayed_client.iter_mut().for_each(|client| client.transaction = Some(transaction));
+    }
+
+    /// Whether `other` may be the transaction of these marks again, without its watches.
+    pub fn may_be_repeated_by(&self, other: TransactionKeys) -> bool {
+        let own = self.relayed_client.and_then(|client| client.transaction);
+        own.is_none_or(|own| own.queued == other.queued && own.watched != other.watched)
     }
 
     pub fn handle_heard(&mut self, now: MonoTime) {
@@ -123,13 +149,13 @@ impl SessionMarks {
         }
     }
 
-    pub fn was_reported_within(&self, time: Duration, now: MonoTime) -> bool {
-        self.relayed_client.is_some_and(|client| now - client.reported_at <= time)
-    }
-
     /// Whether these may be the marks of a gateway's client that has connected anew by `connected_at`.
     pub fn may_be_left_by(&self, slot: HashSlot, mark: Mark, connected_at: MonoTime) -> bool {
-        self.relayed_client.is_some_and(|client| client.present_at < connected_at)
+        let may_have_connected = |client: RelayedClient| {
+            client.present_at < connected_at
+                && connected_at - client.reported_at <= RECONNECTION_TIME
+        };
+        self.relayed_client.is_some_and(may_have_connected)
             && self.by_slot.get(&slot).is_some_and(|own| own.bit == mark.bit)
     }
 

@@ -7,7 +7,7 @@ use super::gateway::gateway;
 use super::import::import;
 use super::introspection::help;
 use crate::failure::{CommandResult, NOT_FORMED};
-use crate::request::CommandFlag::{NoAuth, NoMulti, Unrestricted};
+use crate::request::CommandFlag::{Fast, NoAuth, NoMulti, Unrestricted};
 use crate::request::{CommandSpec, RequestContext, container, node};
 
 pub const COMMANDS: &[CommandSpec] = &[
@@ -74,7 +74,8 @@ const SUBCOMMANDS: &[CommandSpec] = &[
     node(
         "stripewell|gateway",
         -3,
-        &[NoMulti, Unrestricted],
+        // A command that is not `Fast` would displace what the node has learned of the link's scripts.
+        &[Fast, NoMulti, Unrestricted],
         gateway,
         "Lets a gateway learn exactly what has run. It is of no use to other clients.",
     )

@@ -1,5 +1,10 @@
 //! One client of a gateway does not hurt the others.
 
+use std::collections::BTreeMap;
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
 use testkit::ProcessId;
 
 use super::*;
@@ -79,6 +84,32 @@ fn a_cheap_request_does_not_wait_behind_a_gateway_s_crowd_of_costly_ones() -> Re
     Ok(())
 }
 
+#[test]
+fn clients_that_are_sent_off_a_shared_link_do_not_swap_their_own_links() -> Result<()> {
+    // This node names the link on which it has run a script.
+    let (gateway, _dir) = TestGateway::to_scripted_node(1, |socket| {
+        let (port, name) = (socket.local_addr()?.port(), socket.peer_addr()?);
+        let mut link = RawClient::over(socket);
+        let mut request = String::from_utf8(link.exchange(b"")?)?;
+        let is_shared = request.contains("SHARED");
+        loop {
+            let reply = match request.lines().nth(2) {
+                Some("CLUSTER") => all_slots_at(port),
+                Some("EVAL") if is_shared => "-LONGREQUEST\r\n".to_owned(),
+                _ => format!("+{name}\r\n"),
+            };
+            request = String::from_utf8(link.exchange(reply.as_bytes())?)?;
+        }
+    })?;
+    let mut clients = (0..6).map(|_| gateway.client()).collect::<Result<Vec<_>>>()?;
+    let mut users_of_links = BTreeMap::new();
+    for client in (0..6).cycle().take(18) {
+        let link = clients[client].call(&["EVAL", "return", "1", "key"])?;
+        assert_eq!(*users_of_links.entry(link).or_insert(client), client);
+    }
+    Ok(())
+}
+
 /// A node takes half a second to refuse a password, so these logins would time out if they took turns.
 #[test]
 fn a_burst_of_logins_shares_one_question_to_the_cluster() -> Result<()> {
@@ -105,6 +136,40 @@ fn clients_that_wait_for_a_slow_cluster_are_not_displaced_as_strangers() -> Resu
     wait_for("the writes to run", TEST_TIMEOUT, || {
         let count: u64 = gateway.client()?.call(&["GET", "count"])?.parse()?;
         ensure!(count > 8400 - 2048, "{count} have run");
+        Ok(())
+    })
+}
+
+#[test]
+fn clients_whose_passwords_are_being_checked_are_not_displaced() -> Result<()> {
+    static HAS_WOKEN: OnceLock<()> = OnceLock::new();
+    static WRITES: AtomicU64 = AtomicU64::new(0);
+    // The gateway gives each address a second.
+    let (gateway, _dir) = TestGateway::to_scripted_node(60, |socket| {
+        let (port, mut link) = (socket.local_addr()?.port(), RawClient::over(socket));
+        let mut request = String::from_utf8(link.exchange(b"")?)?;
+        let has_password = request.contains("secret");
+        loop {
+            let reply = match request.lines().nth(2) {
+                _ if !has_password => "-NOAUTH\r\n".to_owned(),
+                Some("CLUSTER") => all_slots_at(port),
+                Some("INCR") => format!(":{}\r\n", WRITES.fetch_add(1, Relaxed)),
+                _ => {
+                    HAS_WOKEN.wait();
+                    "+OK\r\n".to_owned()
+                }
+            };
+            request = String::from_utf8(link.exchange(reply.as_bytes())?)?;
+        }
+    })?;
+    for _ in 0..8400 {
+        let mut client = gateway.client()?;
+        client.send(&["AUTH", "secret"], 1)?;
+        client.send(&["INCR", "count"], 1)?;
+    }
+    HAS_WOKEN.get_or_init(|| ());
+    wait_for("the writes to run", TEST_TIMEOUT, || {
+        ensure!(WRITES.load(Relaxed) > 8400 - 2048, "{WRITES:?} have run");
         Ok(())
     })
 }
