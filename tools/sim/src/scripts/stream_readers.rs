@@ -164,14 +164,24 @@ fn readers_at_a_node_that_keeps_its_lanes(count: usize) -> (World, String) {
 
 #[test]
 fn a_readers_place_follows_a_handover_that_its_node_had_given_up_on() {
-    let (world, key) = &mut readers_at_a_node_that_keeps_its_lanes(1);
-    let former = world.holder(0);
-    world.terminate(former);
-    world.inject(Fault::Pause(CONTROLLERS.to_vec(), millis(580)));
-    world.wait(700);
-    assert_ne!(world.holder(0), former);
-    add(world, key, "2-1");
-    assert_has_second_entry(&read_new_entries(world, world.holder(0), key, 100), "*1");
+    let mut late_handovers = 0;
+    // The controllers pause at each moment at which they may have decided on the handover.
+    for quarters in 120..150 {
+        let (world, key) = &mut readers_at_a_node_that_keeps_its_lanes(1);
+        let former = world.holder(0);
+        world.terminate(former);
+        world.run_until(world.network.now + millis(quarters) / 4).unwrap();
+        world.inject(Fault::Pause(CONTROLLERS.to_vec(), millis(550)));
+        world.wait(540);
+        let is_late = world.holder(0) == former;
+        world.wait(160);
+        if is_late && world.holder(0) != former {
+            late_handovers += 1;
+            add(world, key, "2-1");
+            assert_has_second_entry(&read_new_entries(world, world.holder(0), key, 100), "*1");
+        }
+    }
+    assert!(late_handovers > 0);
 }
 
 #[test]
