@@ -20,5 +20,5 @@ A reader that has taken its place from a stopping node is answered only once the
 
 The same tester found two more ways to skip an entry, as third-clients-5.
 
-- A node gave up on its handover, and sent the places to another holder. The map with the heirs came a moment later, and the readers were sent to those. A place is now sent again whenever its reader's next node changes: `a_readers_place_follows_a_handover_that_its_node_had_given_up_on`.
+- A node gave up on its handover, and sent the places to another holder. The map with the heirs came a moment later, and the readers were sent to those. A place is now sent again whenever its reader's next node changes. The node then stays another 0.1 s, since a first version left before the place was out: `a_readers_place_follows_a_handover_that_its_node_had_given_up_on`.
 - The heir was stopped before a reader had come. It could pass its waiting places on, but the first node may be doing so too, and a spare place gives an entry twice. That was not built, and it is a known issue.

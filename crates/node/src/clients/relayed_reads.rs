@@ -42,9 +42,9 @@ impl Node {
         }
     }
 
-    /// Sends each reader's place to the node that it will be redirected to.
-    pub(super) fn hand_over_readers(&mut self, now: MonoTime) {
-        let Some(map) = self.membership.map() else { return };
+    /// Sends each reader's place to the node that it will be redirected to. Returns whether it has sent any.
+    pub(super) fn hand_over_readers(&mut self, now: MonoTime) -> bool {
+        let Some(map) = self.membership.map() else { return false };
         let (engine, mut places) = (&mut self.clients.runner.engine, Vec::new());
         let next_of = |slot| {
             let next = next_node_after(self.id, map.lane_of(slot), map);
@@ -58,9 +58,11 @@ impl Node {
                 places.push((next, place));
             }
         }
+        let has_any = !places.is_empty();
         for (next, place) in places {
             self.send_relay_message(next, RelayMessage::Place(place));
         }
+        has_any
     }
 
     #[cold]

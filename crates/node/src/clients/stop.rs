@@ -153,8 +153,12 @@ impl Node {
         }
         let stage = self.clients.stop_stage();
         self.clients.advance_stop(standing, now);
-        if matches!(self.stop_phase(), StopPhase::Lingering | StopPhase::Finishing) {
-            self.hand_over_readers(now);
+        if matches!(self.stop_phase(), StopPhase::Lingering | StopPhase::Finishing)
+            && self.hand_over_readers(now)
+            && (self.stop_phase() == StopPhase::Finishing)
+        {
+            // The places must get out before the links close.
+            self.clients.stop.phase_since = now;
         }
         if self.clients.stop_stage() != stage {
             self.send_heartbeat();
