@@ -27,3 +27,5 @@ The runs differ by 13% and 15%, so this rules out only a large cost. `bench` nam
 **After the next fixes**, those four counts are 7,389, 5,286, 7,894 and 22,637. That is 5% over 0.2.0 for a lone read, and 2% for a pipelined write. Nearly all of the new cost is paid once in each turn.
 
 A later comparison, at ddbdad28, gave 240, 250, 232, 264 and 242 thousand requests a second, against 222, 227, 273, 261 and 252 for 0.2.0, in alternating runs. The ranges overlap.
+
+With [the table of recent writes](1640-a-late-close-waits-for-its-acknowledgement.md) and the fixes beside it, the four counts are 7,446, 5,279, 7,951 and 22,857: 6% over 0.2.0 for a lone read, and 3% for a pipelined write.
