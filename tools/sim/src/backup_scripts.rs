@@ -391,18 +391,34 @@ fn a_store_that_is_swapped_for_an_older_copy_is_noticed_with_the_next_write() {
             world.backup_status().uncopied_lanes > 0
         });
         assert!(is_noticed, "{url} after {calm_ms} ms: {:?}", world.backup_status());
-        let map = world.map();
-        let keeps_beacon = url.starts_with("s3")
-            && map
-                .slots
-                .iter()
-                .all(|it| map.owner(map.slots[0].lane).node <= map.owner(it.lane).node);
-        world.wait(if keeps_beacon { 7000 } else { 0 });
         for _ in 0..80 {
             world.wait(100);
             assert!(world.backup_status().uncopied_lanes > 0, "{url} is called current again");
         }
         world.assert_backup_recovers();
+    }
+}
+
+/// One of the three owners keeps the beacon.
+#[test]
+fn no_owner_is_called_backed_up_in_a_copy_of_the_bucket_that_it_has_filled() {
+    for place in 0..3 {
+        let mut world = cluster_with_a_bucket();
+        let ActorId::Node(owner) = world.holder(place) else { unreachable!() };
+        let copy = world.backup_store.objects.clone();
+        let index = world.map().slots.iter().position(|it| it.lane.place == place).unwrap();
+        let (name, taken_at_us) = world.catalog().choose(None)[index].checkpoint.unwrap();
+        copy.objects.borrow_mut().remove(&name.manifest(world.map().cluster, taken_at_us)).unwrap();
+        world.backup_store.unmounted = Some((owner, copy));
+        world.wait(1500);
+        for _ in 0..70 {
+            assert!(
+                world.backup_status().uncopied_lanes > 0,
+                "place {place} is called current at {:?}",
+                world.network.now
+            );
+            world.wait(100);
+        }
     }
 }
 
@@ -609,10 +625,14 @@ fn a_cancelled_restore_keeps_the_keys_of_the_lanes_that_it_has_not_begun_to_writ
 fn the_backup_gets_the_last_writes_of_a_lane_that_a_restore_has_closed() {
     let mut world = backed_up_cluster(7);
     world.backup_checked_at = TrueTime::MAX;
+    DirectClient::fill_every_lane(&mut world, 100, "a value");
+    world.wait(2500);
     world.set("last");
     world.replace_everything(RestoreSource { cluster: ClusterId(0), ..world.restore_source(None) });
-    world.wait(1000);
+    world.wait(3000);
     world.assert_store_has("last", None);
+    let survey = BackupSurvey::read(&world.backup_store.objects, world.map().cluster).unwrap();
+    assert!(survey.plan(&[SlotSpan::ALL], None).unwrap().keys >= 100);
 }
 
 /// The cancel comes at each moment of the restore, also between a lane's last step and its opening.

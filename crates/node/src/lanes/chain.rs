@@ -53,6 +53,8 @@ pub struct Chain {
     pub checkpoint: Option<StoredCheckpoint>,
     /// The size of the deltas that have been logged since the latest checkpoint began.
     pub log_bytes: u64,
+    /// The count of keys in the latest segment.
+    pub keys: u64,
     /// The moment that the chain's stored segments reach.
     logged: Option<LeasedMoment>,
     spare: SpareBuffer,
@@ -105,6 +107,7 @@ impl LaneBackup {
                 id,
                 checkpoint: None,
                 log_bytes: 0,
+                keys: 0,
                 logged: None,
                 spare: SpareBuffer::default(),
             }
@@ -236,7 +239,14 @@ mod tests {
         };
         let spare = SpareBuffer::default();
         let mut backup = LaneBackup {
-            chain: Some(Chain { id: 0, checkpoint: None, log_bytes: 0, logged: moment(0), spare }),
+            chain: Some(Chain {
+                id: 0,
+                checkpoint: None,
+                log_bytes: 0,
+                keys: 0,
+                logged: moment(0),
+                spare,
+            }),
             leased: moment(200_000),
             standing: RankStanding::Highest,
             ..LaneBackup::default()
