@@ -261,6 +261,10 @@ fn small_hosts_do_not_lower_the_limit_of_a_pod_whose_data_needs_it() {
 fn a_full_pod_repairs_with_small_hosts_that_it_formed_with_or_that_joined_in_time() {
     for (code, large, small) in pods_with_small_spares() {
         let spares = (large.len() + small.len() - code.width()).min(2);
+        let all_small = vec![small[0]; large.len() + small.len()];
+        let gain = even_slot_bytes(code, &[&large[..], &small].concat())
+            / even_slot_bytes(code, &all_small);
+        assert!(gain > 0.97, "{large:?} beside {small:?} hold {gain:.2} times as much");
         let mut grown = formed(code, &large);
         fill_to(&mut grown, 10);
         join(&mut grown, &small);
@@ -349,6 +353,10 @@ fn drained_nodes_that_still_run_do_not_count_towards_the_limit_on_writes() {
     {
         let mut cluster = formed(FOUR_TWO, &hosts);
         assert!(drained.iter().all(|&node| drain(&mut cluster, node)));
+        let staying = hosts.iter().enumerate().filter(|(index, _)| !drained.contains(index));
+        let staying = Vec::from_iter(staying.map(|(_, &host)| host));
+        let gain = data_bytes(&cluster) / data_bytes(&formed(FOUR_TWO, &staying));
+        assert!(gain < 1.05, "drained hosts raise the limit {gain:.2} times");
         fill(&mut cluster);
         for hosts in [drained, lost] {
             kill_hosts(&mut cluster, &hosts);
