@@ -211,6 +211,9 @@ pub trait TxnMemory {
     /// Records that a client's write gives a key or a field this expiry.
     fn record_deadline(&mut self, _at_ms: u64) {}
 
+    /// Records that a client's write stores nothing, because its expiry has already passed.
+    fn record_passed_deadline(&mut self, _at_ms: u64) {}
+
     /// How large the transaction has grown. A memory whose commits are free need not count.
     fn transaction_size(&self) -> TransactionSize {
         TransactionSize::default()

@@ -104,7 +104,8 @@ fn restore(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     }
     let value = join_distinct(pieces, txn.meter)?;
     txn.reply.ok();
-    if expires_at_ms.is_some_and(|at_ms| at_ms < txn.now_ms()) {
+    if let Some(at_ms) = expires_at_ms.filter(|&at_ms| at_ms < txn.now_ms()) {
+        txn.keys.record_passed_deadline(at_ms);
         return txn.keys.remove(key).map(drop);
     }
     txn.keys.put_value(key, &value, expires_at_ms.map(i64::cast_unsigned))

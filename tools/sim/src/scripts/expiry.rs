@@ -1,11 +1,11 @@
 //! Keys that expire while their lane can save nothing, or while clocks are wrong.
 
-use super::cluster;
+use super::{CONTROLLERS, cluster};
 use crate::actor::{ActorId, NodeAddress};
 use crate::direct_client::DirectClient;
 use crate::faults::Fault;
 use crate::network::MachineState;
-use crate::time::millis;
+use crate::time::{millis, unix_ms};
 use crate::world::World;
 
 /// With a parity away and no spare host, a key is called expired while all clocks are a minute fast. Returns
@@ -173,4 +173,39 @@ fn a_key_with_an_unsaved_write_is_called_expired_only_once_that_is_retracted() {
     let (last, read) = (["PERSIST", "{a}string"], ["EXISTS", "{a}string"]);
     assert_eq!(reads_with_no_controller(&last, 0, &[&read]), [""]);
     assert_eq!(reads_with_no_controller(&last, 1500, &[&read]), [":0\r\n"]);
+}
+
+/// By then such a write has nothing to store, so no parity can fence it (`journal/1608`).
+#[test]
+fn a_write_whose_expiry_passes_while_it_waits_is_confirmed_only_by_the_lanes_owner() {
+    for (is_restore, is_replaced) in [(false, true), (true, true), (false, false), (true, false)] {
+        let mut world = cluster("4+2", 8, |it| it.skew = millis(0));
+        world.stop_clients().unwrap();
+        let client = DirectClient::connect(&mut world, "k");
+        assert_eq!(client.ask(&mut world, &["SET", "{k}model", "v"]), "+OK\r\n");
+        // This also renews the lease.
+        client.send_and_forget(&mut world, &["DUMP", "{k}model"]);
+        world.wait(5);
+        let mut dump = Vec::new();
+        world.network.read(client.socket, &mut dump);
+        let payload = &dump[dump.iter().position(|&it| it == b'\n').unwrap() + 1..dump.len() - 2];
+
+        let others = [&world.nodes_except(&[client.owner])[..], &CONTROLLERS].concat();
+        if !is_replaced {
+            world.end_all(&CONTROLLERS, MachineState::Stopped);
+        }
+        let outage = millis(if is_replaced { 5000 } else { 600 });
+        world.inject(Fault::Reject(vec![client.owner], others, outage));
+        world.wait(10);
+        let expiry = unix_ms(world.network.now + millis(300)).to_string();
+        let request: Vec<&[u8]> = match is_restore {
+            true => vec![b"RESTORE", b"k", expiry.as_bytes(), payload, b"REPLACE", b"ABSTTL"],
+            false => vec![b"HSETEX", b"k", b"PXAT", expiry.as_bytes(), b"FIELDS", b"1", b"f", b"v"],
+        };
+        client.send_pipeline(&mut world, [request].into_iter());
+        world.wait(2000);
+        let reply = client.take_replies(&mut world);
+        let success = if is_restore { "+OK" } else { ":1" };
+        assert!(reply.starts_with(if is_replaced { "-CLUSTERDOWN" } else { success }), "{reply}");
+    }
 }

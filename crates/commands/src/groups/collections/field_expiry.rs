@@ -196,6 +196,9 @@ fn hsetex(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     if !is_allowed {
         return Ok(());
     }
+    if let Some(at_ms) = deadline.filter(|&at_ms| at_ms <= now_ms) {
+        txn.keys.record_passed_deadline(at_ms);
+    }
     txn.keys.update_members(&args[1], Hash, fields.pairs(), |old, value| {
         let kept = old.and_then(|old| old.expires_at_ms).filter(|_| options.has_keyword);
         Ok(match deadline {
