@@ -65,6 +65,7 @@ What was decided.
 - [1407 Unheard heirs outlive a restart](1407-unheard-heirs-outlive-a-restart.md). A node keeps the heirs that it has never heard from in its state directory, so it can still testify after a restart.
 - [1460 Three outages that stay](1460-three-outages-that-stay.md). A takeover in a full tmpfs, slots that switch in a disaster, and a burst that is taken for silence were each looked at again, and none is fixed. *Open.*
 - [1607 Three bugs that lose nothing, and stay](1607-three-bugs-that-lose-nothing-and-stay.md). The status behind a firewall that rejects had a trial which was not kept, and a broken return and switching slots were only reasoned about. *Open.*
+- [1608 An old lease and a new clock](1608-an-old-lease-and-a-new-clock.md). A write that stores nothing because its expiry has passed now needs a lease from after that expiry.
 
 ## Nodes that fail, pause and come back
 
