@@ -155,16 +155,6 @@ const TABLES: &[Table] = &[
             row("memory over raw data", "pod", MemoryRatio),
         ],
     },
-    Table {
-        page: BENCHMARKS,
-        suite: "rebuild",
-        columns: &[(Stripewell, "protected again after")],
-        rows: &[
-            row("7 nodes", "7", ProtectionSeconds),
-            row("12 nodes", "12", ProtectionSeconds),
-            row("24 nodes", "24", ProtectionSeconds),
-        ],
-    },
 ];
 
 /// Rewrites every table in the checkout at `root`, from the runs that are saved in `results`.
