@@ -57,6 +57,11 @@ impl KeyCopy {
         Self { key, step: CopyStep::Trim(range) }
     }
 
+    /// Whether this is a trim, which must wait for [`Keyspace::sweep_copy`].
+    pub fn is_trim(&self) -> bool {
+        matches!(self.step, CopyStep::Trim(_))
+    }
+
     /// About how much there is to send.
     pub fn size_bytes(&self) -> usize {
         const ITEM_BYTES: usize = 8;

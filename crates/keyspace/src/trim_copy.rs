@@ -2,12 +2,37 @@
 
 use std::ops::Range;
 
+use crate::block::RecordKind;
 use crate::collection::{CollectionView, MemberUpdate};
 use crate::entry::ValueKind::SortedSet;
 use crate::member::Direction;
 use crate::memory::{TrimBound, TrimmedRange};
 use crate::meter::{Unmetered, ValueError, WorkMeter};
 use crate::operations::Keyspace;
+
+/// A copy takes no further trim while more than one of this many names is yet to be swept.
+const NAMES_PER_UNSWEPT_NAME: usize = 4;
+
+impl Keyspace<'_> {
+    /// Sweeps a few leaves of the copy in `key` from `rank` on, and returns where to go on. Returns `None` instead if
+    /// it may take another trim. Maintenance sweeps by the time of day, which stands still in a reshape's target.
+    pub fn sweep_copy(&mut self, key: &[u8], mut rank: usize) -> Result<Option<usize>, ValueError> {
+        Ok(self.with_table(|table| {
+            let (hash, found) = table.look_up(key.into())?;
+            let record = found.map(|it| it.record);
+            let Some(record) = record.filter(|it| it.meta.kind == RecordKind::TrimmedSortedSet)
+            else {
+                return Ok(None);
+            };
+            let anchor = table.heap.large_collection(record)?.anchor;
+            if anchor.expired as usize * NAMES_PER_UNSWEPT_NAME <= anchor.by_name.len() {
+                return Ok(None);
+            }
+            table.reclaim_fields(hash, record, &mut rank)?;
+            Ok(Some(rank))
+        })?)
+    }
+}
 
 impl TrimmedRange {
     /// The range that the members with these `ranks` have before they are trimmed.

@@ -271,3 +271,34 @@ fn a_trim_can_take_all_that_a_copy_has_so_far() {
         assert_eq!(target.value(KEY), left);
     }
 }
+
+#[test]
+fn the_copy_of_a_sliding_window_stays_small_though_its_time_stands_still() {
+    let [mut source, mut target] = <[Lane; 2]>::default();
+    source.memory.changes = Some(ChangeLog::default());
+    let (mut rank, mut sizes) = (0, Vec::new());
+    for round in 0..60_u32 {
+        let numbers = round * 1000..(round + 1) * 1000;
+        let added =
+            Value::SortedSet(numbers.map(|it| (format!("{it:x>40}").into(), it.into())).collect());
+        for lane in [&mut source, &mut target] {
+            lane.run(|keys| keys.write_piece(KEY, &added, None, &Unmetered));
+        }
+        if round >= 10 {
+            source.run(|keys| keys.trim(KEY, 0..1000, &Unmetered));
+        }
+        for change in source.memory.changes.as_mut().unwrap().take() {
+            let KeyChange::Trimmed(key, range) = change else { continue };
+            while let Some(next) = target.run(|keys| keys.sweep_copy(&key, rank)) {
+                rank = next;
+            }
+            target.run(|keys| keys.apply_copy(&KeyCopy::of_trim(key, range)));
+        }
+        sizes.extend(target.run(|keys| Ok(keys.footprint(KEY)?)));
+    }
+    target.check();
+    assert!(target.value(KEY) == source.value(KEY));
+    // The source has had no maintenance, and so shows what the copy would take with no sweep.
+    let unswept = source.run(|keys| Ok(keys.footprint(KEY)?)).unwrap();
+    assert!(sizes[59] < 2 * sizes[10] && sizes[59] < unswept, "{sizes:?}, and {unswept} unswept");
+}

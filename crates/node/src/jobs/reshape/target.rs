@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use cluster::{CopyState, MonoTime, NodeId};
-use keyspace::{KeyCopy, TrainedDictionary, TxnAbort};
+use keyspace::{KeyCopy, Keyspace, TrainedDictionary, TxnAbort};
 
 use super::ROOM_TIMEOUT;
 use crate::jobs::JobTable;
@@ -29,6 +29,8 @@ pub struct Inflow {
     unapplied: VecDeque<Delivery>,
     unsaved: VecDeque<(Delivery, ReplyGate)>,
     full_since: Option<MonoTime>,
+    /// Where the sweep of a trimmed sorted set goes on.
+    sweep_rank: usize,
     has_failed: bool,
 }
 
@@ -43,6 +45,7 @@ impl Inflow {
             unapplied,
             unsaved,
             full_since: None,
+            sweep_rank: 0,
             has_failed: false,
         }
     }
@@ -62,13 +65,19 @@ impl Inflow {
         }
     }
 
-    /// Applies one delivery, as far as the lane takes writes. Returns whether it has applied all of one.
+    /// Applies one delivery, as far as the lane takes writes. Returns whether it could go on at once.
     pub fn apply(&mut self, table: &mut JobTable<'_>) -> bool {
         let options = table.options;
         let Some(delivery) = self.unapplied.front_mut() else { return false };
         let Some(mut lane) = table.lane(self.flow.target) else { return false };
         while let Some(copy) = delivery.copies.front() {
-            match lane.run_for_copy(options, |keys| keys.apply_copy(copy)) {
+            let sweep = |keys: &mut Keyspace<'_>| keys.sweep_copy(&copy.key, self.sweep_rank);
+            let swept = if copy.is_trim() { lane.run_for_copy(options, sweep) } else { Ok(None) };
+            if let Ok(Some(rank)) = swept {
+                self.sweep_rank = rank;
+                return true;
+            }
+            match swept.and_then(|_| lane.run_for_copy(options, |keys| keys.apply_copy(copy))) {
                 Ok(added_keys) => delivery.added_keys += added_keys,
                 // Other lanes give back what they have claimed beyond their needs.
                 Err(TxnDenial::Aborted(TxnAbort::Full)) => {
