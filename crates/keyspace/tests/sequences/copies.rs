@@ -274,13 +274,18 @@ fn a_trim_can_take_all_that_a_copy_has_so_far() {
 
 #[test]
 fn the_copy_of_a_sliding_window_stays_small_though_its_time_stands_still() {
+    // A leaf has few such names, so the leaves that the writes themselves sweep are not enough.
+    let name = |number: u32| {
+        let mut name = vec![0; 400];
+        Rng::with_seed(number.into()).fill(&mut name);
+        name
+    };
     let [mut source, mut target] = <[Lane; 2]>::default();
     source.memory.changes = Some(ChangeLog::default());
     let (mut rank, mut sizes) = (0, Vec::new());
     for round in 0..60_u32 {
         let numbers = round * 1000..(round + 1) * 1000;
-        let added =
-            Value::SortedSet(numbers.map(|it| (format!("{it:x>40}").into(), it.into())).collect());
+        let added = Value::SortedSet(numbers.map(|it| (name(it), it.into())).collect());
         for lane in [&mut source, &mut target] {
             lane.run(|keys| keys.write_piece(KEY, &added, None, &Unmetered));
         }
@@ -300,5 +305,8 @@ fn the_copy_of_a_sliding_window_stays_small_though_its_time_stands_still() {
     assert!(target.value(KEY) == source.value(KEY));
     // The source has had no maintenance, and so shows what the copy would take with no sweep.
     let unswept = source.run(|keys| Ok(keys.footprint(KEY)?)).unwrap();
-    assert!(sizes[59] < 2 * sizes[10] && sizes[59] < unswept, "{sizes:?}, and {unswept} unswept");
+    assert!(
+        sizes[59] < 2 * sizes[10] && unswept > 2 * sizes[10],
+        "{sizes:?}, and {unswept} unswept"
+    );
 }
