@@ -12,6 +12,6 @@ Subject: backups. State: current.
 
 The tester also saw "Restored 454 keys" for 1,500, after restarts. Nodes now count their lanes too, and the command says so if those are not all.
 
-**What is left.** An heir cannot know, and a cluster at version 2 cannot be told. The guide says so.
+**What is left.** An heir cannot know, and a cluster at version 2 cannot be told. That is a known issue.
 
 **Tests.** `a_cancelled_restore_tells_the_lanes_that_it_has_replaced_from_those_that_it_has_kept`, `a_cancel_that_comes_too_late_says_so_and_a_partial_count_is_called_that`.

@@ -635,9 +635,19 @@ fn the_backup_gets_the_last_writes_of_a_lane_that_a_restore_has_closed() {
     assert!(survey.plan(&[SlotSpan::ALL], None).unwrap().keys >= 100);
 }
 
-/// The cancel comes at each moment of the restore, also between a lane's last step and its opening.
 #[test]
 fn a_cancelled_restore_tells_the_lanes_that_it_has_replaced_from_those_that_it_has_kept() {
+    cancel_at_each_moment(|_| {});
+}
+
+#[test]
+#[should_panic(expected = "old")]
+fn known_bug_an_heir_calls_a_lane_kept_that_a_cancelled_restore_has_replaced() {
+    cancel_at_each_moment(World::kill_key_owner);
+}
+
+/// Some moments are between a lane's last step and its opening. The `fault` comes just before the cancel.
+fn cancel_at_each_moment(fault: fn(&mut World)) {
     let mut outcomes = std::collections::BTreeSet::new();
     for delay in (0..60).map(|it| millis(it * it) / 10) {
         let mut world = backed_up_cluster(7);
@@ -651,6 +661,7 @@ fn a_cancelled_restore_tells_the_lanes_that_it_has_replaced_from_those_that_it_h
         if world.restore_job().closed.is_empty() {
             break;
         }
+        fault(&mut world);
         world.cancel_restore();
         let (job, range) = (world.restore_job(), world.map().slots[0]);
         let reply = match job.cancelled.contains(range.lane) {
