@@ -22,9 +22,11 @@ The same mistake sent a cheap command off a gateway's shared links. There CPU ti
 
 In `cheap_requests_go_ahead_of_a_crowd_of_costly_ones`, a `SET` got `OVERLOADED`. All 300 scripts looked cheap, and so ran for 0.5 ms each ahead of it. Beside 15 busy loops on three cores, those 150 ms took 2 s. The `SET` took 0.8 s after the fix, and ran.
 
-**Fix.** A failed trial raises its command's peak. The first form raised it only to the failed request's own prediction. That request had been charged for its trial, and so ran last of all, which timed the other test out in 18 of 18 starved runs. The peak is now twice that.
+**Fix.** A failed trial raises its command's peak. The first form raised it only to the failed request's own prediction. The other test then timed out in 18 of 18 starved runs. The guess was that the request, which had been charged for its trial, now ran last, and so the peak was doubled. That guess did not explain the timeouts: 6 of 6 runs still failed.
 
 **What remains.** A node's deadlines are in real time. With about a fifteenth of a core, two scripts alone outlast the half second after which an overloaded node refuses a request.
+
+Beside 24 busy loops on three cores, `…only_looks_cheap` still times out. A script that played it got no endless script's reply in 14 s, with or without these fixes. By reading, the meter takes any preemption of 10 ms for a stall that was counted as CPU time, and so runs each script four times.
 
 **Tests.** `pauses_of_the_process_make_no_command_look_costly` and `one_failed_trial_spares_the_rest_of_a_crowd_theirs`, on clocks that the tests move.
 
