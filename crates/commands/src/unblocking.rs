@@ -36,7 +36,7 @@ impl CommandEngine {
     /// It has done so while a lock or a pause held its request. For its blocking commands, that is a wait like any other.
     pub fn forbid_pops(&mut self, client: ClientId) {
         if let Some(session) = self.shared.sessions.get_mut(&client) {
-            session.is_broken = true;
+            session.has_left_a_wait = true;
         }
     }
 

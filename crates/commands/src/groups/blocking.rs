@@ -8,6 +8,7 @@ use resp::RequestArgs;
 use super::relaying::{await_twins, relay_after, take_place};
 use crate::arg::ArgExt;
 use crate::blocked::{Attempt, Awaited, Release, SeenLane, WaitRequest};
+use crate::category::Category;
 use crate::failure::{CommandFailure, CommandResult, WRONG_TYPE, exceed, fail};
 use crate::observers::TxnObservers;
 use crate::request::{ClientId, CommandSpec, CommandTxn, RequestContext};
@@ -48,6 +49,10 @@ fn attempt(
     if is_broken || (has_hung_up && context.shared.observers.blocked.contains(client)) {
         context.closing = true;
         return Ok(());
+    }
+    // A stream keeps what is read from it. The requests behind this one still run.
+    if context.session().has_left_a_wait && !command.categories.contains(Category::Stream) {
+        return fail("ERR nothing was popped, since this connection was closed while it waited");
     }
     let slot = command.slot(args)?;
     if let Some((slot, request)) = slot.zip(take_place(context, args)) {

@@ -35,6 +35,8 @@ pub struct ClientSession {
     pub has_hung_up: bool,
     /// Whether the connection has broken, so that no reply can reach the client.
     pub is_broken: bool,
+    /// Whether the client has hung up while a lock or a pause held its request.
+    pub has_left_a_wait: bool,
     /// The queue, from `MULTI` until `EXEC` or `DISCARD`.
     pub queue: Option<MultiQueue>,
     pub watches: SessionWatches,

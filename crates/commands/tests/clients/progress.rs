@@ -125,3 +125,14 @@ fn a_script_can_put_the_time_in_a_long_string() {
         clients.answer_within(500, &format!("eval \"{script}\" 1 key"), |it| it.host.unix_us += 1);
     assert_eq!(reply, "+OK\r\n");
 }
+
+#[test]
+fn a_pipeline_whose_client_has_closed_behind_a_lock_runs_on_but_pops_nothing() {
+    let mut clients = TestClients::new();
+    clients.ask("rpush {t}list job; xadd {t}stream 1 field value");
+    clients.clients.handle_hangup(clients.ids[0]);
+    clients.clients.forbid_pops(clients.ids[0]);
+    assert_contains(clients.ask("xread streams {t}stream 0"), "value");
+    assert_contains(clients.ask("blpop {t}list 0"), "nothing was popped");
+    assert_eq!(clients.ask("rpush {t}list next"), "2");
+}

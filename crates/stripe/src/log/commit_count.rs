@@ -4,7 +4,7 @@
 //! something outside them can tell that they lack later commits. So a commit is counted in the log, and
 //! then in a slot of the directory's clock file, before anything is acknowledged. [count-commits]
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -26,6 +26,8 @@ struct Table {
     file: File,
     map: MmapRaw,
     taken: Mutex<BTreeSet<u32>>,
+    /// What the slots of recovered lanes held when the directory was opened.
+    found: Mutex<BTreeMap<u32, u64>>,
 }
 
 /// One lane's slot.
@@ -37,7 +39,7 @@ pub struct CommitCount {
 impl CommitCounts {
     pub fn open(file: File) -> io::Result<Self> {
         let map = MmapOptions::new().len(MAX_SLOTS * SLOT_BYTES).map_raw(&file)?;
-        Ok(Self(Arc::new(Table { file, map, taken: Mutex::default() })))
+        Ok(Self(Arc::new(Table { file, map, taken: Mutex::default(), found: Mutex::default() })))
     }
 
     /// A slot that no lane has.
@@ -48,10 +50,16 @@ impl CommitCounts {
         self.take(slot as u32, space)
     }
 
-    /// The slot that a recovered lane names, if the file has it and no other lane does.
-    pub fn take_recovered(&self, slot: u32, space: &DirSpace) -> Option<CommitCount> {
+    /// The slot that a recovered lane names, if the file has it, and the count that the last process left there.
+    ///
+    /// No checksum covers that name. So if two lanes name one slot, either may be right, and the second gets another.
+    pub fn take_recovered(&self, slot: u32, space: &DirSpace) -> Option<(CommitCount, u64)> {
         let has_slot = u64::from(slot) * (SLOT_BYTES as u64) < self.0.file.metadata().ok()?.len();
-        self.take(slot, space).filter(|_| has_slot)
+        has_slot.then_some(())?;
+        let count = self.take(slot, space).or_else(|| self.take_free(space))?;
+        let mut found = self.0.found.lock().expect("a panic ends the node");
+        found.entry(count.slot).or_insert(count.get());
+        Some((count, *found.get(&slot)?))
     }
 
     fn take(&self, slot: u32, space: &DirSpace) -> Option<CommitCount> {
