@@ -23,21 +23,11 @@ const MORE_DIGITS: u8 = 0x80;
 
 /// A change may rewrite a whole packed collection, so this bounds its delta.
 pub const MAX_PACKED_BYTES: usize = 8 << 10;
-/// No kind of collection packs more members.
-pub const MAX_PACKED_MEMBERS: usize = 1024;
 
 /// Redis packs 128, and a scan of that many takes about as long as a search of a tree. But a tree would
 /// nearly double an inventory of ids and counts, so 4 KB of short members are packed (`journal/256`).
-///
-/// A set of tiny names is the exception. It cannot afford the byte that a packed member takes beyond its name,
-/// whereas a tree's rows have no such byte (`journal/1725`). The `members` have `raw_bytes` together.
-#[inline]
-pub const fn max_packed_members(kind: ValueKind, members: usize, raw_bytes: usize) -> usize {
-    match kind {
-        ValueKind::Set if 2 * raw_bytes < 9 * members => 128,
-        ValueKind::SortedSet => 512,
-        _ => MAX_PACKED_MEMBERS,
-    }
+pub const fn max_packed_members(kind: ValueKind) -> usize {
+    if matches!(kind, ValueKind::SortedSet) { 512 } else { 1024 }
 }
 
 /// A field of a hash, or a member of a set or a sorted set. What a type lacks has its default value.

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cluster::{ClusterMap, ClusterSettings, PodId};
+use cluster::{ClusterMap, ClusterSettings, MemberState, PodId};
 use itertools::Itertools;
 
 use super::PlanInput;
@@ -32,6 +32,24 @@ pub(super) fn count_all_hosts(map: &mut ClusterMap) {
 
 /// Has each pod's limit allow for the smallest hosts that its data leaves room for.
 pub(crate) fn count_small_hosts(map: &mut ClusterMap, input: &PlanInput) {
+    count_hosts_within(MAX_FILL_PERCENT_TO_COUNT, map, input);
+}
+
+/// The same when a drain is cancelled. The pod then gets back a limit that it has had, so the data need only fit.
+pub(crate) fn count_released_hosts(map: &mut ClusterMap, input: &PlanInput) {
+    count_hosts_within(100, map, input);
+}
+
+/// Whether some working node with lanes and a bound has yet to tell this controller what it holds.
+pub(crate) fn is_fill_unknown(map: &ClusterMap, input: &PlanInput) -> bool {
+    map.lane_counts().into_keys().any(|node| {
+        let member = &map.members[&node];
+        let has_stats = input.reports.get(&node).is_some_and(|it| it.stats.is_some());
+        member.state == MemberState::Up && member.profile.memory_bytes.is_some() && !has_stats
+    })
+}
+
+fn count_hosts_within(most_percent: u64, map: &mut ClusterMap, input: &PlanInput) {
     if map.settings.cluster_version < ClusterSettings::COUNTED_HOSTS_VERSION {
         return;
     }
@@ -48,7 +66,7 @@ pub(crate) fn count_small_hosts(map: &mut ClusterMap, input: &PlanInput) {
         {
             let before = map.settings.least_counted_bytes.clone();
             map.settings.least_counted_bytes.insert(pod, bytes);
-            let needed_bytes = held_bytes(map, pod, input) * 100 / MAX_FILL_PERCENT_TO_COUNT;
+            let needed_bytes = held_bytes(map, pod, input) * 100 / most_percent;
             if capacity::room_of_pod(map, pod) < Some(needed_bytes.min(room_bytes)) {
                 map.settings.least_counted_bytes = before;
             }

@@ -342,6 +342,30 @@ fn drain(cluster: &mut TestCluster, node: usize) -> bool {
     true
 }
 
+#[test]
+fn a_small_host_counts_again_when_its_drain_is_cancelled() {
+    let mut cluster = formed(FOUR_TWO, &[hosts(7, 1, 2), hosts(1, 1, 1)].concat());
+    fill_to(&mut cluster, 88);
+    let before = data_bytes(&cluster);
+    assert!(drain(&mut cluster, 7));
+    let address = cluster.nodes[7].profile.client_address.clone();
+    cluster.admin_request(AdminRequest::CancelDrain { address });
+    cluster.run(ms(20_000));
+    let gain = data_bytes(&cluster) / before;
+    assert!(gain < 1.05, "the limit has risen {gain:.2} times");
+}
+
+#[test]
+fn a_drain_waits_until_the_nodes_have_said_how_full_they_are() {
+    let mut cluster = formed(FOUR_TWO, &hosts(10, 1, 1));
+    fill_to(&mut cluster, 94);
+    cluster.restart_controllers();
+    for _ in 0..20 {
+        assert!(!drain(&mut cluster, 0));
+        cluster.run(ms(50));
+    }
+}
+
 fn in_racks(count: usize, racks: usize) -> Vec<Host> {
     Vec::from_iter((0..count).map(|it| Host { nodes: 1, node_gib: 1, rack: Some(it % racks) }))
 }

@@ -15,9 +15,7 @@ use crate::heap::Heap;
 use crate::key::LookupKey;
 use crate::key_change::MemberChange;
 use crate::large::{Anchor, CollectionEdits, FoundMember, LargeCollection, NameKeys};
-use crate::member::{
-    MAX_PACKED_BYTES, MAX_PACKED_MEMBERS, Member, max_packed_members, pack, packed_members,
-};
+use crate::member::{MAX_PACKED_BYTES, Member, max_packed_members, pack, packed_members};
 use crate::memory::{TransactionSize, TrimmedRange, TxnAbort};
 use crate::meter::{ValueError, WorkMeter};
 use crate::operations::Keyspace;
@@ -195,7 +193,7 @@ impl Keyspace<'_> {
         match update(old)? {
             MemberUpdate::Keep => Ok(false),
             MemberUpdate::Set { ref value, expires_at_ms: None, .. }
-                if (old.is_some() || view.len() < MAX_PACKED_MEMBERS)
+                if (old.is_some() || view.len() < max_packed_members(ValueKind::Hash))
                     && let pair = (Pair { key: name, value }).encode()
                     && run.len() - (end - start) + pair.len() <= MAX_PACKED_BYTES =>
             {
@@ -417,8 +415,7 @@ fn edit_one_member<M: WorkMeter>(
         return None;
     }
     let (name, PendingChange { found, update, .. }) = changes.first_key_value()?;
-    if found.member.is_none() && !may_stay_packed(kind, view.len() + 1, run.len() + 1 + name.len())
-    {
+    if found.member.is_none() && view.len() >= max_packed_members(kind.value_kind()) {
         return None;
     }
     // A set has no order. But a removal from a compressed one may be stored as a mark, which keeps the order.
@@ -440,7 +437,8 @@ fn patched_run(
     run: &[u8],
     changes: &BTreeMap<&[u8], PendingChange<'_, '_>>,
 ) -> Option<Vec<u8>> {
-    if changes.len() > MAX_PACKED_MEMBERS {
+    let most_members = max_packed_members(kind.value_kind());
+    if changes.len() > most_members {
         return None;
     }
     let mut changes = Vec::from_iter(changes);
@@ -458,13 +456,7 @@ fn patched_run(
         }
     }
     patched.extend_from_slice(&run[copied..]);
-    (!has_grown || may_stay_packed(kind, pairs(&patched).count(), patched.len())).then_some(patched)
-}
-
-/// Whether a run of this length has few enough `members`. Only a set's length matters, which has a byte for each.
-#[inline]
-fn may_stay_packed(kind: RecordKind, members: usize, run_bytes: usize) -> bool {
-    members <= max_packed_members(kind.value_kind(), members, run_bytes - members)
+    (!has_grown || pairs(&patched).count() <= most_members).then_some(patched)
 }
 
 /// The `stored` members after `changes`. New ones come last, in the order of their first update.
@@ -493,9 +485,7 @@ fn plan_whole<M: WorkMeter>(
     meter: &M,
 ) -> Result<CollectionWrite, M::Error> {
     let changed_bytes = members.iter().map(|member| member.raw_bytes(kind) as usize).sum();
-    if members.len() <= max_packed_members(kind, members.len(), changed_bytes)
-        && changed_bytes <= MAX_PACKED_BYTES
-    {
+    if members.len() <= max_packed_members(kind) && changed_bytes <= MAX_PACKED_BYTES {
         if kind == ValueKind::SortedSet {
             members.sort_by_key(Member::sort_key);
         }

@@ -9,9 +9,7 @@ use crate::block::RecordKind;
 use crate::entry::ValueKind;
 use crate::key::LookupKey;
 use crate::large::{FoundMember, LargeCollection, READ_AHEAD_MEMBERS, name_order};
-use crate::member::{
-    Direction, MAX_PACKED_BYTES, MAX_PACKED_MEMBERS, Member, packed_members, weight_of,
-};
+use crate::member::{Direction, Member, packed_members, weight_of};
 use crate::memory::{TxnAbort, TxnMemory};
 use crate::meter::{ValueError, WorkMeter};
 use crate::operations::Keyspace;
@@ -228,11 +226,6 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
             return Ok(0);
         };
         let tree = &large.anchor.by_name;
-        // Clients expect a small set of integers at once, in whichever form it is kept.
-        let is_small_set = large.kind.value_kind() == ValueKind::Set
-            && tree.len() <= MAX_PACKED_MEMBERS
-            && large.anchor.raw_bytes as usize <= MAX_PACKED_BYTES;
-        let count = if is_small_set { MAX_PACKED_MEMBERS } else { count };
         let first = tree.rank_of(*memory, &from.to_be_bytes(), &large.names)?;
         let (mut rank, mut bytes, mut last_entry) = (first, 0, None);
         while rank < tree.len() {

@@ -18,11 +18,9 @@ impl HashTable<'_> {
     pub fn pack_if_small(&mut self, hash: KeyHash, old: HeapRecord) -> Result<(), TxnAbort> {
         let large = self.heap.large_collection(old)?;
         let (anchor, kind) = (large.anchor, large.kind.value_kind());
-        let (count, raw_bytes) = (anchor.by_name.len(), anchor.raw_bytes as usize);
-        let most_members = max_packed_members(kind, count, raw_bytes / 8 * EIGHTHS_OF_LIMITS);
         if anchor.expired > 0
-            || count > most_members / 8 * EIGHTHS_OF_LIMITS
-            || raw_bytes > MAX_PACKED_BYTES / 8 * EIGHTHS_OF_LIMITS
+            || anchor.by_name.len() > max_packed_members(kind) / 8 * EIGHTHS_OF_LIMITS
+            || anchor.raw_bytes as usize > MAX_PACKED_BYTES / 8 * EIGHTHS_OF_LIMITS
         {
             return Ok(());
         }

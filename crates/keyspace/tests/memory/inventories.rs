@@ -132,54 +132,12 @@ fn sets_and_sorted_sets_of_up_to_4_kb_of_short_ids_stay_under_the_promise() {
     }
 }
 
-#[test]
-fn sets_of_hundreds_of_tiny_ids_stay_under_the_promise_however_they_are_made() {
-    for (ids, members) in
-        [(0..1000, 140), (0..1000, 200), (0..1000, 900), (1000..10_000, 140), (0..10_000, 1000)]
-    {
-        let names = fastrand::Rng::with_seed(1).choose_multiple(ids.clone(), members);
-        let names = Vec::from_iter(names.iter().map(|id: &u32| id.to_string()));
-        for at_once in [1, 10, members] {
-            let mut lane = TestLane::loaded(0, MIX, None);
-            for key in (0..30_000 / members).map(|number| format!("inv:{number:08}")) {
-                for names in names.chunks(at_once) {
-                    let items = names.iter().map(|name| (name.as_bytes(), MemberUpdate::ADD));
-                    let add = |keys: &mut Keyspace<'_>| {
-                        Ok(keys.update_members(&key, ValueKind::Set, items, &Unmetered, |_, it| {
-                            Ok(it)
-                        }))
-                    };
-                    assert_eq!(lane.request(add), Ok(true));
-                }
-            }
-            (0..30).for_each(|_| lane.tick());
-            println!("{members} of {ids:?}, by {at_once}: {:.2}", lane.ratio());
-            assert_keeps_the_promise(&mut lane, &format!("a set of {members} of {ids:?}"));
-        }
-    }
-}
-
-/// A tree's anchor would cost such a set more than its rows save.
+/// A packed member has a byte for its length (`journal/1725`).
 #[test]
 #[should_panic(expected = "a set of 30 tiny ids takes")]
 fn known_bug_a_small_set_of_tiny_ids_passes_the_promise() {
     let names = (1000..1030).map(|id: u32| id.to_string().into());
     assert_keeps_the_promise(&mut lane_of(&Value::Set(names.collect())).0, "a set of 30 tiny ids");
-}
-
-#[test]
-fn a_set_of_tiny_ids_is_scanned_at_once_like_a_packed_one() {
-    let names = (0..500).map(|id: u32| id.to_string().into());
-    lane_of(&Value::Set(names.collect())).0.request(|keys| {
-        let view = keys.collection("inv:00000000", ValueKind::Set, &Unmetered).unwrap();
-        let mut count = 0;
-        let visit = |_| {
-            count += 1;
-            Ok(())
-        };
-        assert_eq!((view.scan(0, 10, 1 << 20, visit), count), (Ok(0), 500));
-        Ok(())
-    });
 }
 
 #[test]

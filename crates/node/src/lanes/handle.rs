@@ -189,10 +189,15 @@ impl LaneHandle<'_> {
                 TxnAbort::Full
                     if memory.exempt.was_refused && (memory.soonest_deadline_ms < u64::MAX) =>
                 {
-                    data.expiry_shortage.handle_refusal(unix_ms);
-                    if data.expiry_shortage.may_pass(unix_ms) {
-                        return Err(TxnDenial::AwaitsCompaction);
-                    }
+                    drop(memory);
+                    let waits = data
+                        .expiry_shortage
+                        .handle_refusal(&mut io.resources.expiry_refused_at_ms, unix_ms);
+                    return Err(if waits {
+                        TxnDenial::AwaitsCompaction
+                    } else {
+                        TxnDenial::Aborted(abort)
+                    });
                 }
                 _ => {}
             }

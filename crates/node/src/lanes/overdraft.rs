@@ -9,6 +9,8 @@ use stripe::{LaneTxn, TxnError};
 
 /// How long expiries wait for an overdraft. Compaction, the release of the room and a new claim each take a tick or two.
 const EXPIRY_PATIENCE_MS: u64 = 1000;
+/// After such a wait has been in vain, no expiry waits until the node has refused none for this long.
+const FUTILE_WAIT_MEMORY_MS: u64 = 10_000;
 
 /// The bytes of the lane that are not known to be free.
 #[inline]
@@ -58,11 +60,20 @@ impl OverdraftCeiling {
 pub struct ExpiryShortage(Option<u64>);
 
 impl ExpiryShortage {
-    pub fn handle_refusal(&mut self, unix_ms: u64) {
+    /// Returns whether the expiry should wait. `given_up_at_ms` is when any lane of the node last refused one. A
+    /// pipeline meets the lanes in turn, and must not wait in vain for each (`journal/1730`).
+    pub fn handle_refusal(&mut self, given_up_at_ms: &mut Option<u64>, unix_ms: u64) -> bool {
         self.0.get_or_insert(unix_ms);
+        let waits = self.may_pass(unix_ms)
+            && given_up_at_ms.is_none_or(|at_ms| unix_ms.abs_diff(at_ms) >= FUTILE_WAIT_MEMORY_MS);
+        if !waits {
+            self.0 = None;
+            *given_up_at_ms = Some(unix_ms);
+        }
+        waits
     }
 
-    /// Whether the shortage is new enough for an expiry to wait. After that they are refused at once.
+    /// Whether the shortage is new enough for an expiry to wait.
     pub fn may_pass(&self, unix_ms: u64) -> bool {
         self.0.is_some_and(|since_ms| unix_ms.abs_diff(since_ms) < EXPIRY_PATIENCE_MS)
     }

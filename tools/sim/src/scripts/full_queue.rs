@@ -1,5 +1,7 @@
 //! A worker drains a queue in a cluster that is full, while a producer takes every byte that it can.
 
+use std::collections::BTreeSet;
+
 use cluster::CompressionMode;
 
 use crate::clients::LoadLevel;
@@ -131,4 +133,31 @@ fn every_key_of_a_full_cluster_can_be_given_an_expiry() {
     let refused = Vec::from_iter(replies.lines().filter(|&line| line != ":1"));
     assert!(refused.is_empty(), "{} keys got {}", refused.len(), refused[0]);
     world.audit().unwrap();
+}
+
+/// The ballast's keys are too short for all to get an expiry.
+#[test]
+fn expiries_that_cannot_fit_do_not_wait_in_every_lane() {
+    const KEYS: usize = 300;
+    let FullQueue { mut world, .. } = FullQueue::new();
+    let (map, mut lanes) = (world.map(), BTreeSet::new());
+    let (mut stalls, mut refusals) = (0, 0);
+    for tag in (0..200).map(|number| format!("{{ballast{number}}}")) {
+        let lane = map.lane_of(commands::slot_of(tag.as_bytes()));
+        if map.owner(lane).node != map.owner(map.slots[0].lane).node || !lanes.insert(lane) {
+            continue;
+        }
+        let client = DirectClient::connect(&mut world, &tag);
+        for key in (0..KEYS).map(|number| format!("{tag}{number}")) {
+            let (began, mut reply) = (world.network.now, String::new());
+            client.send_and_forget(&mut world, &["EXPIRE", &key, "9999"]);
+            while !reply.ends_with('\n') {
+                world.wait(5);
+                reply += &client.take_replies(&mut world);
+            }
+            stalls += usize::from(world.network.now - began > millis(900));
+            refusals += usize::from(reply.starts_with("-OOM"));
+        }
+    }
+    assert!(refusals > KEYS && stalls <= 1, "{refusals} were refused, and {stalls} stalled");
 }
