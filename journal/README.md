@@ -194,6 +194,7 @@ What was decided.
 - [1403 A floor under every rebuild](1403-a-floor-under-every-rebuild.md). A node checks by experiment that its rests are needed, and a repair yields to clients only down to the rate that ends it in five minutes.
 - [1413 A busy source says so](1413-a-busy-source-says-so.md). A node tells its peers how long its clients hold its thread, so that they do not take that wait for a full link.
 - [1414 A floor behind the clients' queue](1414-a-floor-behind-the-clients-queue.md). A repair keeps its floor however long others make the network's queues, and limits only what it adds to them.
+- [1729 What quicker rebuilds cost clients](1729-what-quicker-rebuilds-cost-clients.md). A rebuild under load now takes under half as long as in 0.2.0, and in two runs of three its reads' p99 was nearly three times as high.
 
 ## The map and placement
 
@@ -324,9 +325,11 @@ What was decided.
 - [1722 A small host counts once the data fits](1722-a-small-host-counts-once-the-data-fits.md). The map records the smallest host that each pod's limit allows for, so a pod with small spare hosts repairs two deaths, and yet no join makes it full.
 - [1723 A node with few lanes refused large keys](1723-a-node-with-few-lanes-refused-large-keys.md). A node's limits on all its lanes, and on all its parities, now leave room for a large key however few lanes it has.
 - [1724 Expiries wait for compaction](1724-expiries-wait-for-compaction.md). An overdrawn lane is compacted at once, and a new expiry waits up to a second for the room that this gives back.
-- [1725 Sets of tiny names](1725-sets-of-tiny-names.md). A set of over 128 names that average under 4.5 B is kept as a tree, which takes less than packing it does. *Open.*
+- [1725 Sets of tiny names](1725-sets-of-tiny-names.md). Keeping sets of tiny names as trees brought decimal ids under the promise, but broke transactions and enlarged other sets, and was undone. *Open.*
 - [1726 A few large keys in each lane](1726-a-few-large-keys-in-each-lane.md). Hashes of a megabyte keep the promise on memory only with fewer stripes, and no default gives both that and eightfold growth. *Open.*
 - [1727 Memory after growth and a reshape](1727-memory-after-growth-and-a-reshape.md). A reshape leaves each node about 3 MiB of heap and code, so a cluster of the assured size takes 1.50x afterwards, and only very small nodes pass 1.7x. *Open.*
+- [1730 A pipeline of expiries waited in every lane](1730-a-pipeline-of-expiries-waited-in-every-lane.md). Once an expiry has waited for room in vain, its whole node refuses such expiries at once.
+- [1731 A cancelled drain left a small host uncounted](1731-a-cancelled-drain-left-a-small-host-uncounted.md). When a drain is cancelled, its host counts towards the limit again if the data fits at all.
 - [1764 A small node cannot restore 16 MiB](1764-a-small-node-cannot-restore-16-mib.md). To keep 0.2.0's word that every node restores 16 MiB would break the bound on memory, so the narrower limit is a known issue. *Open.*
 - [1852 A request with no buffer is refused](1852-a-request-with-no-buffer-is-refused.md). A long request that does not fit among the clients' buffers gets `OOM`, and its connection stays open.
 - [1853 A long string needs room beside the old](1853-a-long-string-needs-room-beside-the-old.md). Overwriting a string of over 1 MiB takes room for both strings, and that stays a known issue.
@@ -552,6 +555,7 @@ What was decided.
 - [1648 A close hid behind a waiting pipeline](1648-a-close-hid-behind-a-waiting-pipeline.md). A node reads on behind any request that is stuck, so that it sees its client time out and close.
 - [1649 Nagle keeps input back too](1649-nagle-keeps-input-back-too.md). Input that has waited for an acknowledgement is suspect only until it has run, and a slow reply no longer switches the test off.
 - [1650 A reader took its twin's place](1650-a-reader-took-its-twins-place.md). A reader that has taken its place from a stopping node is answered only once the readers that look the same have come too.
+- [1651 A wait for a lock had no age](1651-a-wait-for-a-lock-had-no-age.md). A close counts as a timeout if the first request has been stuck for 0.2 s, however lately the connection has sent anything.
 - [1681 What clears a transaction of a left watch](1681-what-clears-a-transaction-of-a-left-watch.md). A watch that a gateway's client has left stops a newer connection's first transaction, unless something proves that the transaction does not need it.
 - [1682 A message came before its write](1682-a-message-came-before-its-write.md). Through a gateway, a message now waits for the earlier writes of its pipeline or transaction in every slot.
 - [1683 A plus skipped entries at a gateway](1683-a-plus-skipped-entries-at-a-gateway.md). A gateway replaces the `+` of a blocking `XREAD` by 0 if its stream is empty.
@@ -783,6 +787,7 @@ What was decided.
 - [1450 No lanes are given up unlisted](1450-no-lanes-are-given-up-unlisted.md). If its controller knows of no list, `accept-loss --yes` or `restore --lost` now shows one and changes nothing.
 - [1455 Silence in a standstill is only a doubt](1455-silence-in-a-standstill-is-only-a-doubt.md). A controller with no quorum now lists a silent owner's slots as doubtful, and not as refused, if enough holders for a lease are silent with it. *Open.*
 - [1721 A drain asks the nodes' own rule](1721-a-drain-asks-the-nodes-own-rule.md). The limit on writes has moved to a crate of its own, and a controller runs it on the map that a drain would make.
+- [1732 A new controller accepted any drain](1732-a-new-controller-accepted-any-drain.md). A drain waits until every working node has told the controller what it holds.
 - [1800 A dry run of import cancel was a real one](1800-a-dry-run-of-import-cancel-was-a-real-one.md). `import --cancel --dry-run` deleted every key, since the parser waives a required flag when another conflicts with it.
 - [1801 A power cut on the way back left no way out](1801-a-power-cut-on-the-way-back-left-no-way-out.md). With half of the votes lost after a cut-over, every command refused and named another that refused too.
 - [1802 Lanes that were given up were sent to the source](1802-lanes-that-were-given-up-were-sent-to-the-source.md). After an interrupted `go-back` and `accept-loss`, the advised `go-back --resend` deleted every key of the source.
