@@ -159,5 +159,5 @@ fn expiries_that_cannot_fit_do_not_wait_in_every_lane() {
             refusals += usize::from(reply.starts_with("-OOM"));
         }
     }
-    assert!(refusals > KEYS && stalls <= 1, "{refusals} were refused, and {stalls} stalled");
+    assert!(refusals > 50 && stalls <= 1, "{refusals} were refused, and {stalls} stalled");
 }
