@@ -142,13 +142,14 @@ fn expiries_that_cannot_fit_do_not_wait_in_every_lane() {
     let FullQueue { mut world, .. } = FullQueue::new();
     let (map, mut lanes) = (world.map(), BTreeSet::new());
     let (mut stalls, mut refusals) = (0, 0);
-    for tag in (0..200).map(|number| format!("{{ballast{number}}}")) {
+    let tags = (0..200).map(|number| format!("{{ballast{number}}}"));
+    let tags = Vec::from_iter(tags.filter(|tag| {
         let lane = map.lane_of(commands::slot_of(tag.as_bytes()));
-        if map.owner(lane).node != map.owner(map.slots[0].lane).node || !lanes.insert(lane) {
-            continue;
-        }
-        let client = DirectClient::connect(&mut world, &tag);
-        for key in (0..KEYS).map(|number| format!("{tag}{number}")) {
+        map.owner(lane).node == map.owner(map.slots[0].lane).node && lanes.insert(lane)
+    }));
+    let client = DirectClient::connect(&mut world, &tags[0]);
+    for number in 0..KEYS {
+        for key in tags.iter().map(|tag| format!("{tag}{number}")) {
             let (began, mut reply) = (world.network.now, String::new());
             client.send_and_forget(&mut world, &["EXPIRE", &key, "9999"]);
             while !reply.ends_with('\n') {
