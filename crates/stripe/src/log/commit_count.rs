@@ -54,9 +54,11 @@ impl CommitCounts {
     ///
     /// No checksum covers that name. So if two lanes name one slot, either may be right, and the second gets another.
     pub fn take_recovered(&self, slot: u32, space: &DirSpace) -> Option<(CommitCount, u64)> {
-        let has_slot = u64::from(slot) * (SLOT_BYTES as u64) < self.0.file.metadata().ok()?.len();
-        has_slot.then_some(())?;
-        let count = self.take(slot, space).or_else(|| self.take_free(space))?;
+        let slots =
+            u32::try_from(self.0.file.metadata().ok()?.len().div_ceil(SLOT_BYTES as u64)).ok()?;
+        (slot < slots).then_some(())?;
+        // Any slot within the file may be that of a lane which has yet to be recovered.
+        let count = self.take(slot, space).or_else(|| self.take(slots, space))?;
         let mut found = self.0.found.lock().expect("a panic ends the node");
         found.entry(count.slot).or_insert(count.get());
         Some((count, *found.get(&slot)?))

@@ -64,7 +64,8 @@ impl StateDir {
     /// Takes the slot that has counted the votes, and removes a vote that is old. The recovered lanes must have taken theirs.
     pub(super) fn open_vote_count(&mut self) {
         let slot = VoteFile::read(&self.path).map(|file| file.slot);
-        self.vote_count = slot.and_then(|slot| self.counts.take_recovered(slot, &self.space));
+        let taken = slot.and_then(|slot| self.counts.take_recovered(slot, &self.space));
+        self.vote_count = taken.map(|(count, _)| count).filter(|it| Some(it.slot()) == slot);
         if let Some((count, file)) = self.vote_count.as_ref().zip(self.latest_vote_file()) {
             return count.set(file.number);
         }
