@@ -26,7 +26,7 @@ In `cheap_requests_go_ahead_of_a_crowd_of_costly_ones`, a `SET` got `OVERLOADED`
 
 **What remains.** A node's deadlines are in real time. With about a fifteenth of a core, two scripts alone outlast the half second after which an overloaded node refuses a request.
 
-Beside 24 busy loops on three cores, `…only_looks_cheap` still times out. A script that played it got no endless script's reply in 14 s, with or without these fixes. By reading, the meter takes any preemption of 10 ms for a stall that was counted as CPU time, and so runs each script four times.
+Beside 24 busy loops on three cores, `…only_looks_cheap` still times out. A script that played it got no endless script's reply in 14 s, with or without these fixes. By reading, the meter takes any preemption of 10 ms for a stall that was counted as CPU time, and so runs each script four times. A patch that retried only if the CPU clock had jumped too passed one such run of three, and was left out. The scripts alone need 5 s of CPU time, which there takes about as long as a read may wait.
 
 **Tests.** `pauses_of_the_process_make_no_command_look_costly` and `one_failed_trial_spares_the_rest_of_a_crowd_theirs`, on clocks that the tests move.
 
