@@ -160,6 +160,7 @@ What was decided.
 - [851 A redo cursor](851-a-redo-cursor.md). Owners and parities commit a delta first and then add it behind a cursor, so a write no longer copies and hashes its old bytes into the undo file.
 - [1602 A lane waits for its files](1602-a-lane-waits-for-its-files.md). A new lane whose files cannot be made for a shortage takes no message until they can, so a full tmpfs never makes a restart a failure.
 - [1606 A takeover asked for room that it never used](1606-a-takeover-asked-for-room-it-never-used.md). A restarted owner no longer waits for room to align with tails that it cannot choose, though a cut that nobody has room to keep or retract still waits. *Open.*
+- [1819 A flip in one log cost another lane](1819-a-flip-in-one-log-cost-another-lane.md). One flipped bit in a lane's log could make a restarted node drop a different, sound lane.
 
 ## Rebuilding
 
@@ -375,6 +376,7 @@ What was decided.
 - [1070 What a quiet node costs](1070-what-a-quiet-node-costs.md). An idle host now sends 0.8 Mbit/s where it sent 4, and a request after an idle spell involves two peers where it involved seven.
 - [1094 The speed of imports and gateways](1094-the-speed-of-imports-and-gateways.md). An index of a transaction's copies makes an import of small values 11 to 16% faster, which still leaves it at 0.17 to 0.45 of a Valkey replica's rate, and a gateway's time is mostly the kernel's. *Open.*
 - [1177 What the fixes since 0.2.0 cost a request](1177-what-the-fixes-since-0-2-0-cost-a-request.md). The fixes add 3% to 5% to a read's instructions, and about 2% to a pipelined write's.
+- [1688 What the fixes since 0.2.0 cost a gateway](1688-what-the-fixes-since-0-2-0-cost-a-gateway.md). A pipelined script takes 29% more of a gateway's CPU time, and the cost to plain requests is within the noise.
 
 ## Overload
 
@@ -399,7 +401,7 @@ What was decided.
 - [1501 A waiting worker was refused in an overload](1501-a-waiting-worker-was-refused-in-an-overload.md). After its first round, a gateway takes `OVERLOADED` for an empty poll.
 - [1508 Each shared link had credit for one more script](1508-each-shared-link-had-credit-for-one-more-script.md). The share of time for costly requests is now kept for each command of a node, and not for each link.
 - [1680 Two flaky tests of the fair queue](1680-two-flaky-tests-of-the-fair-queue.md). Costs are now predicted from CPU time, and one failed trial sends the rest of its crowd to the queue.
-- [1686 A cheap script was taken for one of a crowd](1686-a-cheap-script-was-taken-for-one-of-a-crowd.md). A gateway's client keeps the link that it is sent off to, so that the node learns what its requests cost.
+- [1686 A cheap script was taken for one of a crowd](1686-a-cheap-script-was-taken-for-one-of-a-crowd.md). A link for each client let a node tell a gateway's cheap scripts from a crowd's, but filled the node's connections, and was undone. *Open.*
 - [1728 A writer in batches is a bulk load](1728-a-writer-in-batches-is-a-bulk-load.md). Connections that only write, in batches, show on one machine the requests that queue in an overload, and no rule can refuse them without refusing loaders. *Open.*
 - [1813 A crowd at a lock was taken for an overload](1813-a-crowd-at-a-lock-was-taken-for-an-overload.md). Sixteen or more writes that waited for a long command got `OVERLOADED` after 1.5 s, with no fault.
 
@@ -562,6 +564,7 @@ What was decided.
 - [1685 Clients were displaced while their passwords were checked](1685-clients-were-displaced-while-their-passwords-were-checked.md). A gateway never closes a client for a wait that is its own.
 - [1687 A queued UNWATCH discarded its transaction](1687-a-queued-unwatch-discarded-its-transaction.md). A gateway now queues `UNWATCH` after `MULTI`, as Redis does.
 - [1814 Waiters starved the holder of their lock](1814-waiters-starved-the-holder-of-their-lock.md). Fourteen scripts that waited for a `COPY` of 0.5 s stretched it to 5.8 s, since each ran again every 4 ms.
+- [1820 A closed pipeline was cut at its first blocking command](1820-a-closed-pipeline-was-cut-at-its-first-blocking-command.md). If a client closed while its pipeline waited for a lock, nothing behind its first `XREAD` or `BLPOP` ran, with no fault.
 - [1850 Small nodes refused reads within their limits](1850-small-nodes-refused-reads-within-their-limits.md). A read of a stream goes on in slices when it proves long, whatever was estimated, and `DUMP` of a string has the limit of `GET`.
 - [1851 A staged string is patched](1851-a-staged-string-is-patched.md). A script's long string may differ from the one that its earlier run had staged.
 
@@ -853,6 +856,8 @@ What was decided.
 - [1554 Nine more places where the documents disagreed](1554-nine-more-contradictions.md). Two of nine contradictions between the documents were bugs, six were mistakes of wording, and one is an open bug.
 - [1555 Five flaky tests](1555-five-flaky-tests.md). Three of five flaky tests failed again on starved cores, and one of those is mended.
 - [1556 Seven tests that had become looser](1556-seven-looser-tests.md). Of seven loosenings since 0.1.0, five are undone, one cost no strictness, and one stays as the price of two designs.
+- [1689 A new process held a test's reset back](1689-a-new-process-held-a-tests-reset-back.md). A test now sends its reset by itself, since a close sends none while a starting process shares the socket.
+- [1690 Gaps before a subscription is answered](1690-gaps-before-a-subscription-is-answered.md). Every gap that a subscriber saw in twenty recorded episodes was of a message from before its `SUBSCRIBE` was answered.
 - [1761 A held-up controller ends a move beside a handover](1761-a-held-up-controller-ends-a-move-beside-a-handover.md). A second script shows the `UNCERTAIN` of a planned restart, by holding the controller up in place of the owner's messages.
 - [1762 Four ways for one test to fail](1762-four-ways-for-one-test-to-fail.md). The test of a nearly full cluster beside a paused parity node failed for reasons of its own set-up, and three of four are mended.
 - [1763 A verdict on thirty looser tests](1763-a-verdict-on-thirty-looser-tests.md). Of thirty places where a test or a checker became less strict between 0.1.0 and 0.2.0, this says which are strict again, and why the others stay.
