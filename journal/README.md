@@ -858,6 +858,7 @@ What was decided.
 - [1556 Seven tests that had become looser](1556-seven-looser-tests.md). Of seven loosenings since 0.1.0, five are undone, one cost no strictness, and one stays as the price of two designs.
 - [1689 A new process held a test's reset back](1689-a-new-process-held-a-tests-reset-back.md). A test now sends its reset by itself, since a close sends none while a starting process shares the socket.
 - [1690 Gaps before a subscription is answered](1690-gaps-before-a-subscription-is-answered.md). Every gap that a subscriber saw in twenty recorded episodes was of a message from before its `SUBSCRIBE` was answered.
+- [1733 A torture run whose failure is unexplained](1733-a-torture-run-whose-failure-is-unexplained.md). Seed 550137 of torture failed after seven minutes, since a slot that `status` called lost was still served 30 s later.
 - [1761 A held-up controller ends a move beside a handover](1761-a-held-up-controller-ends-a-move-beside-a-handover.md). A second script shows the `UNCERTAIN` of a planned restart, by holding the controller up in place of the owner's messages.
 - [1762 Four ways for one test to fail](1762-four-ways-for-one-test-to-fail.md). The test of a nearly full cluster beside a paused parity node failed for reasons of its own set-up, and three of four are mended.
 - [1763 A verdict on thirty looser tests](1763-a-verdict-on-thirty-looser-tests.md). Of thirty places where a test or a checker became less strict between 0.1.0 and 0.2.0, this says which are strict again, and why the others stay.
