@@ -1,6 +1,7 @@
 //! What the process tells the commands at its start, and the limits that follow from that.
 
 use keyspace::MAX_VALUE_BYTES;
+use rdb::{PayloadReader, RdbError};
 
 /// The version of Redis whose replies these are.
 pub const REDIS_VERSION: &str = "7.0.15";
@@ -78,7 +79,14 @@ impl RequestLimits {
         MAX_REQUEST_BYTES.max(self.long_bytes / 2)
     }
 
-    /// Whether `RESTORE` has room for a payload of so many `bytes`, of which it must sort so many `members`.
+    /// Opens the payload of a `RESTORE`, which has been checked.
+    pub(crate) fn payload_reader(self, payload: &[u8]) -> Result<PayloadReader<'_>, RdbError> {
+        // Redis compresses the nodes of lists and streams. Each piece is short, however much all expand to.
+        let expanded_bytes = self.restore_bytes().saturating_mul(2);
+        PayloadReader::of_checked(payload, MAX_PAYLOAD_BYTES, expanded_bytes)
+    }
+
+    /// Whether a payload of so many `bytes` is short, or `RESTORE` has room to sort all its `members` at once.
     pub(crate) fn can_restore(self, bytes: usize, members: usize) -> bool {
         let sorted_bytes = if members > 0 { bytes + members * SORTED_MEMBER_BYTES } else { 0 };
         let held_bytes = 2 * (bytes + RESTORE_WORDS_BYTES) + sorted_bytes;

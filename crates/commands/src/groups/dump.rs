@@ -126,9 +126,7 @@ fn open_payload<'a>(
             false => exceed(PAYLOAD_TOO_LARGE),
         };
     }
-    // Redis compresses the nodes of lists and streams. Each piece is short, however much all expand to.
-    let expanded_bytes = txn.meter.limits().restore_bytes().saturating_mul(2);
-    Ok(PayloadReader::of_checked(payload, MAX_PAYLOAD_BYTES, expanded_bytes)?)
+    Ok(txn.meter.limits().payload_reader(payload)?)
 }
 
 /// Checks all but the payload, and returns when the key is to expire.

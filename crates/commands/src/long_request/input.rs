@@ -6,11 +6,11 @@
 
 use std::ops::{ControlFlow, Range};
 
-use keyspace::{Direction, Member, Value, ValueKind, name_order};
+use keyspace::{Direction, Member, ValueKind, name_order};
 
 use super::chunk::{CHUNK_BYTES, Chunk};
 use super::merge::Merge;
-use super::pieces::next_piece;
+use super::payload_window::{PayloadWindow, TreeOrder};
 use super::slice::{Slice, SliceResult};
 use crate::failure::BAD_PAYLOAD;
 use crate::long_plan::{Combination, MemberInput, Operation, Source, nan_to_zero};
@@ -23,7 +23,9 @@ pub struct MemberReader {
     /// Whether a range's members are to be put in the order of their names, as all others are.
     sorts_ranges: bool,
     merge: Merge,
-    /// Whether a range or a payload has been read to its end.
+    /// The part of a payload that is being sorted.
+    window: PayloadWindow,
+    /// Whether the merge has all of a range, or of a payload's window.
     is_loaded: bool,
     /// How far the scan of each source of a combination has got, unless it has ended.
     cursors: Vec<Option<ScanCursor>>,
@@ -45,11 +47,12 @@ impl MemberReader {
             MemberInput::Ranks { .. } | MemberInput::Payload(_) => 0,
         };
         let (cursors, hungry) = (vec![Some(ScanCursor::default()); count], (0..count).collect());
-        Self { input, sorts_ranges, merge: Merge::default(), is_loaded: false, cursors, hungry }
+        let (merge, window) = Default::default();
+        Self { input, sorts_ranges, merge, window, is_loaded: false, cursors, hungry }
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.merge.held_bytes()
+        self.merge.held_bytes() + self.window.held_bytes()
     }
 
     pub fn sources(&self) -> &[Source] {
@@ -68,18 +71,30 @@ impl MemberReader {
         }
     }
 
-    /// Whether [`Self::step_by_score`] can give the members once more, so that none need be kept.
-    pub fn can_repeat_by_score(&self) -> bool {
+    /// Whether [`Self::step_by_weight`] will give the members once more, so that none need be kept. That is settled
+    /// before the first member is given.
+    pub fn repeats_by_weight(&self) -> bool {
         matches!(self.input, MemberInput::Combination(Combination { gap: Some(_), .. }))
+            || self.window.is_partial()
+            || (self.window.order() == TreeOrder::ByWeight)
     }
 
-    /// Gives the next members in the order of their scores, or `None` at the end.
-    pub fn step_by_score(&mut self, slice: &mut Slice) -> SliceResult<Option<Chunk>> {
-        let MemberInput::Combination(Combination { sources, gap: Some(gap), .. }) = &mut self.input
-        else {
-            unreachable!("the caller has asked");
-        };
-        read_ranks(slice, &sources[0], &mut gap.other_ranks, Direction::Ascending)
+    /// Gives the next members in the order of their scores or expiries, who may be none yet, or `None` at the end.
+    pub fn step_by_weight(&mut self, slice: &mut Slice) -> SliceResult<Option<Chunk>> {
+        match &mut self.input {
+            MemberInput::Combination(Combination { sources, gap: Some(gap), .. }) => {
+                read_ranks(slice, &sources[0], &mut gap.other_ranks, Direction::Ascending)
+            }
+            MemberInput::Payload(pieces) => {
+                if self.window.order() == TreeOrder::ByName {
+                    self.window.rewind(TreeOrder::ByWeight, pieces, slice)?;
+                    self.merge = Merge::default();
+                    self.is_loaded = false;
+                }
+                self.step(slice)
+            }
+            _ => unreachable!("the caller has asked"),
+        }
     }
 
     /// Does one step. It gives the next members, who may be none yet, or `None` at the end.
@@ -102,14 +117,16 @@ impl MemberReader {
                 }
                 chunk
             }
-            MemberInput::Payload(pieces) if !self.is_loaded => {
-                let mut chunk = Chunk::default();
-                while !chunk.is_full(slice.step_members())
-                    && let Some(piece) = next_piece(pieces, slice)?
-                {
-                    add_piece(&mut chunk, &piece, slice.hash_seed());
+            MemberInput::Payload(pieces) if !self.is_loaded => self.window.step(pieces, slice)?,
+            MemberInput::Payload(pieces) if self.merge.peek().is_none() => {
+                if !self.window.advance(pieces, slice)? {
+                    return Ok(None);
                 }
-                Some(chunk).filter(|chunk| !chunk.is_empty())
+                self.merge = Merge::default();
+                Some(Chunk::default())
+            }
+            MemberInput::Payload(_) if self.window.order() == TreeOrder::ByWeight => {
+                return Ok(Some(self.merge.take(slice.step_members())));
             }
             _ => return self.merge_some(slice.step_members()),
         };
@@ -273,12 +290,5 @@ pub fn take_ranks(ranks: &mut Range<usize>, most: usize, direction: Direction) -
     } else {
         ranks.end -= count;
         ranks.end..ranks.end + count
-    }
-}
-
-fn add_piece(chunk: &mut Chunk, piece: &Value, seed: u64) {
-    for member in piece.members() {
-        let expires_at_ms = member.expires_at_ms.map(|at| at.min(i64::MAX as u64));
-        chunk.push(name_order(member.name, seed).into(), Member { expires_at_ms, ..member }, false);
     }
 }

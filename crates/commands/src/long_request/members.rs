@@ -2,16 +2,17 @@
 //!
 //! The first pass takes the members as the input gives them. Those that are also needed in the order of their
 //! scores or expiries are kept, in sorted runs, and the second pass merges those. What is left of a trimmed set
-//! may be too much to keep, so the second pass reads it again.
+//! may be too much to keep, and so may a payload, so the second pass reads those again.
 
 use std::collections::BTreeSet;
 
-use keyspace::{Member, ValueKind};
+use keyspace::{Member, name_order};
 use resp::RespVersion;
 
 use super::chunk::{Chunk, OrderedMember};
 use super::input::MemberReader;
 use super::merge::Merge;
+use super::payload_window::weight_of;
 use super::reply::LongReply;
 use super::reservoir::Reservoir;
 use super::slice::{Progress, Slice, SliceResult};
@@ -94,7 +95,7 @@ impl MemberJob {
                 None => self.pass = Pass::Second,
             },
             (Pass::First, false) => self.deliver_first(slice)?,
-            (Pass::Second, true) if self.reader.can_repeat_by_score() => self.read_again(slice)?,
+            (Pass::Second, true) if self.reader.repeats_by_weight() => self.read_again(slice)?,
             (Pass::Second, true) => self.merge_some(slice.step_members()),
             (Pass::Second, false) => self.deliver_second(slice)?,
             (Pass::Over, _) => return self.answer(slice),
@@ -131,10 +132,9 @@ impl MemberJob {
                     drafts.append_by_name(draft, pending.iter().map(|it| it.member))
                 })?;
                 for OrderedMember { member, has_twin, order } in pending.iter() {
-                    let by_score = (*kind == ValueKind::SortedSet).then(|| member.sort_key().0);
-                    if self.reader.can_repeat_by_score() {
+                    if self.reader.repeats_by_weight() {
                         self.twin_orders.extend(has_twin.then_some(order));
-                    } else if let Some(weight) = by_score.or(member.expires_at_ms) {
+                    } else if let Some(weight) = weight_of(member, *kind) {
                         kept.push(weight, Member { value: &[], ..member }, has_twin);
                     }
                 }
@@ -146,8 +146,10 @@ impl MemberJob {
     }
 
     fn read_again(&mut self, slice: &mut Slice) -> SliceResult {
-        match self.reader.step_by_score(slice)? {
-            Some(chunk) => chunk.iter().for_each(|OrderedMember { order, member, .. }| {
+        let seed = slice.hash_seed();
+        match self.reader.step_by_weight(slice)? {
+            Some(chunk) => chunk.iter().for_each(|OrderedMember { member, .. }| {
+                let order = name_order(member.name, seed).into();
                 self.pending.push(order, member, self.twin_orders.contains(&order));
             }),
             None => self.pass = Pass::Over,
@@ -156,12 +158,7 @@ impl MemberJob {
     }
 
     fn merge_some(&mut self, most: usize) {
-        while !self.pending.is_full(most)
-            && let Some((next, _)) = self.for_second_pass.peek()
-        {
-            self.pending.push(next.order, next.member, next.has_twin);
-            self.for_second_pass.advance();
-        }
+        self.pending = self.for_second_pass.take(most);
         if self.pending.is_empty() {
             self.pass = Pass::Over;
         }

@@ -57,6 +57,18 @@ impl Merge {
         self.heap.first().map(|head| (self.head_of(head.run), head.run))
     }
 
+    /// Takes the next members, until they fill a chunk.
+    pub fn take(&mut self, most_members: usize) -> Chunk {
+        let mut chunk = Chunk::default();
+        while !chunk.is_full(most_members)
+            && let Some((next, _)) = self.peek()
+        {
+            chunk.push(next.order, next.member, next.has_twin);
+            self.advance();
+        }
+        chunk
+    }
+
     /// Drops the next member, and returns whether its run has none left.
     #[inline]
     pub fn advance(&mut self) -> bool {

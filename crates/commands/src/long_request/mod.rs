@@ -12,6 +12,7 @@ mod chunk;
 mod input;
 mod members;
 mod merge;
+mod payload_window;
 mod pieces;
 mod reply;
 mod reservoir;

@@ -121,6 +121,13 @@ pub fn check_payload(check: &mut PayloadCheck, slice: &Slice) -> SliceResult<Pro
     })
 }
 
+/// Goes back to the first piece of the request's payload.
+pub fn rewind_payload(pieces: &mut PayloadPieces, slice: &Slice) -> SliceResult {
+    let reader = slice.context.meter.limits().payload_reader(&slice.args[PAYLOAD_WORD])?;
+    *pieces = PayloadPieces { read: Vec::new(), reader: Some(reader.suspend()) };
+    Ok(())
+}
+
 /// The next piece of the request's payload, which a lane can hold.
 pub fn next_piece(pieces: &mut PayloadPieces, slice: &Slice) -> SliceResult<Option<Value>> {
     let mut piece = pieces.read.pop();

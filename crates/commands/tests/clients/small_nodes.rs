@@ -1,12 +1,82 @@
 //! A small node refuses nothing that its limits allow.
 
+use keyspace::{HashField, Value};
 use stripewell_commands::{CommandSettings, RequestLimits};
 
-use crate::fixture::TestClients;
+use crate::fixture::{TestClients, assert_contains};
 use crate::host::SETTINGS;
 
 fn small_node() -> TestClients {
     TestClients::with(CommandSettings { limits: RequestLimits::for_memory(160 << 20), ..SETTINGS })
+}
+
+fn dump(clients: &mut TestClients, key: &str) -> Vec<u8> {
+    let reply = clients.exchange(0, format!("dump {key}\r\n").as_bytes());
+    match resp::RespReply::parse(&reply).unwrap().unwrap().0 {
+        resp::RespReply::Bulk(payload) => payload.to_vec(),
+        _ => panic!("{key}: {}", reply.escape_ascii()),
+    }
+}
+
+/// A node whose long requests may hold a megabyte.
+fn tiny_node() -> TestClients {
+    TestClients::with(CommandSettings { limits: RequestLimits::for_memory(20 << 20), ..SETTINGS })
+}
+
+/// So many names include some twins, whose hashes are equal.
+#[test]
+fn a_payload_that_cannot_be_sorted_at_once_is_restored_as_on_a_large_node() {
+    const MEMBERS: u64 = 200_000;
+    let name = |number: u64| format!("m{number}").into_bytes();
+    let ranked = |score: fn(u64) -> f64| {
+        Value::SortedSet((0..MEMBERS).map(|it| (name(it), score(it))).collect())
+    };
+    let field = |number: u64| HashField {
+        name: name(number),
+        value: vec![b'v'; if number.is_multiple_of(20_000) { 100_000 } else { 1 }],
+        expires_at_ms: (!number.is_multiple_of(3)).then_some((1 << 45) + number % 1000),
+    };
+    for (value, read) in [
+        (Value::Set((0..MEMBERS).map(name).collect()), "sscan k 0 count 5000"),
+        (ranked(|_| 0.0), "zrange k 99000 101000"),
+        (ranked(|it| 1000.0 - it as f64 / 3.0), "zrange k 99000 101000 withscores"),
+        (Value::Hash((0..MEMBERS).map(field).collect()), "hpexpiretime k fields 3 m0 m1 m199999"),
+    ] {
+        let (mut tiny, mut large) = (tiny_node(), TestClients::new());
+        let payload = rdb::dump(&value);
+        for clients in [&mut tiny, &mut large] {
+            assert_eq!(clients.send(&[&b"restore"[..], b"k", b"0", &payload]), "OK", "{read}");
+        }
+        tiny.check_lanes();
+        assert!(tiny.ask(read) == large.ask(read), "{read}");
+        let mut cursor = "0".to_owned();
+        loop {
+            let scan = format!("{}scan k {cursor} count 2000", &read[..1]);
+            let page = tiny.ask(&scan);
+            assert!(page == large.ask(&scan), "{scan}");
+            cursor = page
+                .split(|it: char| !it.is_ascii_digit())
+                .find(|it| !it.is_empty())
+                .unwrap()
+                .into();
+            if cursor == "0" {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_repeated_member_is_found_in_a_payload_that_cannot_be_sorted_at_once() {
+    let mut clients = tiny_node();
+    clients.ask("set k old");
+    for distinct in [1, 2, 50_000, 99_999] {
+        let names = (0..100_000).map(|it| (it % distinct).to_string().into_bytes());
+        let payload = rdb::dump(&Value::Set(names.collect()));
+        let reply = clients.send(&[&b"restore"[..], b"k", b"0", &payload, b"replace"]);
+        assert_contains(reply, "Bad data format");
+        assert_eq!(clients.ask("get k"), "old");
+    }
 }
 
 /// The first, the middle and the last element are short, so no sample shows how long the reply is.
@@ -43,13 +113,6 @@ fn the_longest_string_and_the_widest_entries_are_dumped_restored_and_copied() {
     for id in ["1", "2", "3"] {
         clients.send(&[vec!["xadd", "{k}few", id], vec!["f"; 98_000]].concat());
     }
-    let dump = |clients: &mut TestClients, key: &str| {
-        let reply = clients.exchange(0, format!("dump {key}\r\n").as_bytes());
-        match resp::RespReply::parse(&reply).unwrap().unwrap().0 {
-            resp::RespReply::Bulk(payload) => payload.to_vec(),
-            _ => panic!("{key}: {}", reply.escape_ascii()),
-        }
-    };
     for key in ["{k}string", "{k}stream", "{k}few"] {
         let payload = dump(&mut clients, key);
         assert_eq!(clients.send(&[&b"restore"[..], b"{k}restored", b"0", &payload]), "OK");

@@ -179,25 +179,21 @@ fn known_bug_a_long_string_cannot_be_overwritten_without_room_for_both() -> Resu
 }
 
 #[test]
-fn known_bug_a_small_node_does_not_restore_all_that_it_dumps() -> Result<()> {
-    expect_failure(|| {
-        let (cluster, mut client, key) = start(&["--memory", "128MiB"])?;
-        for batch in 0..250 {
-            let members = (0..1000).map(|it| format!("m{batch:03}{it:03}"));
-            let words = Vec::from_iter(["SADD".into(), key.clone()].into_iter().chain(members));
-            wait_for(
-                "an addition",
-                TEST_TIMEOUT,
-                || Ok(ask(&mut client, &words)?.parse::<u64>()?),
-            )?;
-        }
-        let mut reader = redis::Client::open(format!("redis://{}", cluster.address(0)))?;
-        let payload: Vec<u8> = wait_for("the payload", TEST_TIMEOUT, || {
-            Ok(redis::cmd("DUMP").arg(&key).query(&mut reader)?)
-        })?;
-        let reply = ask(&mut client, &[b"RESTORE", key.as_bytes(), b"0", &payload, b"REPLACE"])?;
-        Ok(if reply == "OK" { Outcome::Held } else { Outcome::Shown(reply) })
-    })
+fn a_small_node_restores_a_set_that_it_cannot_sort_at_once() -> Result<()> {
+    let (cluster, mut client, key) = start(&["--memory", "128MiB"])?;
+    for batch in 0..250 {
+        let members = (0..1000).map(|it| format!("m{batch:03}{it:03}"));
+        let words = Vec::from_iter(["SADD".into(), key.clone()].into_iter().chain(members));
+        wait_for("an addition", TEST_TIMEOUT, || Ok(ask(&mut client, &words)?.parse::<u64>()?))?;
+    }
+    let mut reader = redis::Client::open(format!("redis://{}", cluster.address(0)))?;
+    let payload: Vec<u8> = wait_for("the payload", TEST_TIMEOUT, || {
+        Ok(redis::cmd("DUMP").arg(&key).query(&mut reader)?)
+    })?;
+    let reply = ask(&mut client, &[b"RESTORE", key.as_bytes(), b"0", &payload, b"REPLACE"])?;
+    ensure!(reply == "OK", "RESTORE gave {reply}");
+    assert_eq!(ask(&mut client, &["SCARD", &key])?, "250000");
+    Ok(())
 }
 
 #[test]
