@@ -93,7 +93,7 @@ pub fn handle_yield(
     let plan = long
         .plan
         .take()
-        .filter(|plan| context.meter.may_slice() || matches!(plan.1, LongPlan::String(_)));
+        .filter(|plan| context.meter.may_slice() || matches!(plan.1, LongPlan::String { .. }));
     let refusal = long.locks.take_refusal();
     let link = &context.shared.sessions[&client].gateway_link;
     if (refusal.is_some() || plan.is_some()) && link.as_ref().is_some_and(|link| link.is_shared) {
@@ -180,7 +180,9 @@ impl Job {
                 Self::Members(MemberJob::new(input, output, context.reply.protocol).into())
             }
             LongPlan::Pieces(input, target) => Self::Pieces(PieceJob::new(input, target).into()),
-            LongPlan::String(bytes) => Self::String(StringJob::new(bytes)),
+            LongPlan::String { bytes, replaced_bytes } => {
+                Self::String(StringJob::new(bytes, replaced_bytes))
+            }
             LongPlan::Checksum => Self::Checksum(PayloadCheck::default()),
             LongPlan::Search(search) => Self::Search(SearchJob::new(search).into()),
             LongPlan::Entries(ranges) => {

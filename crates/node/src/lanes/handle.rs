@@ -201,7 +201,10 @@ impl LaneHandle<'_> {
                 }
                 _ => {}
             }
-            return Err(memory.deny(abort));
+            return Err(match memory.deny(abort) {
+                TxnDenial::Aborted(TxnAbort::Full) => data.replacement.denial(unix_ms),
+                denial => denial,
+            });
         }
         // A later owner may obey a floor that fast clocks have left, and would take the key for expired.
         if memory.soonest_deadline_ms < floor_ahead_ms {
@@ -231,7 +234,13 @@ impl LaneHandle<'_> {
             if transaction.is_overdrawn() {
                 data.overdraft_ceiling
                     .check_write(&mut transaction, free_map, overdrawn_bytes, exempt)
-                    .map_err(|error| TxnDenial::Aborted(to_abort(error)))?;
+                    .map_err(|error| match to_abort(error) {
+                        TxnAbort::Full => data.replacement.denial(unix_ms),
+                        abort => TxnDenial::Aborted(abort),
+                    })?;
+                if exempt.is_replacement {
+                    data.replacement.0 = Some(unix_ms);
+                }
             }
             if exempt.added_bytes > 0 {
                 data.expiry_shortage = ExpiryShortage::default();

@@ -4,8 +4,10 @@
 //! would need a new overdraft, until there was none left. So while a lane is overdrawn, other writes may take
 //! only as many bytes as the lane used before (`journal/1417`).
 
-use keyspace::FreeMap;
+use keyspace::{FreeMap, TxnAbort};
 use stripe::{LaneTxn, TxnError};
+
+use super::txn::TxnDenial;
 
 /// How long expiries wait for an overdraft. Compaction, the release of the room and a new claim each take a tick or two.
 const EXPIRY_PATIENCE_MS: u64 = 1000;
@@ -26,6 +28,8 @@ pub struct ExemptWrites {
     pub added_bytes: u32,
     /// Whether such a write has found the allowance used up.
     pub was_refused: bool,
+    /// Whether the transaction adds to the draft of a string that replaces another.
+    pub is_replacement: bool,
 }
 
 /// The most that other writes may have the lane use. It is set by the first write that finds the lane overdrawn.
@@ -76,5 +80,21 @@ impl ExpiryShortage {
     /// Whether the shortage is new enough for an expiry to wait.
     pub fn may_pass(&self, unix_ms: u64) -> bool {
         self.0.is_some_and(|since_ms| unix_ms.abs_diff(since_ms) < EXPIRY_PATIENCE_MS)
+    }
+}
+
+/// When the draft of a string that replaces another was last written to, while its lane was overdrawn.
+///
+/// The old string will soon be freed. So a write that finds no room meanwhile waits, and is not refused.
+#[derive(Clone, Copy, Default)]
+pub struct OverdrawnReplacement(pub Option<u64>);
+
+impl OverdrawnReplacement {
+    /// What becomes of a write that has found no room.
+    pub fn denial(self, unix_ms: u64) -> TxnDenial {
+        match self.0.is_some_and(|at_ms| unix_ms.abs_diff(at_ms) < EXPIRY_PATIENCE_MS) {
+            true => TxnDenial::AwaitsCompaction,
+            false => TxnDenial::Aborted(TxnAbort::Full),
+        }
     }
 }

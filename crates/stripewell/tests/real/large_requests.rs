@@ -5,7 +5,6 @@ use std::net::Shutdown;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use testkit::known_bug::{Outcome, expect_failure};
 use testkit::raw_client::RawClient;
 use testkit::{ClusterPlan, ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
 
@@ -116,9 +115,10 @@ fn a_small_node_restores_a_set_that_fits_and_names_the_limit_for_one_that_does_n
         ask(&mut client, &[b"RESTORE", key.as_bytes(), b"0", &rdb::dump(&set), b"REPLACE"])
     };
     assert_eq!(restore(80_000)?, "OK");
-    let refusal = restore(300_000)?;
-    ensure!(refusal.starts_with("-ERR") && refusal.contains("memory"), "RESTORE gave {refusal}");
-    assert_eq!(ask(&mut client, &["SCARD", &key])?, "80000");
+    assert_eq!(restore(300_000)?, "OK");
+    let refusal = restore(900_000)?;
+    ensure!(refusal.starts_with("-OOM") && refusal.contains("memory"), "RESTORE gave {refusal}");
+    assert_eq!(ask(&mut client, &["SCARD", &key])?, "300000");
     Ok(())
 }
 
@@ -157,25 +157,33 @@ fn a_request_that_outgrows_the_buffers_aborts_its_transaction() -> Result<()> {
     Ok(())
 }
 
+/// The lane is first filled as far as it goes, while its node has room to spare.
 #[test]
-fn known_bug_a_long_string_cannot_be_overwritten_without_room_for_both() -> Result<()> {
-    expect_failure(|| {
-        let (_cluster, mut client, tag) = start(&["--memory", "160MiB"])?;
-        let mut set = |number: u64, seed| {
-            let key = format!("{tag}{number}");
-            ask(&mut client, &[b"SET", key.as_bytes(), &noise(seed, 8 << 20)])
-        };
-        for number in 0..20 {
-            if set(number, 1)? != "OK" {
-                break;
-            }
-            let reply = set(number, 2)?;
-            if reply.starts_with("-OOM") {
-                return Ok(Outcome::Shown(format!("overwriting string {number} gave {reply}")));
-            }
-        }
-        Ok(Outcome::Held)
-    })
+fn a_long_string_is_overwritten_in_a_lane_that_has_no_room_for_another() -> Result<()> {
+    let (_cluster, mut client, tag) = start(&["--memory", "160MiB"])?;
+    let mut set = |number: u64, seed| {
+        let key = format!("{tag}{number}");
+        ask(&mut client, &[b"SET", key.as_bytes(), &noise(seed, 8 << 20)])
+    };
+    let mut stored = 0;
+    while set(stored, 0)? == "OK" {
+        stored += 1;
+    }
+    ensure!(stored > 0, "no string was stored");
+    let mut last_sent_at = Instant::now();
+    for seed in 1..=10 {
+        // A write waits a second for the last one's old string to be freed, which a starved node may overrun.
+        let reply = wait_for("room for an overwrite", TEST_TIMEOUT, || {
+            let (sent_at, reply) = (Instant::now(), set(seed % stored, seed)?);
+            ensure!(reply == "OK" || last_sent_at.elapsed() < Duration::from_secs(1), "{reply}");
+            last_sent_at = sent_at;
+            Ok(reply)
+        })?;
+        ensure!(reply == "OK", "overwrite {seed} gave {reply}");
+    }
+    let reply = set(stored, 0)?;
+    ensure!(reply.starts_with("-OOM"), "a new string has taken an old one's room: {reply}");
+    Ok(())
 }
 
 #[test]
