@@ -17,4 +17,4 @@ The first fits the time of the suite's failure, about 40 s into the test. The se
 
 **Wrong guesses.** An early `OOM` is far off: the test writes 90% of the capacity, and two runs that went on were first refused at over 99%. Nodes peaked at 65 of their 96 MiB.
 
-The test's limits, writes and faults are unchanged.
+The test's limits, writes and faults are unchanged. [2022](2022-writes-that-outlasted-a-slow-rebuild.md) has since mended the fourth.

@@ -14,7 +14,7 @@ use testkit::{
 
 use crate::fixture::{await_status, lose, noise};
 use crate::program::{BINARY, stripewell};
-use crate::returns::{await_rest, fresh_status, resume, with_slow_repair};
+use crate::returns::{await_rest, fresh_status, resume, slow_repair_down, with_slow_repair};
 
 const MEMORY_BYTES: u64 = 96 << 20;
 const KEYS_PER_BATCH: u64 = 32;
@@ -279,14 +279,29 @@ fn grow_through_a_return(
     let client = &mut ClusterClient::new(&others, TEST_TIMEOUT);
     with_slow_repair(cluster, |cluster| {
         leave(cluster, ProcessId::Node(node));
-        write_share(client, capacity, 40..80)?;
+        let mut is_held = false;
+        for percent in 40..80 {
+            write_share(client, capacity, percent..percent + 1)?;
+            is_held = is_held || hold_a_rebuild_that_is_half_done(cluster)?;
+        }
         come_back(cluster, ProcessId::Node(node))?;
+        slow_repair_down(cluster)?;
         write_share(client, capacity, 80..90)
     })?;
     await_rest(cluster)?;
     ensure!(cluster.lanes_taken_back() > 0, "no lane was taken back");
     batches_of(capacity, 0..90).try_for_each(|batch| batch.check(client))?;
     check_memory(cluster)
+}
+
+/// On starved cores the writes would outlast even a slow rebuild, and leave no lane to take back (`journal/2022`).
+fn hold_a_rebuild_that_is_half_done(cluster: &mut TestCluster) -> Result<bool> {
+    let repair = await_status(cluster, "a status", |_| true)?.repair;
+    let is_half_done = (repair.lanes > 0) && (repair.done_bytes > repair.pending_bytes);
+    if is_half_done {
+        cluster.run(&["set", "repair-rate", "1KiB"])?;
+    }
+    Ok(is_half_done)
 }
 
 #[test]

@@ -44,13 +44,17 @@ pub fn start(cluster: &mut TestCluster, nodes: impl IntoIterator<Item = usize>) 
     nodes.into_iter().try_for_each(|node| cluster.restart(ProcessId::Node(node)))
 }
 
+pub fn slow_repair_down(cluster: &mut TestCluster) -> Result<()> {
+    cluster.run(&["set", "repair-rate", &SLOW_REPAIR_BYTES_PER_S.to_string()]).map(drop)
+}
+
 /// Runs `scene` with rebuilds slowed so far that only a return can restore protection soon.
 pub fn with_slow_repair<T>(
     cluster: &mut TestCluster,
     scene: impl FnOnce(&mut TestCluster) -> Result<T>,
 ) -> Result<T> {
     let usual = cluster.statuses()?.repair_rate();
-    cluster.run(&["set", "repair-rate", &SLOW_REPAIR_BYTES_PER_S.to_string()])?;
+    slow_repair_down(cluster)?;
     let outcome = scene(cluster)?;
     cluster.run(&["set", "repair-rate", &usual.to_string()])?;
     Ok(outcome)
