@@ -1,6 +1,6 @@
 # 1853 A long string needs room beside the old
 
-Subject: memory. State: current.
+Subject: memory. State: replaced by 2021.
 
 Overwriting a string of over 1 MiB takes room for both strings, and that stays a known issue.
 

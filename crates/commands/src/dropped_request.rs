@@ -11,7 +11,8 @@ use crate::request::{ClientId, ReplyMode};
 
 pub const STAND_IN_NAME: &[u8] = b"dropped request";
 pub const NO_BUFFER: &str = "OOM the node's buffers have no room for this request beside other \
-                             clients'; nothing was changed";
+                             clients', and even alone it is sure of only a twentieth of the node's \
+                             memory; nothing was changed";
 
 /// The rest of a request that has been dropped.
 pub struct DroppedRequest(RequestSkipper);

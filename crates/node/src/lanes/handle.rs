@@ -201,8 +201,9 @@ impl LaneHandle<'_> {
                 }
                 _ => {}
             }
+            let exempt = memory.exempt;
             return Err(match memory.deny(abort) {
-                TxnDenial::Aborted(TxnAbort::Full) => data.replacement.denial(unix_ms),
+                TxnDenial::Aborted(TxnAbort::Full) => data.replacement.denial(exempt, unix_ms),
                 denial => denial,
             });
         }
@@ -235,7 +236,7 @@ impl LaneHandle<'_> {
                 data.overdraft_ceiling
                     .check_write(&mut transaction, free_map, overdrawn_bytes, exempt)
                     .map_err(|error| match to_abort(error) {
-                        TxnAbort::Full => data.replacement.denial(unix_ms),
+                        TxnAbort::Full => data.replacement.denial(exempt, unix_ms),
                         abort => TxnDenial::Aborted(abort),
                     })?;
                 if exempt.is_replacement {

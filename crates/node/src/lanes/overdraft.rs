@@ -13,6 +13,10 @@ use super::txn::TxnDenial;
 const EXPIRY_PATIENCE_MS: u64 = 1000;
 /// After such a wait has been in vain, no expiry waits until the node has refused none for this long.
 const FUTILE_WAIT_MEMORY_MS: u64 = 10_000;
+/// How long the draft of a replacement waits for some of an earlier one's old string to be freed.
+const DRAFT_PATIENCE_MS: u64 = 1000;
+/// The lane's other writes wait longer, since a draft that has waited in vain must be freed in turn.
+const NEIGHBOUR_PATIENCE_MS: u64 = 3000;
 
 /// The bytes of the lane that are not known to be free.
 #[inline]
@@ -91,8 +95,10 @@ pub struct OverdrawnReplacement(pub Option<u64>);
 
 impl OverdrawnReplacement {
     /// What becomes of a write that has found no room.
-    pub fn denial(self, unix_ms: u64) -> TxnDenial {
-        match self.0.is_some_and(|at_ms| unix_ms.abs_diff(at_ms) < EXPIRY_PATIENCE_MS) {
+    pub fn denial(self, write: ExemptWrites, unix_ms: u64) -> TxnDenial {
+        let patience_ms =
+            if write.is_replacement { DRAFT_PATIENCE_MS } else { NEIGHBOUR_PATIENCE_MS };
+        match self.0.is_some_and(|at_ms| unix_ms.abs_diff(at_ms) < patience_ms) {
             true => TxnDenial::AwaitsCompaction,
             false => TxnDenial::Aborted(TxnAbort::Full),
         }
