@@ -97,6 +97,17 @@ fn a_damaged_update_is_rejected_or_leaves_a_sound_map() {
 }
 
 #[test]
+fn a_change_cannot_add_a_serving_stripe_that_no_slot_leads_to() {
+    let maps = versions();
+    let mut change = MapChange::diff(&maps[0], &maps[1]);
+    change.stripes.last_mut().unwrap().0 = StripeId(2);
+
+    let mut log = log_of(&maps[..1]);
+    assert_eq!(log.apply(MapUpdate::Changes(vec![change.into()])), Err(UpdateError::Malformed));
+    assert_eq!(log.map(), Some(&maps[0]));
+}
+
+#[test]
 fn a_code_reads_as_it_is_written() {
     assert_eq!("10+3".parse::<ErasureCode>().map(|code| code.to_string()), Ok("10+3".to_owned()));
     assert!(

@@ -5,6 +5,7 @@ use anyhow::{Result, ensure};
 use procfs::process::{MMPermissions, MMapPath};
 use redis::{Cmd, cmd};
 use testkit::known_bug::{Outcome, expect_failure};
+use testkit::raw_client::RawClient;
 use testkit::{ClusterClient, ClusterPlan, ProcessId, Slot, TEST_TIMEOUT, TestCluster, wait_for};
 
 use crate::fixture::{await_status, noise};
@@ -55,19 +56,26 @@ impl Measured {
 }
 
 /// Linux may map a whole folio of the page cache at each fault, as far as the faulting mapping reaches.
+/// The mapping is divided from the moment that the node serves (journal/2050).
 #[test]
 fn one_fault_maps_only_a_little_of_the_program() -> Result<()> {
     let cluster = TestCluster::start(ClusterPlan::new(BINARY))?;
     let pid = cluster.supervised(ProcessId::Node(0)).process().id();
     let node = procfs::process::Process::new(pid.cast_signed())?;
-    wait_for("the code to be divided", TEST_TIMEOUT, || {
-        let program = MMapPath::Path(node.exe()?);
-        let of_program = node.maps()?.into_iter().filter(|it| it.pathname == program);
-        let code = of_program.filter(|it| it.perms.contains(MMPermissions::EXECUTE));
-        let longest = code.map(|it| it.address.1 - it.address.0).max();
-        ensure!(longest.is_some_and(|bytes| bytes <= 128 << 10), "a mapping has {longest:?} bytes");
+    // A node that answers by its map has ended the turn in which it got that map, by its next answer.
+    let mut client = RawClient::connect(cluster.address(0))?;
+    wait_for("node0 to have the map", TEST_TIMEOUT, || {
+        let info = client.call(&["CLUSTER", "INFO"])?;
+        ensure!(info.contains("cluster_state:ok"), "{info}");
         Ok(())
-    })
+    })?;
+    client.call(&["PING"])?;
+    let program = MMapPath::Path(node.exe()?);
+    let of_program = node.maps()?.into_iter().filter(|it| it.pathname == program);
+    let code = of_program.filter(|it| it.perms.contains(MMPermissions::EXECUTE));
+    let longest = code.map(|it| it.address.1 - it.address.0).max();
+    ensure!(longest.is_some_and(|bytes| bytes <= 128 << 10), "a mapping has {longest:?} bytes");
+    Ok(())
 }
 
 #[test]
