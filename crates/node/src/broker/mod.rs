@@ -379,7 +379,9 @@ impl Broker {
             }
             PubSubMessage::Gap => self.has_gap = true,
             PubSubMessage::GapInEvents(()) => self.has_gap_in_events = true,
-            PubSubMessage::Backlog(backlog) => self.witnessed.handle_backlog(peer, backlog),
+            PubSubMessage::Backlog(backlog) => {
+                self.witnessed.handle_backlog(peer, backlog, peers.now)
+            }
         }
     }
 

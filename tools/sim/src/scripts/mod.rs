@@ -19,6 +19,7 @@ mod full_queue;
 mod halts;
 mod handovers;
 mod import;
+mod lasting_gaps;
 mod late_changes;
 mod long_requests;
 mod lost_watches;

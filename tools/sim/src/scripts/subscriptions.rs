@@ -28,14 +28,18 @@ fn a_shard_subscription_that_has_taken_effect_is_not_refused_when_its_lane_fails
     assert!(reply.starts_with("-UNCERTAIN") && reply.contains("ssubscribe"), "{reply}");
 }
 
-fn quiet_cluster() -> World {
+pub(super) fn quiet_cluster() -> World {
     let mut world = cluster("3+2", 8, |_| {});
     world.stop_clients().unwrap();
     world
 }
 
 #[track_caller]
-fn assert_has_message_or_is_closed(subscriber: DirectClient, world: &mut World, payload: &str) {
+pub(super) fn assert_has_message_or_is_closed(
+    subscriber: DirectClient,
+    world: &mut World,
+    payload: &str,
+) {
     let heard = subscriber.take_replies_if_open(world);
     assert!(heard.as_ref().is_none_or(|it| it.contains(payload)), "it is open, with {heard:?}");
 }
