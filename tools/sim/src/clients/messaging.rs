@@ -34,8 +34,17 @@ const SCRIPT_WITH_EVENT: &str = "redis.call('publish', ARGV[1], redis.call('incr
     local key = 'event{' .. KEYS[1] .. '}' .. (ARGV[2] + 1) redis.call('append', key, 'x') return redis.call('del', key)";
 const EVENT_CHANNEL: &str = "__keyevent@0__:append";
 
+/// Whether the cluster has been told to share the events of keys.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum EventSetting {
+    Off,
+    On,
+    /// It has, but the store and all the nodes have forgotten that version of the map.
+    Lost,
+}
+
 pub struct MessagingClient {
-    pub hears_events: bool,
+    pub events: EventSetting,
     pub actor: ActorId,
     rng: SimRng,
     conns: Vec<MessagingConn>,
@@ -82,7 +91,7 @@ struct SentMessage {
 impl MessagingClient {
     pub fn new(actor: ActorId, rng: SimRng) -> Self {
         Self {
-            hears_events: false,
+            events: EventSetting::Off,
             actor,
             rng,
             conns: Vec::new(),
@@ -182,7 +191,8 @@ impl MessagingClient {
         let Some(index) = self.rng.any(suitable) else { return };
         match kind {
             0..=2 => {
-                let script = if self.hears_events { SCRIPT_WITH_EVENT } else { SCRIPT };
+                let script =
+                    if self.events == EventSetting::On { SCRIPT_WITH_EVENT } else { SCRIPT };
                 self.publish(index, &["EVAL", script, "1", &counter_key], channel);
                 // This one has no write of its own to wait for, and must not overtake the other.
                 self.publish(index, &["PUBLISH"], channel);
@@ -190,7 +200,7 @@ impl MessagingClient {
             3 if self.rng.chance(0.2) => self.toggle(index, "S", SHARD_CHANNEL),
             3 => self.publish(index, &["SPUBLISH"], SHARD_CHANNEL),
             4 if self.rng.chance(0.3) => self.toggle(index, "P", PATTERN),
-            5 if self.hears_events => self.toggle(index, "", EVENT_CHANNEL),
+            5 if self.events == EventSetting::On => self.toggle(index, "", EVENT_CHANNEL),
             4 | 5 => self.toggle(index, "", channel),
             _ => {
                 for _ in 0..self.rng.between(1, 4) {
@@ -267,7 +277,10 @@ impl MessagingClient {
             match (conn.pending.pop_front().ok_or("a reply to no request")?, reply) {
                 (Pending::Publish(numbers), RespReply::Integer(_)) => {
                     tracing::debug!("message {} is answered", numbers.start);
-                    self.messages[numbers].iter_mut().for_each(|it| it.is_answered = true);
+                    for message in &mut self.messages[numbers] {
+                        message.is_answered =
+                            message.channel != EVENT_CHANNEL || self.events == EventSetting::On;
+                    }
                 }
                 (Pending::Subscribe(topic), RespReply::Push(_)) => {
                     tracing::debug!("has subscribed to {topic} at {:?}", conn.node);

@@ -13,7 +13,7 @@ mod workload;
 pub use caching::CachingClient;
 pub use client::{ClientBehaviour, SimClient};
 pub use key::{KeyId, KeyKind, KeyUnderTest};
-pub use messaging::MessagingClient;
+pub use messaging::{EventSetting, MessagingClient};
 pub use queues::QueueClient;
 pub use resp_codec::{failure, stored_value};
 pub use workload::{LoadLevel, Workload};

@@ -5,6 +5,7 @@ use controller::AdminRequest;
 
 use super::{CONTROLLERS, cluster};
 use crate::actor::ActorId;
+use crate::clients::LoadLevel;
 use crate::direct_client::DirectClient;
 use crate::faults::Fault;
 use crate::network::MachineState;
@@ -280,4 +281,24 @@ fn drained_hosts_that_stop_together_close_no_subscriber() {
     world.end_all(&spares, MachineState::Stopped);
     world.wait(8000);
     assert!(subscriber.take_replies_if_open(&mut world).is_some());
+}
+
+/// The flags of events are in the map, and nothing is left of the version that has set them (journal/1930).
+#[test]
+fn events_are_owed_again_once_they_are_turned_back_on_after_the_loss_of_their_setting() {
+    let mut world = cluster("3+2", 6, |_| {});
+    world.add_messaging_client();
+    world.set_load_level(LoadLevel::Steady);
+    let (nodes, before) = (world.nodes_except(&[]), world.map().version());
+    world.share_key_events().unwrap();
+    let processes = [&nodes[..], &CONTROLLERS].concat();
+    world.end_all(&processes, MachineState::Stopped);
+    world.inject(Fault::SetStoreBack(Some(before)));
+    world.start_all(&processes);
+    world.wait(3000);
+    world.accept_loss().unwrap();
+    assert!(!world.map().settings.key_events.flags.announce_any());
+    world.wait(5000);
+    world.audit_messages().unwrap();
+    assert!(world.map().settings.key_events.flags.announce_any());
 }
