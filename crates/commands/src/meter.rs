@@ -48,6 +48,8 @@ const MAX_CHANGED_BYTES: usize = 3 << 20;
 const STALL_US: u64 = 10_000;
 const LARGE_WRITE_BYTES: usize = 1 << 20;
 const MAX_RETRIES: u8 = 3;
+/// The CPU clock is read after any gap this long, so that a short preemption does not hide a later stall.
+const MIN_MEASURED_GAP_US: u64 = 1_000;
 /// Reading the CPU clock is a system call, so one reading serves the requests that start this soon
 /// after it. They are overcharged by that much at most.
 const CPU_READING_LIFETIME_US: u64 = 500;
@@ -428,10 +430,20 @@ impl RequestMeter {
             if !self.baseline.get().is_some_and(is_fresh) {
                 self.baseline.set(Some(self.read_cpu_time(now_us)));
             }
-        } else if gap_us > STALL_US {
+        } else if gap_us > MIN_MEASURED_GAP_US && self.cpu_time_of_gap_us(gap_us, now_us) > STALL_US
+        {
             self.deserves_retry.set(true);
         }
         now_us
+    }
+
+    /// The least CPU time that has been counted in the last `gap_us`. A wait for a core has none, and to retry for that
+    /// would have a starved node run each costly request four times (journal/1934).
+    #[cold]
+    fn cpu_time_of_gap_us(&self, gap_us: u64, now_us: u64) -> u64 {
+        let earlier = self.latest.get();
+        let used_us = self.read_cpu_time(now_us).cpu_time_us.saturating_sub(earlier.cpu_time_us);
+        used_us.saturating_sub((now_us - gap_us).saturating_sub(earlier.stopwatch_us))
     }
 
     fn read_cpu_time(&self, stopwatch_us: u64) -> MeterReading {

@@ -207,6 +207,13 @@ fn a_stall_that_is_counted_as_cpu_time_costs_only_an_attempt() {
 }
 
 #[test]
+fn a_wait_for_a_core_gives_an_endless_script_no_further_attempt() {
+    let mut clients = TestClients::with_clocks(clocks::stepping(15_000, 2_000));
+    let step = clients.offer(0, b"eval \"while true do end\" 0\r\n");
+    assert!(matches!(step, StepResult::Answered { .. }), "{step:?}");
+}
+
+#[test]
 fn a_small_request_reads_no_clock() {
     let unread = || panic!("a clock was read");
     let mut clients =
