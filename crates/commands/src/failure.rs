@@ -29,11 +29,15 @@ pub enum CommandFailure {
     Yield,
 }
 
+/// The error of a blocking pop whose element might have reached nobody.
+pub const NOTHING_POPPED: &str =
+    "ERR nothing was popped, since this connection was closed while it waited";
 pub const SYNTAX: &str = "ERR syntax error";
 pub const NOT_INTEGER: &str = "ERR value is not an integer or out of range";
 pub const NOT_FLOAT: &str = "ERR value is not a valid float";
 pub const OVERFLOW: &str = "ERR increment or decrement would overflow";
 pub const WRONG_TYPE: &str = "WRONGTYPE Operation against a key holding the wrong kind of value";
+/// The error of a request whose keys must be in one slot, and are not.
 pub const CROSS_SLOT: &str = "CROSSSLOT Keys in request don't hash to the same slot";
 pub const BAD_PAYLOAD: &str = "ERR Bad data format";
 pub const PAYLOAD_TOO_LARGE: &str = "ERR DUMP and RESTORE take at most 16 MiB, or by themselves what the node's \
@@ -124,4 +128,9 @@ impl From<RdbError> for CommandFailure {
             _ => BAD_PAYLOAD.into(),
         }
     }
+}
+
+/// The error of an `EXEC` that is itself refused for `cause`, which ends its transaction.
+pub fn refused_exec_error(cause: &str) -> String {
+    format!("EXECABORT Transaction discarded because of: {}", cause.trim_start_matches("ERR "))
 }

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 use crate::budget::Holding;
 use crate::caller::{Caller, Via};
 use crate::frames;
-use crate::part::{Part, PartKind};
+use crate::part::{ABANDONED, Part, PartKind};
 use crate::split::Dividing;
 use crate::wait_limit::WaitLimit;
 
@@ -19,6 +19,11 @@ const FIRST_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const LAST_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The timeout of each poll. Only a node of 0.2.0 waits for it.
 const SHORTEST_TIMEOUT: &[u8] = b"0.001";
+
+/// Whether this is a blocking command whose element is lost if nobody reads its reply. A stream keeps what is read.
+pub fn takes_element(route: &Route) -> bool {
+    route.may_block && route.slot.is_some() && !matches!(route.name, "xread" | "xreadgroup")
+}
 
 pub async fn run(caller: &mut Caller, route: &Route, args: RequestArgs<'_>) -> Bytes {
     let is_pop = matches!(route.name, "blpop" | "brpop" | "bzpopmin" | "bzpopmax");
@@ -94,6 +99,9 @@ async fn poll(caller: &mut Caller, args: RequestArgs<'_>) -> Bytes {
                 ..Part::new(Some(slot_of(key)), request, false)
             };
             let reply = caller.call(pop, Via::Shared).await;
+            if reply == frames::error(ABANDONED) {
+                return caller.abandon_wait();
+            }
             // To the node each poll is a new request, but the client has been waiting since the first.
             let is_put_off = (interval > FIRST_POLL_INTERVAL) && reply.starts_with(b"-OVERLOADED");
             if frames::parse(&reply) != RespReply::Null && !is_put_off {

@@ -223,16 +223,15 @@ impl Caller {
             (shipment, link, pending)
         }));
         self.account.set(Holding::ScriptBodies, body_bytes);
-        let is_poll = parts.iter().any(|part| part.kind == PartKind::Poll);
-        let patience = if is_poll { POP_PATIENCE } else { WRITE_PATIENCE };
+        // A poll waits for no element, but a lock or a pause can hold it.
+        let may_wait = via == Via::Blocking || parts.iter().any(|part| part.kind == PartKind::Poll);
         let mut sent = sent.into_iter();
         while let Some((shipment, link, pending)) = sent.next() {
-            let replies = match via {
-                Via::Blocking => self.await_blocked(&link, pending).await,
-                Via::Shared | Via::Own => {
-                    self.await_replies(pending, sent.as_slice().iter().map(|it| &it.2), patience)
-                        .await
-                }
+            let replies = if may_wait {
+                self.await_blocked(&link, pending).await
+            } else {
+                let later = sent.as_slice().iter().map(|it| &it.2);
+                self.await_replies(pending, later, WRITE_PATIENCE).await
             };
             // The node has closed the link, as it does for any waiter that hangs up.
             if link.is_shut_down() && matches!(replies.failure, Some(LinkFailure::Lost)) {
@@ -447,11 +446,16 @@ impl Caller {
         self.publishing_node.take_if(|publisher| has_stopped && publisher == node);
     }
 
+    /// What the owner of `slot` answers if it is asked whether the user may send a request.
+    pub async fn check_rights(&mut self, slot: Option<HashSlot>, words: &[&[u8]]) -> Bytes {
+        let check = frames::request(&[&[&b"STRIPEWELL"[..], b"GATEWAY", b"CHECK"], words].concat());
+        self.call(Part::new(slot, check, true), Via::Shared).await
+    }
+
     /// The error that the user's rules give a request, if they forbid it. The request must change nothing.
     /// The owner of `slot` is asked.
     pub async fn denial_of(&mut self, slot: Option<HashSlot>, words: &[&[u8]]) -> Option<Bytes> {
-        let check = frames::request(&[&[&b"STRIPEWELL"[..], b"GATEWAY", b"CHECK"], words].concat());
-        let reply = self.call(Part::new(slot, check, true), Via::Shared).await;
+        let reply = self.check_rights(slot, words).await;
         if !reply.starts_with(b"-ERR") {
             return Some(reply).filter(frames::is_error);
         }

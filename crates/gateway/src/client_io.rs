@@ -22,7 +22,7 @@ use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, Sleep, sleep, timeout, timeout_at};
 
 use crate::budget::{Account, Holding};
-use crate::client_socket::ClientSocket;
+use crate::client_socket::{ClientSocket, PeerState};
 use crate::hangup::{Hangup, Presence};
 use crate::process::Pauses;
 use crate::resends::ForwardedWrites;
@@ -41,6 +41,9 @@ const MAX_PIPELINE_BYTES: usize = 64 << 20;
 const LINGER_TIME: Duration = Duration::from_secs(2);
 /// TCP doubles what it sends in each round trip, so a few of them bring a long pipeline.
 const MAX_PROBE_ROUNDS: usize = 8;
+/// How long a client that has hung up gets to acknowledge its replies, and how often the kernel is asked.
+const LAST_ACKNOWLEDGEMENT_TIME: Duration = Duration::from_secs(2);
+const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_millis(1);
 
 pub struct ClientIo {
     stream: Box<dyn ClientStream>,
@@ -66,6 +69,8 @@ pub struct ClientIo {
     /// When input last arrived, if nothing has been written since.
     unanswered_since: Option<Instant>,
     has_input_ended: bool,
+    /// Whether a request or a reply has been held up, and the client had hung up by the end of that wait.
+    has_left_a_wait: bool,
     /// Whether the client reads no more. What it has sent still runs, unless it has given up on that.
     is_reset: bool,
     pauses: Rc<Pauses>,
@@ -112,6 +117,7 @@ impl ClientIo {
             has_looked: false,
             unanswered_since: None,
             has_input_ended: false,
+            has_left_a_wait: false,
             is_reset: false,
             pauses,
             forwarded,
@@ -185,7 +191,31 @@ impl ClientIo {
 
     /// Says whether requests are waiting for the cluster.
     pub fn set_working(&mut self, is_working: bool) {
+        self.has_left_a_wait |=
+            self.has_hung_up() && self.hangup.held_up_at().is_some_and(|at| at <= Instant::now());
         self.hangup.set_working_since(is_working.then(Instant::now));
+    }
+
+    /// Whether the next reply may reach nobody. A client that has closed, and not only half-closed, answers the earlier
+    /// replies with a reset. A load balancer hides that, so a hangup during a wait counts too, as at a node (journal/1932).
+    pub async fn may_be_gone(&mut self) -> io::Result<bool> {
+        // The hangup may have arrived together with the last reply of a node.
+        _ = poll_fn(|context| Poll::Ready(self.poll_transfer(context, Reading::Ahead))).await?;
+        if self.presence.get() == Presence::Present {
+            return Ok(false);
+        }
+        let Some(position) = self.reply_position() else { return Ok(true) };
+        let deadline = Instant::now() + LAST_ACKNOWLEDGEMENT_TIME;
+        while !self.has_left_a_wait && !matches!(position.socket.peer_state(), PeerState::Reset) {
+            if position.has_arrived() {
+                return Ok(false);
+            }
+            timeout(ACKNOWLEDGEMENT_INTERVAL, self.transfer(Reading::Ahead))
+                .await
+                .unwrap_or(Ok(()))?;
+            self.has_left_a_wait = Instant::now() > deadline;
+        }
+        Ok(true)
     }
 
     /// Writes and reads what it can, and returns once it has done some of either, or the client's [`Presence`] may have

@@ -11,7 +11,9 @@
 
 use bytes::Bytes;
 use cluster::HashSlot;
-use commands::{LOST_WATCH_ERROR, PublisherStamp, Refusal, Route, SCRIPT_ERROR_PREFIX};
+use commands::{
+    LOST_WATCH_ERROR, PublisherStamp, Refusal, Route, SCRIPT_ERROR_PREFIX, refused_exec_error,
+};
 use resp::RequestArgs;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
@@ -288,11 +290,7 @@ impl Part {
             if release == NodeRelease::Old || !error.starts_with(b"NOPERM") {
                 return self.handle_lost_step();
             }
-            let cause = String::from_utf8_lossy(error);
-            self.end(
-                &format!("EXECABORT Transaction discarded because of: {cause}"),
-                NextTry::None,
-            );
+            self.end(&refused_exec_error(&String::from_utf8_lossy(error)), NextTry::None);
             return None;
         }
         let is_discarded = error_in(&self.reply)?.starts_with(b"EXECABORT");

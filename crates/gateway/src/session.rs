@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use auth::ClientStream;
 use bytes::Bytes;
-use commands::{MAX_REQUEST_BYTES, Route};
+use commands::{MAX_REQUEST_BYTES, NOTHING_POPPED, Route, refused_exec_error};
 use resp::{OwnedArgs, ParseLimits, ParseProgress, ParsedRequest, RequestArgs, RequestParser};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
@@ -76,6 +76,8 @@ enum NextStep {
     RunWave,
     Read,
     Refuse(String),
+    /// As in Redis, this ends the transaction, and drops the watches even if there is no `MULTI`.
+    RefuseExec(String),
     RunAlone(Route, OwnedArgs),
 }
 
@@ -224,6 +226,13 @@ impl Session {
                 self.commands.transaction.mark_dirty();
                 self.io.push(frames::error(&error));
             }
+            NextStep::RefuseExec(error) => {
+                if let Some(caller) = &mut self.commands.connection.caller {
+                    let ending = Box::pin(self.commands.transaction.end(caller));
+                    beside_transfers(&mut self.io, Reading::Ahead, ending).await?;
+                }
+                self.io.push(frames::error(&refused_exec_error(&error)));
+            }
             NextStep::RunAlone(route, args) => {
                 Box::pin(self.run_alone(&route, args.as_args())).await?
             }
@@ -237,7 +246,7 @@ impl Session {
         match step {
             NextStep::RunWave => self.wave.parts.iter().any(|part| !part.is_repeatable),
             NextStep::RunAlone(route, _) => !route.is_repeatable || route.name == "exec",
-            NextStep::Read | NextStep::Refuse(_) => false,
+            NextStep::Read | NextStep::Refuse(_) | NextStep::RefuseExec(_) => false,
         }
     }
 
@@ -319,6 +328,9 @@ impl Session {
                     args.iter().for_each(|word| owned.push(word));
                     break NextStep::RunAlone(route, owned);
                 }
+                Err(error) if args[0].eq_ignore_ascii_case(b"exec") => {
+                    break NextStep::RefuseExec(error);
+                }
                 Err(error) => {
                     // A web page can make a browser send HTTP to loopback, with commands in its body.
                     self.is_closing = args[0].eq_ignore_ascii_case(b"post")
@@ -390,6 +402,9 @@ impl Session {
             }
             _ if is_restricted || (subscribes && !self.commands.transaction.is_open()) => {
                 return self.run_as_subscriber(args).await;
+            }
+            _ if blocking::takes_element(route) && self.io.may_be_gone().await? => {
+                frames::error(NOTHING_POPPED)
             }
             _ => {
                 let reading = if route.may_block { Reading::BehindWait } else { Reading::Ahead };

@@ -182,7 +182,7 @@ impl Transaction {
         marked_since: Option<Instant>,
     ) -> Bytes {
         if self.is_open() {
-            return frames::error("ERR WATCH inside MULTI is not allowed");
+            return self.refuse_inner_watch(caller, route, args).await;
         }
         let part =
             || Part { marked_since, ..Part::new(route.slot, frames::request_of(args), true) };
@@ -201,7 +201,8 @@ impl Transaction {
         };
         if route.crosses_slots || route.slot != watch.slot {
             watch.is_broken = true;
-            return frames::error(WATCHED_CROSS_SLOT);
+            let error = if route.crosses_slots { commands::CROSS_SLOT } else { WATCHED_CROSS_SLOT };
+            return frames::error(error);
         }
         if !watch.is_broken {
             let part = caller.call_over(&watch.link, part()).await;
@@ -211,6 +212,25 @@ impl Transaction {
         }
         watch.is_broken = true;
         frames::OK
+    }
+
+    /// As at a node, a `WATCH` after `MULTI` spoils the transaction only if it would be refused anywhere.
+    async fn refuse_inner_watch(
+        &mut self,
+        caller: &mut Caller,
+        route: &Route,
+        args: RequestArgs<'_>,
+    ) -> Bytes {
+        let denial = caller.check_rights(route.slot, &Vec::from_iter(args.iter())).await;
+        let error = if denial.starts_with(b"-NOPERM") {
+            denial
+        } else if route.crosses_slots {
+            frames::error(commands::CROSS_SLOT)
+        } else {
+            return frames::error("ERR WATCH inside MULTI is not allowed");
+        };
+        self.mark_dirty();
+        error
     }
 
     pub async fn unwatch(&mut self, caller: &mut Caller) -> Bytes {
@@ -225,9 +245,15 @@ impl Transaction {
     }
 
     pub async fn discard(&mut self, caller: &mut Caller) -> Bytes {
-        if self.queue.take().is_none() {
+        if !self.is_open() {
             return frames::error("ERR DISCARD without MULTI");
         }
+        self.end(caller).await
+    }
+
+    /// Drops the queue and the watches.
+    pub async fn end(&mut self, caller: &mut Caller) -> Bytes {
+        self.queue = None;
         caller.account.set(Holding::Queue, 0);
         self.unwatch(caller).await
     }

@@ -35,7 +35,7 @@ pub struct ReplyPosition {
 
 impl ReplyPosition {
     /// TLS adds to the unacknowledged bytes, which can only make this late.
-    fn has_arrived(&self) -> bool {
+    pub fn has_arrived(&self) -> bool {
         self.flushed_bytes.get().saturating_sub(self.socket.unacknowledged_bytes())
             >= self.end_bytes
     }

@@ -9,7 +9,7 @@ use super::relaying::{await_twins, relay_after, take_place};
 use crate::arg::ArgExt;
 use crate::blocked::{Attempt, Awaited, Release, SeenLane, WaitRequest};
 use crate::category::Category;
-use crate::failure::{CommandFailure, CommandResult, WRONG_TYPE, exceed, fail};
+use crate::failure::{CommandFailure, CommandResult, NOTHING_POPPED, WRONG_TYPE, exceed, fail};
 use crate::observers::TxnObservers;
 use crate::request::{ClientId, CommandSpec, CommandTxn, RequestContext};
 use crate::score::parse_score;
@@ -52,7 +52,7 @@ fn attempt(
     }
     // A stream keeps what is read from it. The requests behind this one still run.
     if context.session().has_left_a_wait && !command.categories.contains(Category::Stream) {
-        return fail("ERR nothing was popped, since this connection was closed while it waited");
+        return fail(NOTHING_POPPED);
     }
     let slot = command.slot(args)?;
     if let Some((slot, request)) = slot.zip(take_place(context, args)) {

@@ -19,6 +19,13 @@ pub fn tell_nodes(cluster: &TestCluster, words: &[&str]) -> Result<()> {
     Ok(())
 }
 
+fn await_only_client(client: &mut RawClient) -> Result<()> {
+    wait_for("the gateway to let the other clients go", TEST_TIMEOUT, || {
+        ensure!(client.call(&["INFO", "gateway"])?.contains("gateway_clients:1\r"));
+        Ok(())
+    })
+}
+
 /// Sends `requests` in as many segments, shuts the sending side down, and reads to the end, as `nc -N` does.
 fn send_and_half_close(gateway: &TestGateway, requests: &[&str]) -> Result<String> {
     let mut socket = connect(gateway.port.address())?;
@@ -260,11 +267,45 @@ fn a_gateway_knows_a_repeat_of_a_write_whose_reply_never_arrived() -> Result<()>
     first.stream.peek(&mut [0])?;
     sleep(CLIENT_TIMEOUT);
     first.stream.shutdown(Shutdown::Write)?;
-    wait_for("the gateway to let the client go", TEST_TIMEOUT, || {
-        ensure!(second.call(&["INFO", "gateway"])?.contains("gateway_clients:1\r"));
-        Ok(())
-    })?;
+    await_only_client(&mut second)?;
     ensure!(second.call(&write)?.starts_with("-UNCERTAIN"));
     assert_eq!(second.call(&["GET", "count"])?, "1");
     Ok(())
+}
+
+/// Has a worker send `requests` while the nodes hold writes, and `hang_up` at once. Its job must stay in the queue.
+fn assert_job_stays(requests: &str, hang_up: fn(RawClient) -> Option<RawClient>) -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let (mut other, mut worker) = (gateway.client()?, gateway.client()?);
+    assert_eq!(worker.call(&["RPUSH", "jobs", "job"])?, "1");
+    tell_nodes(&cluster, &["CLIENT", "PAUSE", "600000", "WRITE"])?;
+    worker.stream.write_all(requests.as_bytes())?;
+    let _half_closed = hang_up(worker);
+    tell_nodes(&cluster, &["CLIENT", "UNPAUSE"])?;
+    await_only_client(&mut other)?;
+    assert_eq!(other.call(&["LLEN", "jobs"])?, "1");
+    Ok(())
+}
+
+/// A load balancer passes a close on in this way, and still acknowledges replies.
+fn close_through_a_balancer(worker: RawClient) -> Option<RawClient> {
+    worker.stream.shutdown(Shutdown::Write).expect("the socket is connected");
+    sleep(CLIENT_TIMEOUT);
+    Some(worker)
+}
+
+#[test]
+fn a_gateway_pops_nothing_for_a_client_that_is_gone_by_the_reply_before() -> Result<()> {
+    assert_job_stays("INCR count\r\nBLPOP jobs 0\r\n", |_| None)
+}
+
+#[test]
+fn a_gateway_pops_nothing_behind_a_held_write_whose_client_has_hung_up() -> Result<()> {
+    assert_job_stays("INCR count\r\nBLPOP jobs 0\r\n", close_through_a_balancer)
+}
+
+#[test]
+fn a_held_poll_pops_nothing_for_a_client_that_has_hung_up() -> Result<()> {
+    assert_job_stays("BLPOP jobs other 0\r\n", close_through_a_balancer)
 }

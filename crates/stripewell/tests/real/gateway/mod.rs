@@ -7,6 +7,7 @@ mod neighbours;
 mod repeats;
 mod rights;
 mod scripts;
+mod transactions;
 mod watches;
 
 use std::collections::BTreeSet;

@@ -9,6 +9,7 @@ user listener on >secret &* +@pubsub
 user low on >secret ~low:* &low:* +@all -@dangerous
 user watcher on >secret ~low:* &* +@pubsub
 user runner on >secret ~* +@all -eval -script|load
+user narrow on >secret ~a +@all
 user local on nopass ~* +@all
 ";
 

@@ -267,3 +267,17 @@ fn known_bug_a_dead_client_s_watch_refuses_the_first_transaction_of_another() ->
         })
     })
 }
+
+/// A gateway gets these very bytes if one client has its reply and exits, and another sends the same transaction.
+#[test]
+fn known_bug_a_watched_transaction_runs_twice_if_a_proxy_loses_its_reply() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let mut proxy = gateway.client()?;
+    pipeline(&mut proxy, "watch coins, multi, incr coins, exec")?;
+    drop(proxy);
+    let mut client = gateway.client()?;
+    pipeline(&mut client, "multi, incr coins, exec")?;
+    let coins = client.call(&["get", "coins"])?;
+    expect_failure(|| Ok(if coins == "1" { Outcome::Held } else { Outcome::Shown(coins) }))
+}
