@@ -201,9 +201,11 @@ impl LaneHandle<'_> {
                 }
                 _ => {}
             }
-            let exempt = memory.exempt;
+            let LaneMemory { exempt, was_refused_room, .. } = memory;
             return Err(match memory.deny(abort) {
-                TxnDenial::Aborted(TxnAbort::Full) => data.replacement.denial(exempt, unix_ms),
+                TxnDenial::Aborted(TxnAbort::Full) if was_refused_room => {
+                    data.replacement.denial(exempt, unix_ms)
+                }
                 denial => denial,
             });
         }
