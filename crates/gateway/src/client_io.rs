@@ -196,6 +196,11 @@ impl ClientIo {
         self.hangup.set_working_since(is_working.then(Instant::now));
     }
 
+    /// The client is about to be closed, so its blocking commands end as after a hangup.
+    pub fn end_waits(&self) {
+        self.presence.update(|presence| presence.max(Presence::HungUp));
+    }
+
     /// Whether the next reply may reach nobody. A client that has closed, and not only half-closed, answers the earlier
     /// replies with a reset. A load balancer hides that, so a hangup during a wait counts too, as at a node (journal/1932).
     pub async fn may_be_gone(&mut self) -> io::Result<bool> {

@@ -52,6 +52,8 @@ pub struct Part {
     /// When its client has connected, if it is a `WATCH` that must leave a mark in its lane, or a transaction that
     /// must look for a lost one.
     pub marked_since: Option<Instant>,
+    /// Whether a node has said so of this transaction. It may then have run on another connection.
+    pub may_have_lost_watch: bool,
     pub publishing: Publishing,
     pub stamp: Option<Box<PublisherStamp>>,
     pub wait_limit: Option<Box<WaitLimit>>,
@@ -151,6 +153,7 @@ impl Part {
             is_message: false,
             needs_own_link: false,
             marked_since: None,
+            may_have_lost_watch: false,
             publishing: Publishing::Never,
             stamp: None,
             wait_limit: None,
@@ -335,7 +338,8 @@ impl Part {
             refusal @ (Refusal::Moved | Refusal::Ask) => {
                 let ((slot, node), is_move) = (parse_redirect(error)?, refusal == Refusal::Moved);
                 let next = if is_move { NextTry::At } else { NextTry::Asking };
-                self.end(UNSETTLED, next(node.clone()));
+                let error = if self.may_have_lost_watch { LOST_WATCH_ERROR } else { UNSETTLED };
+                self.end(error, next(node.clone()));
                 return Some(Lesson::Redirected { slot, node, is_move });
             }
             Refusal::Unavailable => {
@@ -349,7 +353,10 @@ impl Part {
             }
             Refusal::NoScript if self.kind == PartKind::Eval => {}
             Refusal::NoScript => self.next = NextTry::WithScript,
-            Refusal::WatchInDoubt => self.end(LOST_WATCH_ERROR, NextTry::Later),
+            Refusal::WatchInDoubt => {
+                self.may_have_lost_watch = true;
+                self.end(LOST_WATCH_ERROR, NextTry::Later);
+            }
             Refusal::Skipped => self.end(UNSETTLED, NextTry::Behind),
             Refusal::LongRequest => {
                 self.needs_own_link = true;

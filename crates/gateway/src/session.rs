@@ -403,8 +403,14 @@ impl Session {
             _ if is_restricted || (subscribes && !self.commands.transaction.is_open()) => {
                 return self.run_as_subscriber(args).await;
             }
-            _ if blocking::takes_element(route) && self.io.may_be_gone().await? => {
+            _ if blocking::takes_element(route)
+                && !self.commands.transaction.is_open()
+                && self.io.may_be_gone().await? =>
+            {
                 frames::error(NOTHING_POPPED)
+            }
+            _ if route.may_block && self.subscriber.is_some() => {
+                self.wait_as_subscriber(route, args).await?
             }
             _ => {
                 let reading = if route.may_block { Reading::BehindWait } else { Reading::Ahead };
@@ -430,6 +436,39 @@ impl Session {
             self.commands.connection.forwarded.set_socket(|| self.io.shared_socket());
         }
         Ok(())
+    }
+
+    /// Runs a blocking command, and passes messages on meanwhile, as RESP3 allows.
+    async fn wait_as_subscriber(
+        &mut self,
+        route: &Route,
+        args: RequestArgs<'_>,
+    ) -> io::Result<Bytes> {
+        let Self { io, commands, subscriber, is_closing, .. } = self;
+        let subscriber = subscriber.as_mut().expect("the client has subscribed");
+        let mut wait = std::pin::pin!(commands.run(route, args));
+        io.set_working(true);
+        loop {
+            let takes_messages = !*is_closing && !io.is_output_full();
+            tokio::select! {
+                biased;
+                reply = &mut wait => {
+                    io.set_working(false);
+                    return Ok(reply);
+                }
+                outcome = io.transfer(Reading::BehindWait) => if let Err(error) = outcome {
+                    wait.await;
+                    return Err(error);
+                },
+                delivery = subscriber.receive(), if takes_messages => match delivery {
+                    Some(Delivery::ForClient(message)) => io.push(message),
+                    Some(Delivery::EndOfCommand) | None => {
+                        *is_closing = true;
+                        io.end_waits();
+                    }
+                },
+            }
+        }
     }
 
     async fn run_as_subscriber(&mut self, args: RequestArgs<'_>) -> io::Result<()> {

@@ -364,7 +364,8 @@ impl Queue {
         for ((_, range), item) in self.commands.iter().zip(frames::items(reply).unwrap_or_default())
         {
             let part = &self.parts[range.start];
-            if part.kind == PartKind::Eval && !frames::is_error(&item) {
+            // Any other error comes from a script that its node has kept.
+            if part.kind == PartKind::Eval && !item.starts_with(b"-ERR Error compiling script") {
                 caller.nodes.gateway.scripts.remember_eval(&part.request);
             }
         }

@@ -8,17 +8,24 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cluster::timeouts::{HEARTBEAT_INTERVAL, LOST_WATCH_MEMORY, WATCH_UNMARK_DELAY};
+use cluster::timeouts::{
+    HEARTBEAT_INTERVAL, LOST_WATCH_MEMORY, SHORTEST_CLIENT_TIMEOUT, WATCH_UNMARK_DELAY,
+};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::client_socket::{ClientSocket, PeerState};
 use crate::link::Link;
+use crate::retries::RETRY_TIME;
 
 /// The kernel counts a connection's silence in ticks of up to this length.
 const KERNEL_TICK: Duration = Duration::from_millis(10);
 /// How long a session that ends waits for its client to acknowledge its last reply. That covers a lost packet.
 const LAST_RECEIPT_TIME: Duration = Duration::from_millis(500);
+/// How long the watch of a client that has closed is kept. A transaction that comes at the last moment is tried again
+/// for a while, and a node may hold its last try. It would run if the watch ended meanwhile (journal/1936).
+const LEFT_WATCH_TIME: Duration =
+    LOST_WATCH_MEMORY.saturating_add(RETRY_TIME).saturating_add(SHORTEST_CLIENT_TIMEOUT);
 /// The most watches that one thread keeps for clients that have closed. Any other counts as lost.
 const MAX_LEFT_WATCHES: usize = 256;
 
@@ -108,7 +115,7 @@ impl LeftWatches {
         while watches.try_join_next().is_some() {}
         if watches.len() < MAX_LEFT_WATCHES {
             watches.spawn_local(async move {
-                sleep(LOST_WATCH_MEMORY).await;
+                sleep(LEFT_WATCH_TIME).await;
                 link.ask(ending).await;
             });
         }

@@ -214,3 +214,20 @@ fn no_transaction_s_message_arrives_behind_a_later_one_from_another_node() -> Re
     ensure!(next.is_err(), "it has got {}", next?.escape_ascii());
     read_until_closed(subscriber.stream).map(drop)
 }
+
+#[test]
+fn a_blocked_subscriber_of_a_gateway_gets_its_messages_or_is_closed() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let (mut subscriber, mut publisher) = (gateway.client()?, gateway.client()?);
+    subscriber.call(&["HELLO", "3"])?;
+    subscriber.exchange(b"SUBSCRIBE news\r\nBLPOP jobs 0\r\n")?;
+    publisher.call(&["PUBLISH", "news", "text"])?;
+    ensure!(subscriber.exchange(b"")?.ends_with(b"text\r\n"));
+
+    for address in cluster.addresses() {
+        RawClient::connect(address)?.call(&["CLIENT", "KILL", "TYPE", "pubsub"])?.parse::<u64>()?;
+    }
+    assert_eq!(read_until_closed(subscriber.stream)?, b"");
+    Ok(())
+}

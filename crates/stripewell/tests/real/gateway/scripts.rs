@@ -65,3 +65,20 @@ fn a_gateway_keeps_only_accepted_scripts_and_sends_each_body_once() -> Result<()
     ensure!(peak_bytes < 64 << 20, "the gateway has taken {peak_bytes} bytes");
     Ok(())
 }
+
+#[test]
+fn a_gateway_keeps_a_script_whose_first_run_fails_inside_a_transaction() -> Result<()> {
+    const BODY: &str = "return(redis.call(ARGV[1],KEYS[1]))";
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let mut client = gateway.client()?;
+    let digest = RawClient::connect(cluster.address(0))?.call(&["SCRIPT", "LOAD", BODY])?;
+    let replies = pipeline(&mut client, &format!("MULTI, EVAL {BODY} 1 first nonsense, EXEC"))?;
+    ensure!(replies[2].contains(r"*1\r\n-ERR"), "{replies:?}");
+    for key in 0..20 {
+        let replies =
+            pipeline(&mut client, &format!("MULTI, EVALSHA {digest} 1 {key} incr, EXEC"))?;
+        assert_eq!(replies[2], r"EXEC -> *1\r\n:1\r\n");
+    }
+    Ok(())
+}

@@ -251,6 +251,39 @@ fn no_transaction_runs_without_a_long_watch_whose_node_and_gateway_die_together(
     assert_stale_transaction_is_refused(&other, &key)
 }
 
+#[test]
+fn a_left_watch_outlasts_the_tries_of_a_transaction_that_came_in_time() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    reset(break_watch(&gateway, "coins")?)?;
+    std::thread::sleep(LOST_WATCH_MEMORY - Duration::from_millis(2500));
+    assert_stale_transaction_is_refused(&gateway, "coins")
+}
+
+#[test]
+fn no_script_that_declares_no_key_runs_without_the_watch_of_its_transaction() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let (dying, other) = (TestGateway::start(&cluster, "")?, TestGateway::start(&cluster, "")?);
+    let _client = break_watch(&dying, "lost")?;
+    drop(dying);
+    reset(break_watch(&other, "left")?)?;
+    for key in ["lost", "left"] {
+        let script = format!("eval return(redis.call(unpack(ARGV))) 0 set {key} stale");
+        let replies = pipeline(&mut other.client()?, &format!("multi, {script}, exec, get {key}"))?;
+        ensure!(replies[2].contains("-UNCERTAIN") && replies[3].contains("saved"), "{replies:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn known_bug_a_transaction_that_only_publishes_runs_without_its_lost_watch() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    reset(break_watch(&gateway, "coins")?)?;
+    let reply = pipeline(&mut gateway.client()?, "multi, publish news stale, exec")?.remove(2);
+    expect_failure(|| Ok(if reply.contains("*1") { Outcome::Shown(reply) } else { Outcome::Held }))
+}
+
 /// A client that returns through another load balancer sends these very bytes, and its transaction must not run.
 #[test]
 fn known_bug_a_dead_client_s_watch_refuses_the_first_transaction_of_another() -> Result<()> {
