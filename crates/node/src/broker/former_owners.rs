@@ -6,12 +6,12 @@
 
 use std::collections::BTreeMap;
 
-use cluster::{KeyEventScope, MapVersion, MemberState, MonoTime, NodeId};
+use cluster::{KeyEventScope, MapVersion, NodeId};
 use rustc_hash::FxHashSet;
 
 use super::peers::Peers;
 use super::questions::Questioner;
-use super::timers::SILENT_OWNER_TIMEOUT;
+use super::silence::SilenceWatch;
 use crate::transport::PubSubMessage;
 
 /// Whether a member may have events that this node has yet to get.
@@ -27,19 +27,10 @@ enum Debt {
     Paid,
 }
 
-#[derive(Clone, Copy, Default)]
-enum Silence {
-    #[default]
-    None,
-    Since(MonoTime),
-    /// It has been taken for a gap.
-    Reported,
-}
-
 #[derive(Default)]
 struct Debtor {
     debt: Debt,
-    silence: Silence,
+    silence: SilenceWatch,
 }
 
 #[derive(Default)]
@@ -85,18 +76,14 @@ impl FormerOwners {
                 peers.send(node, PubSubMessage::Barrier { question, version, awaits_events: true });
                 *debt = Debt::Asked(question);
             }
-            // A host that has lost its power is only ever silent.
-            *silence = match *silence {
-                _ if *debt == Debt::Paid || peers.state_of(node) == Some(MemberState::Up) => {
-                    Silence::None
-                }
-                Silence::None => Silence::Since(peers.now),
-                Silence::Since(since) if peers.now - since >= SILENT_OWNER_TIMEOUT => {
-                    has_gap = true;
-                    Silence::Reported
-                }
-                unchanged => unchanged,
-            };
+            if *debt == Debt::Paid {
+                *silence = SilenceWatch::default();
+                continue;
+            }
+            if has_subscribers && !peers.has_controller {
+                silence.probe(node, peers);
+            }
+            has_gap |= silence.check_is_gap(node, peers);
         }
         has_gap
     }

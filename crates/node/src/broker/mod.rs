@@ -28,6 +28,7 @@ mod lookups;
 mod peers;
 mod publisher_order;
 mod questions;
+mod silence;
 mod strangers;
 mod timers;
 mod witnesses;
@@ -379,9 +380,7 @@ impl Broker {
             }
             PubSubMessage::Gap => self.has_gap = true,
             PubSubMessage::GapInEvents(()) => self.has_gap_in_events = true,
-            PubSubMessage::Backlog(backlog) => {
-                self.witnessed.handle_backlog(peer, backlog, peers.now)
-            }
+            PubSubMessage::Backlog(backlog) => self.witnessed.handle_backlog(peer, backlog),
         }
     }
 

@@ -13,6 +13,8 @@ pub struct Peers<'a> {
     pub now: MonoTime,
     /// See [`Transport::is_isolated`].
     pub is_isolated: bool,
+    /// Whether this node hears a controller. Otherwise the map may never show that a member is silent.
+    pub has_controller: bool,
     pub transport: &'a mut Transport,
     pub lanes: &'a mut LaneTable,
 }

@@ -9,6 +9,9 @@ pub enum Questioner {
     FormerOwners,
 }
 
+/// A question whose answer nobody awaits. Every serial begins at one.
+pub const PROBE: u64 = 0;
+
 const SERIAL_BITS: u32 = 62;
 
 impl Questioner {

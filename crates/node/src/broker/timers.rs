@@ -15,13 +15,10 @@ pub const LOOKUP_TIMEOUT: Duration = Duration::from_millis(1200);
 pub const TICKET_TIMEOUT: Duration = REQUEST_HOLD_TIMEOUT;
 /// A publisher gets an error if its messages are neither delivered nor witnessed after this long.
 pub const DELIVERY_TIMEOUT: Duration = REPLY_TIMEOUT.saturating_sub(HEARTBEAT_INTERVAL);
-/// The subscribers to events are closed if an owner has been silent for this long. After a shorter pause they have
-/// missed nothing.
-pub const SILENT_OWNER_TIMEOUT: Duration = REPLY_TIMEOUT;
 /// Subscribers that may be missing messages wait this long for the node that could settle it, and are then closed.
 /// The map gives no such bound: a host with no power is only ever silent, and a broken link may not show in it at all.
 pub const DOUBT_TIMEOUT: Duration = REPLY_TIMEOUT;
-/// How often a witness sends its sender something, since an idle link never shows that it is broken.
+/// How often a node that may owe messages is sent something, since an idle link never shows that it is broken.
 pub const SENDER_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A write that is still unsaved after this long counts as failed.
 pub const SAVE_TIMEOUT: Duration = MAX_REPLACEMENT_TIMEOUT.saturating_add(REPLY_TIMEOUT);

@@ -7,11 +7,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cluster::{ClusterMap, MemberState, MonoTime, NodeId};
+use cluster::{ClusterMap, MemberState, NodeId};
 
 use super::peers::Peers;
 use super::questions::Questioner;
-use super::timers::{DOUBT_TIMEOUT, SENDER_PROBE_INTERVAL};
+use super::silence::SilenceWatch;
 use crate::transport::{Backlog, PubSubMessage};
 
 /// One more than must answer, so that a slow witness holds no publisher up.
@@ -95,62 +95,37 @@ fn hosts_with_own<'m>(
     members.map(|member| &*member.profile.host).collect()
 }
 
-/// What a witness knows of the sender of one backlog.
-struct WatchedSender {
-    /// Its state in the map, as last seen.
-    state: Option<MemberState>,
-    /// When it was last known to be responsive. There is no such time once its silence has been told as a gap.
-    responsive_at: Option<MonoTime>,
-    probed_at: MonoTime,
+struct WitnessedSender {
+    last_state: Option<MemberState>,
+    silence: SilenceWatch,
 }
 
-impl WatchedSender {
-    /// Returns whether the sender has just ended, or been out of reach for too long (journal/2052).
-    /// It may only be cut off, and go on. So its gap is told once more at its death, and when it leaves the map.
-    fn review(&mut self, sender: NodeId, peers: &mut Peers<'_>) -> bool {
-        let state = peers.state_of(sender);
-        if std::mem::replace(&mut self.state, state) != state && peers.has_ended(sender) {
-            self.responsive_at = None;
-            return true;
-        }
-        if !peers.is_responsive(sender) {
-            return self.responsive_at.take_if(|at| peers.now - *at >= DOUBT_TIMEOUT).is_some();
-        }
-        self.responsive_at = Some(peers.now);
-        if peers.now - self.probed_at >= SENDER_PROBE_INTERVAL {
-            self.probed_at = peers.now;
-            // No appointment has this number, so the answer changes nothing.
-            peers.send_barrier(sender, Questioner::Witnesses.number(0));
-        }
-        false
-    }
-}
-
-/// A witness's part, by the sender and a node that it owes messages.
+/// A witness's part. It has an entry for each sender and a node that it owes messages.
 #[derive(Default)]
-pub struct WitnessedBacklogs(BTreeMap<(NodeId, NodeId), WatchedSender>);
+pub struct WitnessedBacklogs(BTreeMap<(NodeId, NodeId), WitnessedSender>);
 
 impl WitnessedBacklogs {
-    pub fn handle_backlog(&mut self, sender: NodeId, backlog: Backlog, now: MonoTime) {
-        let Backlog { to, is_owed } = backlog;
+    pub fn handle_backlog(&mut self, sender: NodeId, Backlog { to, is_owed }: Backlog) {
         if is_owed {
-            let state = Some(MemberState::Up);
-            let watched = WatchedSender { state, responsive_at: Some(now), probed_at: now };
-            self.0.insert((sender, to), watched);
+            let (last_state, silence) = (Some(MemberState::Up), SilenceWatch::default());
+            self.0.insert((sender, to), WitnessedSender { last_state, silence });
         } else {
             self.0.remove(&(sender, to));
         }
     }
 
+    /// A sender that is silent or called dead may only be cut off. So its gap is told once more when it leaves the map.
     pub fn review(&mut self, peers: &mut Peers<'_>) {
-        self.0.retain(|&(sender, to), watched| {
-            if peers.state_of(to).is_none() {
-                return false;
-            }
-            if watched.review(sender, peers) && to != peers.local {
+        self.0.retain(|&(sender, to), WitnessedSender { last_state, silence }| {
+            let (state, is_to_member) = (peers.state_of(sender), peers.state_of(to).is_some());
+            let has_just_ended =
+                (std::mem::replace(last_state, state) != state) && peers.has_ended(sender);
+            silence.probe(sender, peers);
+            let has_fallen_silent = !peers.has_ended(sender) && silence.check_is_gap(sender, peers);
+            if (has_just_ended || has_fallen_silent) && is_to_member && to != peers.local {
                 peers.send(to, PubSubMessage::Gap);
             }
-            peers.state_of(sender).is_some()
+            state.is_some() && is_to_member
         });
     }
 }

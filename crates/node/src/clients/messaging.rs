@@ -292,6 +292,7 @@ impl Node {
             map: self.membership.map()?,
             now: self.now.instant,
             is_isolated: self.transport.is_isolated(self.controllers.heard_count()),
+            has_controller: self.controllers.heard_count() > 0,
             transport: &mut self.transport,
             lanes: &mut self.lanes,
         };

@@ -306,3 +306,18 @@ fn events_are_owed_again_once_they_are_turned_back_on_after_the_loss_of_their_se
     world.audit_messages().unwrap();
     assert!(world.map().settings.key_events.flags.announce_any());
 }
+
+#[test]
+fn a_subscriber_to_events_is_closed_if_an_owner_ends_while_no_controller_runs() {
+    for power in [MachineState::Stopped, MachineState::PoweredOff] {
+        let mut world = quiet_cluster();
+        let (key, writer, subscriber) = listen_to_a_key(&mut world);
+        let (owner, spare) = (world.holder(0), world.spares()[2]);
+        world.end_all(&CONTROLLERS, MachineState::Stopped);
+        world.cut(&[owner], &[spare], 60_000);
+        assert_eq!(writer.ask_briefly(&mut world, &["INCR", &key], millis(20)), ":2\r\n");
+        world.end_all(&[owner], power);
+        world.wait(8000);
+        assert_has_message_or_is_closed(subscriber, &mut world, "incrby");
+    }
+}

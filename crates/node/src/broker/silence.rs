@@ -1,0 +1,50 @@
+//! Notices that a node which may owe messages has fallen silent (journal/2052).
+//!
+//! A host that has lost its power is never called dead, and with no controller the map does not even call it silent. So
+//! this node's own link to it counts too.
+
+use cluster::{MonoTime, NodeId};
+
+use super::peers::Peers;
+use super::questions::PROBE;
+use super::timers::{DOUBT_TIMEOUT, SENDER_PROBE_INTERVAL};
+
+#[derive(Clone, Copy, Default)]
+enum Silence {
+    #[default]
+    None,
+    Since(MonoTime),
+    /// It has been taken for a gap.
+    Reported,
+}
+
+#[derive(Default)]
+pub struct SilenceWatch {
+    silence: Silence,
+    probed_at: Option<MonoTime>,
+}
+
+impl SilenceWatch {
+    /// Keeps the link to `node` from being idle.
+    pub fn probe(&mut self, node: NodeId, peers: &mut Peers<'_>) {
+        let probed_at = self.probed_at.get_or_insert(peers.now);
+        if peers.now - *probed_at >= SENDER_PROBE_INTERVAL && peers.is_responsive(node) {
+            *probed_at = peers.now;
+            peers.send_barrier(node, PROBE);
+        }
+    }
+
+    /// Returns true once for each long silence of `node`.
+    pub fn check_is_gap(&mut self, node: NodeId, peers: &Peers<'_>) -> bool {
+        match self.silence {
+            _ if peers.is_responsive(node) => self.silence = Silence::None,
+            Silence::None => self.silence = Silence::Since(peers.now),
+            Silence::Since(since) if peers.now - since >= DOUBT_TIMEOUT => {
+                self.silence = Silence::Reported;
+                return true;
+            }
+            Silence::Since(_) | Silence::Reported => {}
+        }
+        false
+    }
+}
