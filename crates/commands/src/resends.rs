@@ -156,6 +156,11 @@ impl AppliedWrites {
         }
     }
 
+    /// Whether the latest piece is so long that its library may be about to write another of the same pipeline.
+    pub fn is_piece_long(&self) -> bool {
+        self.piece_bytes >= MIN_LONG_PIECE_BYTES
+    }
+
     /// Whether the rest of the pipeline may wait no longer. Its writes could be sent again to another node, which
     /// would not know them, if their lanes moved before the client timed out.
     pub fn is_overdue(&self, now: MonoTime) -> bool {

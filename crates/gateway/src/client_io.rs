@@ -336,6 +336,15 @@ impl ClientIo {
         Ok(())
     }
 
+    /// Writes nothing, and returns whether more input or a hangup has come within `time`.
+    pub async fn read_within(&mut self, time: Duration) -> io::Result<bool> {
+        let read = poll_fn(|context| match self.poll_read(context, Reading::ForRequest) {
+            Ok(false) => Poll::Pending,
+            outcome => Poll::Ready(outcome),
+        });
+        timeout(time, read).await.unwrap_or(Ok(false))
+    }
+
     /// Writes the last replies. To close on unread input would reset the connection, and could take them back.
     pub async fn close(&mut self) -> io::Result<()> {
         while self.has_output() {

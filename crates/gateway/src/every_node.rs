@@ -17,6 +17,7 @@ use crate::retries::RETRY_TIME;
 /// A `SCAN` that has found nothing goes on through further lanes for this long.
 const EMPTY_SCAN_TIME: Duration = Duration::from_millis(5);
 const ROUND_RETRY_DELAY: Duration = Duration::from_millis(100);
+const UNSETTLED: &str = "TRYAGAIN slots keep moving between the nodes: see `stripewell status`";
 const PARTLY_FLUSHED: &str =
     "UNCERTAIN some nodes have deleted their keys, and others have not: see `stripewell status`";
 
@@ -79,7 +80,7 @@ async fn complete_round(
             return Err(if has_written {
                 frames::error(PARTLY_FLUSHED)
             } else {
-                error.unwrap_or(frames::error(NO_NODE))
+                error.unwrap_or(frames::error(UNSETTLED))
             });
         }
         sleep(ROUND_RETRY_DELAY).await;

@@ -185,6 +185,11 @@ impl ForwardedWrites {
         }
     }
 
+    /// Whether the client may be in the middle of a pipeline, all of which it would send again.
+    pub fn may_continue(&self) -> bool {
+        lock(&self.pipeline).applied.is_piece_long()
+    }
+
     pub fn held_bytes(&self) -> usize {
         lock(&self.pipeline).applied.held_bytes()
     }

@@ -38,6 +38,8 @@ const MAX_WAVE_REQUESTS: usize = 1024;
 /// A gateway that is told to stop lets a pipeline or a transaction go on for this long. A library would send all of
 /// a pipeline again that was cut, or a transaction without its watch.
 const STOP_GRACE: Duration = Duration::from_secs(1);
+/// It waits this long for the next piece of a pipeline. A library that timed out in that time would repeat it all.
+const NEXT_PIECE_TIME: Duration = Duration::from_millis(100);
 
 const NO_CLUSTER: &str = "ERR This instance has cluster support disabled";
 const NOT_IN_TRANSACTION: &str = "ERR Command not allowed inside a transaction";
@@ -184,6 +186,10 @@ impl Session {
                     () = &mut stop => {}
                     outcome = self.await_event(reading) => outcome?,
                 },
+                // The last replies are kept back meanwhile, so that the client begins no further pipeline.
+                Some(_) if is_idle && self.commands.connection.forwarded.may_continue() => {
+                    self.is_closing = !self.io.read_within(NEXT_PIECE_TIME).await?;
+                }
                 Some(_) if is_idle => break,
                 Some(deadline) => tokio::select! {
                     () = sleep_until(deadline) => {}

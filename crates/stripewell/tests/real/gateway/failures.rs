@@ -1,10 +1,11 @@
 //! What a gateway's clients see while nodes fail.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64};
 use std::thread;
 
 use anyhow::bail;
+use testkit::known_bug::{Outcome, expect_failure};
 use testkit::{ClusterPlan, ProcessId};
 
 use super::*;
@@ -235,4 +236,27 @@ fn a_worker_that_waits_for_several_slots_gets_no_refusal_in_an_overload() -> Res
     let (gateway, _dir) = gateway_to_unreliable_node(&SEEN)?;
     assert_eq!(gateway.client()?.call(&["BLPOP", "urgent", "jobs", "0"])?, "job");
     Ok(())
+}
+
+#[test]
+fn known_bug_a_gateway_cannot_count_or_flush_keys_while_slots_keep_moving() -> Result<()> {
+    static MAPS: AtomicU16 = AtomicU16::new(0);
+    // This node has two names, and moves one more slot between them in each map.
+    let (gateway, _dir) = TestGateway::to_scripted_node(1, |socket| {
+        let (port, mut link) = (socket.local_addr()?.port(), RawClient::over(socket));
+        let mut request = String::from_utf8(link.exchange(b"")?)?;
+        loop {
+            let reply = if request.contains("CLUSTER") {
+                let last = MAPS.fetch_add(1, Relaxed);
+                let moved = format!("*3\r\n:0\r\n:{last}\r\n*2\r\n+localhost\r\n:{port}\r\n");
+                all_slots_at(port).replacen("*1", "*2", 1) + &moved
+            } else {
+                ":0\r\n".to_owned()
+            };
+            request = String::from_utf8(link.exchange(reply.as_bytes())?)?;
+        }
+    })?;
+    let reply = gateway.client()?.call(&["DBSIZE"])?;
+    ensure!(reply == "0" || reply.starts_with("-TRYAGAIN"), "{reply}");
+    expect_failure(|| Ok(if reply == "0" { Outcome::Held } else { Outcome::Shown(reply) }))
 }

@@ -3,7 +3,7 @@
 use std::io::Read;
 use std::net::Shutdown;
 use std::thread::{self, sleep};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 
@@ -308,4 +308,33 @@ fn a_gateway_pops_nothing_behind_a_held_write_whose_client_has_hung_up() -> Resu
 #[test]
 fn a_held_poll_pops_nothing_for_a_client_that_has_hung_up() -> Result<()> {
     assert_job_stays("BLPOP jobs other 0\r\n", close_through_a_balancer)
+}
+
+/// redis-py writes a long pipeline in pieces of 6 KB, each of which ends with a whole request.
+#[test]
+fn a_gateway_that_stops_waits_for_the_next_piece_of_a_pipeline() -> Result<()> {
+    const PIECE_REQUESTS: usize = 250;
+    const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+    let cluster = TestCluster::start(small_plan())?;
+    let (_gateway, client) =
+        wait_for("two pieces to be sent soon after each other", TEST_TIMEOUT, || {
+            let mut gateway = TestGateway::start(&cluster, "")?;
+            // Each of the gateway's threads gets an idle client, whose close shows that the thread is stopping.
+            let mut clients = [gateway.client()?, gateway.client()?, gateway.client()?];
+            for client in &mut clients {
+                ensure!(client.call(&["CLIENT", "SETINFO", "LIB-NAME", "redis-py"])? == "OK");
+            }
+            let ([mut client, idle @ ..], began) = (clients, Instant::now());
+            client.send(&["INCR", "count"], PIECE_REQUESTS)?;
+            client.stream.peek(&mut [0])?;
+            sleep(LONGEST_PAUSE / 5);
+            gateway.process.signal(Signal::TERM);
+            idle.into_iter().try_for_each(|it| read_until_closed(it.stream).map(drop))?;
+            client.send(&["INCR", "count"], PIECE_REQUESTS)?;
+            ensure!(began.elapsed() < LONGEST_PAUSE, "the machine has held this test up");
+            Ok((gateway, client))
+        })?;
+    let replies = String::from_utf8(read_until_closed(client.stream)?)?;
+    assert_eq!(replies.lines().count(), 2 * PIECE_REQUESTS);
+    Ok(())
 }
