@@ -5,7 +5,8 @@
 //!
 //! - **It gains or loses a lane,** or a lane retracts writes. [move-invalidates] A gain counts because
 //!   the former owner may be paused and unable to say anything, and many clients keep one cache for
-//!   all nodes.
+//!   all nodes. A lane counts as lost once a reshape has closed it, since no lease ends when its slots
+//!   switch (`journal/1961`).
 //! - **It cannot renew a lease.** It may then be cut off, and may not hear that it has been replaced.
 //!   [lapse-invalidates] Cached reads send no requests, so the leases are renewed at every tick for
 //!   as long as any client tracks keys.
@@ -46,7 +47,7 @@ impl CacheGuard {
         let serving = || {
             let all = table.data_lanes();
             all.filter(|(id, data)| {
-                data.owner().is_serving() && data.has_clients() && leases.is_established(*id)
+                data.owner().is_serving() && data.keeps_its_slots() && leases.is_established(*id)
             })
         };
         let has_new_generation =

@@ -35,6 +35,11 @@ impl DataLane {
         self.service != LaneService::WithoutClients
     }
 
+    /// Whether the lane's keys are its own: it has slots, and they cannot have switched to another stripe.
+    pub fn keeps_its_slots(&self) -> bool {
+        self.service == LaneService::Serving
+    }
+
     /// Begins or ends the log of which keys change.
     pub fn set_change_logging(&mut self, is_on: bool) {
         self.change_log = is_on.then(ChangeLog::default);

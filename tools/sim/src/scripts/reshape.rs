@@ -180,6 +180,25 @@ fn known_bug_a_large_value_that_keeps_being_replaced_is_copied_while_its_slots_a
     assert!(closure < millis(6), "a replaced value keeps its slots closed for {closure:?}");
 }
 
+/// The old owner and two more holders of its stripe never hear of the switch, and so go on renewing its lease.
+#[test]
+fn a_cache_does_not_outlast_a_switch_that_its_node_has_missed() {
+    let mut world = cluster("6+2", 30, |_| {});
+    let (key, island) = (world.key_at(0), world.holders([0, 6, 7]));
+    let reader = DirectClient::connect(&mut world, &key);
+    for request in [&["HELLO", "3"][..], &["CLIENT", "TRACKING", "ON"], &["GET", &key]] {
+        reader.ask(&mut world, request);
+    }
+    world.begin_reshape("4+2", 1);
+    world.wait_until(|it| STEPS[2](&it.map()));
+    let others = [world.nodes_except(&island), CONTROLLERS.to_vec()].concat();
+    world.cut(&island, &others, 10_000);
+    world.wait(2000);
+    let writer = DirectClient::connect(&mut world, &key);
+    assert_eq!(writer.ask(&mut world, &["SET", &key, "new"]), "+OK\r\n");
+    assert!(reader.take_replies(&mut world).contains("invalidate"), "the cache is stale");
+}
+
 /// The survivors cannot tell whether the dead voters had let the switch win (`journal/1121`).
 #[test]
 #[should_panic(expected = "moving to a new stripe")]
