@@ -62,7 +62,7 @@ impl Holding {
         let dormant = |is_dropped| {
             let all = self.dormant.iter();
             let chosen = all.filter(move |(.., kept)| kept.dropped_in.is_some() == is_dropped);
-            chosen.map(|(id, _, kept)| (id, kept.lane.size_bytes()))
+            chosen.map(|(id, _, kept)| (id, kept.reserved_bytes()))
         };
         lanes.reservations_mut().recount(held.into_iter().chain(dormant(false)));
         lanes.reservations_mut().add_dropped(dormant(true).map(|(_, bytes)| bytes).sum());

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use cluster::timeouts::GIVE_UP_TIMEOUT;
-use cluster::{ClusterMap, LaneId, MapVersion, MonoTime, StripeId};
+use cluster::{ClusterMap, LaneId, MapVersion, MonoTime, Stripe, StripeId};
 use stripe::{DeferredFree, DormantLane, HolderId};
 
 use crate::transport::Envelope;
@@ -29,6 +29,23 @@ pub struct KeptLane {
     pub dropped_in: Option<MapVersion>,
     /// Since when the node has had maps that do not know the lane's origin.
     unknown_since: Option<MonoTime>,
+    /// Whether a return that was broken off has sealed this layer, which therefore never grows again.
+    is_left_behind: bool,
+}
+
+impl KeptLane {
+    /// The memory that the node keeps for the lane.
+    pub fn reserved_bytes(&self) -> u64 {
+        if self.is_left_behind { self.lane.present_bytes() } else { self.lane.size_bytes() }
+    }
+}
+
+/// Whether the pages of this `origin` are a sealed layer of an heir, and the return that sealed it is over.
+fn is_left_behind(stripe: &Stripe, place: u8, origin: MapVersion) -> bool {
+    let mut heirs = stripe.layers_of(place).skip(1);
+    heirs.any(|it| it.origin == origin && !it.may_resume)
+        && (heirs.next().is_some()
+            || stripe.places[usize::from(place)].is_none_or(|it| !it.is_returning()))
 }
 
 /// What a lane needs in order to catch up.
@@ -46,6 +63,7 @@ impl DormantLanes {
             returning: None,
             dropped_in: None,
             unknown_since: None,
+            is_left_behind: false,
         };
         self.lanes.entry((id, origin)).insert_entry(kept).into_mut()
     }
@@ -91,6 +109,7 @@ impl DormantLanes {
                 now - *kept.unknown_since.get_or_insert(now) > GIVE_UP_TIMEOUT && !stripe.halted
             };
             kept.dropped_in = is_dropped.then(|| kept.dropped_in.unwrap_or(stripe.epoch));
+            kept.is_left_behind |= is_left_behind(stripe, id.place, origin);
             false
         };
         self.lanes

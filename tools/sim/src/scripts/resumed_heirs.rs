@@ -188,6 +188,21 @@ fn a_layer_that_changes_after_a_return_has_read_it_costs_the_way_back() {
     an_heir_begins_a_new_layer_once_a_return_may_have_read_its_last();
 }
 
+/// Each return seals a layer that is as long as the lane, but has few of its pages.
+#[test]
+fn a_node_that_keeps_crashing_as_it_returns_leaves_the_only_spare_its_room() {
+    for place in PLACES {
+        let mut it = Inheritance::begin(place);
+        it.set_repair_rate(1);
+        it.world.inject(Fault::FillTmpfs(it.heir, Some(Filler::Leaving(256 << 10))));
+        for _ in 0..5 {
+            it.break_off_a_return(2);
+        }
+        assert!(it.is_rebuilt(), "its sealed layers leave the heir no room");
+        it.assert_intact();
+    }
+}
+
 #[test]
 #[should_panic(expected = "its sealed layer leaves the heir no room")]
 fn known_bug_a_return_that_is_broken_off_can_leave_the_only_spare_no_room() {
