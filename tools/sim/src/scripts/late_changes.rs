@@ -2,6 +2,7 @@
 
 use super::{CONTROLLERS, cluster};
 use crate::actor::ActorId;
+use crate::clients::LoadLevel;
 use crate::direct_client::DirectClient;
 use crate::faults::Fault;
 use crate::network::MachineState;
@@ -117,6 +118,43 @@ fn holders_that_are_restarted_after_a_replacement_still_show_that_its_heir_saved
             assert_eq!(ask(&mut world, place, None), "$4\r\nkept\r\n", "place {place}");
         }
     }
+}
+
+/// One version gives the place back without the heir, and takes it from the slow node again (`journal/1960`).
+#[test]
+fn a_slow_holder_is_replaced_again_without_an_heir_that_saved_nothing() {
+    let mut world = cluster("6+2", 10, |it| {
+        it.controllers = 1;
+        it.keeps_lanes = true;
+        it.network.latency = millis(18);
+    });
+    let (slow, restarted) = (world.holder(6), world.holders(0..3));
+    world.set_load_level(LoadLevel::Steady);
+    for _ in 0..20 {
+        if world.holder(6) == slow {
+            world.inject(Fault::Pause(vec![slow], millis(190)));
+            let until = world.network.now + millis(200);
+            world.wait_until(|it| it.network.now >= until || it.holder(6) != slow);
+        }
+    }
+    assert!(world.map().members.values().any(|it| it.slowness.is_some()));
+    let first_heir = world.holder(6);
+    world.end_all(&restarted, MachineState::Stopped);
+    // The heir begins its lane, but no holder hears from it.
+    world.reject(&[first_heir], &world.nodes_except(&[first_heir]), 300);
+    world.wait(50);
+    world.end_all(&[first_heir], MachineState::Stopped);
+    world.wait_until(|it| it.map().stripes[0].halted);
+    world.wait(500);
+    world.end_all(&CONTROLLERS[..1], MachineState::Stopped);
+    world.start_all(&[&restarted[..], &CONTROLLERS[..1]].concat());
+    world.wait_until(|it| it.holder(6) != first_heir);
+    assert_ne!(world.holder(6), slow, "it took two versions");
+    assert_eq!(world.map().stripes[0].layers_of(6).count(), 1);
+    world.start_all(&[first_heir]);
+    world.wait(6000);
+    world.assert_heals();
+    world.scrub().unwrap();
 }
 
 /// The owner and both parities could save the write among themselves, and the others would never know.
