@@ -118,13 +118,20 @@ pub struct ClusterClient {
     /// The redirections that `MOVED` has given since the routes were fetched.
     redirects: BTreeMap<Slot, String>,
     connections: BTreeMap<String, Connection>,
+    /// The nodes that are never asked for routes.
+    outdated_nodes: Vec<String>,
 }
 
 impl ClusterClient {
     /// A client that waits `timeout` for each reply.
     pub fn new(target: &ClusterTarget, timeout: Duration) -> Self {
-        let (routes, redirects, connections) = Default::default();
-        Self { target: target.clone(), timeout, routes, redirects, connections }
+        let (routes, redirects, connections, outdated_nodes) = Default::default();
+        Self { target: target.clone(), timeout, routes, redirects, connections, outdated_nodes }
+    }
+
+    /// Takes no more routes from the nodes at these addresses, since they cannot hear of new ones.
+    pub fn take_no_routes_from(&mut self, addresses: Vec<String>) {
+        self.outdated_nodes = addresses;
     }
 
     /// The address to which a request for `slot` would be sent.
@@ -208,6 +215,7 @@ impl ClusterClient {
 
     fn any_node(&self) -> String {
         let known = self.routes.0.iter().map(|(_, owner)| owner).chain(&self.target.addresses);
+        let known = known.filter(|address| !self.outdated_nodes.contains(address));
         fastrand::choice(known.collect::<Vec<_>>()).expect("a target has an address").clone()
     }
 }

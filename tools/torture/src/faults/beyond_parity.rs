@@ -13,6 +13,10 @@ impl FaultInjector<'_> {
     pub fn too_many_away(&mut self) -> Result<()> {
         let victims = self.stripe_peers(self.m() + 1);
         let strike = if self.rng.bool() { Self::pause } else { Self::isolate };
+        // Nodes that are cut off together keep a lease, and so rightly serve reads to any client that follows their
+        // old map. The status speaks of the clients that follow the new one (`journal/1967`).
+        let addresses = victims.iter().map(|&victim| self.address(victim)).collect();
+        self.client.take_no_routes_from(addresses);
         self.beyond_repair(&victims, strike).map(drop)
     }
 
