@@ -77,6 +77,11 @@ pub fn host_memories(map: &ClusterMap, pod: PodId) -> BTreeSet<u64> {
     hosts_by_name(map, pod).into_values().map(|(host, _)| host.memory_bytes).collect()
 }
 
+/// The memory of one host, unless none of its nodes counts.
+pub fn host_memory(map: &ClusterMap, pod: PodId, name: &String) -> Option<u64> {
+    hosts_by_name(map, pod).get(name).map(|(host, _)| host.memory_bytes)
+}
+
 impl<'a> PodHosts<'a> {
     pub fn of(map: &'a ClusterMap, pod: PodId, code: MeanCode) -> Self {
         let mut by_name = hosts_by_name(map, pod);

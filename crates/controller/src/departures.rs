@@ -4,18 +4,26 @@
 //! for. So the map remembers the node: an operator still sees it, and the pod's limit on writes does not
 //! fall just as its survivors fill up (`journal/127`).
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use cluster::{ClusterMap, Departure, Member, MemberState, NodeId, Stripe};
 use status::DepartedNode;
 
+use crate::plan::{self, PlanInput};
+
 /// A pod that has lacked a node for a week is taken to be smaller for good.
 const RETENTION_S: u64 = 7 * 24 * 3600;
 
 /// Updates the departures of `next`, the map that is to follow `old`. A node that has been drained is
-/// expected to stop. A newcomer replaces the node that had its address or its lanes, or else the first that its
-/// host or its pod lost.
-pub(crate) fn record_departures(old: &ClusterMap, next: &mut ClusterMap, unix_s: u64) {
+/// expected to stop. A newcomer replaces the node that had its address or its lanes, or else one that its
+/// host or its pod has lost.
+pub(crate) fn record_departures(
+    old: &ClusterMap,
+    next: &mut ClusterMap,
+    input: &PlanInput,
+    unix_s: u64,
+) {
     let departures = &mut next.settings.departures;
     let is_up = |member: &Member| member.state == MemberState::Up;
     for (node, member) in &next.members {
@@ -34,24 +42,39 @@ pub(crate) fn record_departures(old: &ClusterMap, next: &mut ClusterMap, unix_s:
     let newcomers = next.members.iter().filter(|(node, _)| !old.members.contains_key(node));
     let elsewhere =
         newcomers.filter(|(_, it)| !departures.contains_key(&it.profile.client_address));
-    let elsewhere: Vec<_> = elsewhere.map(|(_, member)| member).collect();
+    let elsewhere: Vec<_> = elsewhere.map(|(&node, _)| node).collect();
 
     let present = next.members.values().filter(|member| is_up(member) || member.draining);
     let present: BTreeSet<_> = present.map(|member| &member.profile.client_address).collect();
     departures.retain(|address, it| {
         !present.contains(address) && unix_s.saturating_sub(it.since_unix_s) < RETENTION_S
     });
-    for Member { pod, profile, .. } in elsewhere {
-        let lost = departures.iter().filter(|(_, it)| it.pod == *pod);
-        let first = lost.min_by_key(|(_, it)| (it.host != profile.host, it.since_unix_s));
-        if let Some((address, _)) = first {
-            departures.remove(&address.clone());
-        }
-    }
+    elsewhere.into_iter().for_each(|newcomer| replace_departure(next, newcomer, input));
+    let departures = &mut next.settings.departures;
     if !departures.is_empty() {
         for node in nodes_that_were_resumed_elsewhere(&old.stripes, &next.stripes) {
             departures.remove(&old.members[&node].profile.client_address);
         }
+    }
+}
+
+/// Has a `newcomer` at a new address replace a node that its pod has lost. If it has less memory, and the pod's data
+/// needs the rest, it replaces only as much as it has (`journal/1966`).
+fn replace_departure(map: &mut ClusterMap, newcomer: NodeId, input: &PlanInput) {
+    let Member { pod, profile, .. } = &map.members[&newcomer];
+    let lost = map.settings.departures.iter().filter(|(_, it)| it.pod == *pod);
+    let first = lost.min_by_key(|(_, it)| {
+        let size_rank = (it.memory_bytes != profile.memory_bytes, Reverse(it.memory_bytes));
+        (it.host != profile.host, size_rank, it.since_unix_s)
+    });
+    let Some((address, departure)) = first.map(|(at, it)| (at.clone(), it.clone())) else { return };
+    map.settings.departures.remove(&address);
+    if let Some((lost_bytes, new_bytes)) = departure.memory_bytes.zip(profile.memory_bytes)
+        && new_bytes < lost_bytes
+        && plan::is_nearly_full(map, input)
+    {
+        let rest = Departure { memory_bytes: Some(lost_bytes - new_bytes), ..departure };
+        map.settings.departures.insert(address, rest);
     }
 }
 

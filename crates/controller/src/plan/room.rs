@@ -1,11 +1,11 @@
 //! Lowers a pod's limit on writes only as far as its data allows.
 //!
-//! Two changes lower that limit: a drain, and a small host that begins to count. Each is tried on the map, and
-//! judged by the limits that the nodes would then set themselves.
+//! Three changes lower that limit: a drain, a small host that begins to count, and a smaller node in a dead one's
+//! place. Each is tried on the map, and judged by the limits that the nodes would then set themselves.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cluster::{ClusterMap, ClusterSettings, MemberState, PodId};
+use cluster::{ClusterMap, ClusterSettings, LaneId, Member, MemberState, NodeId, PodId};
 use itertools::Itertools;
 
 use super::PlanInput;
@@ -13,6 +13,9 @@ use super::PlanInput;
 /// A small host begins to count only if that leaves its pod no fuller than this. No client is then refused before
 /// an operator could have seen it coming.
 const MAX_FILL_PERCENT_TO_COUNT: u64 = 75;
+
+/// Up to this fill of a pod, even its fullest node takes writes (`journal/1963`).
+const NEARLY_FULL_PERCENT: u64 = 90;
 
 /// How full the cluster is by the limits that follow from `map`, unless some pod has none. Stripes move between
 /// pods, so all pods count together.
@@ -32,12 +35,28 @@ pub(super) fn count_all_hosts(map: &mut ClusterMap) {
 
 /// Has each pod's limit allow for the smallest hosts that its data leaves room for.
 pub(crate) fn count_small_hosts(map: &mut ClusterMap, input: &PlanInput) {
-    count_hosts_within(MAX_FILL_PERCENT_TO_COUNT, map, input);
+    forget_gone_hosts(map);
+    for pod in pods(map) {
+        if let Some(bytes) = uncounted_hosts(map, pod).next_back() {
+            count_within(MAX_FILL_PERCENT_TO_COUNT, (pod, bytes), map, input);
+        }
+    }
 }
 
-/// The same when a drain is cancelled. The pod then gets back a limit that it has had, so the data need only fit.
-pub(crate) fn count_released_hosts(map: &mut ClusterMap, input: &PlanInput) {
-    count_hosts_within(100, map, input);
+/// Counts the host of a `node` whose drain is cancelled. The pod gets back a limit that it has had, so the data need
+/// only fit.
+pub(crate) fn count_released_host(map: &mut ClusterMap, input: &PlanInput, node: NodeId) {
+    count_host_of(node, 100, map, input);
+}
+
+/// Counts what stays of the host of a `node` that has just been drained.
+pub(crate) fn count_rest_of_host(map: &mut ClusterMap, input: &PlanInput, node: NodeId) {
+    count_host_of(node, NEARLY_FULL_PERCENT, map, input);
+}
+
+/// Whether some node may refuse writes by the limits that follow from `map`.
+pub(crate) fn is_nearly_full(map: &ClusterMap, input: &PlanInput) -> bool {
+    fill_percent(map, input) > Some(NEARLY_FULL_PERCENT)
 }
 
 /// Whether some working node with lanes and a bound has yet to tell this controller what it holds.
@@ -49,29 +68,47 @@ pub(crate) fn is_fill_unknown(map: &ClusterMap, input: &PlanInput) -> bool {
     })
 }
 
-fn count_hosts_within(most_percent: u64, map: &mut ClusterMap, input: &PlanInput) {
-    if map.settings.cluster_version < ClusterSettings::COUNTED_HOSTS_VERSION {
-        return;
-    }
-    // A host that has gone speaks for no other of its size that joins later.
+/// A host that has gone speaks for no other of its size that joins later.
+fn forget_gone_hosts(map: &mut ClusterMap) {
     let present = map.settings.least_counted_bytes.iter().filter_map(|(&pod, &least)| {
         Some((pod, small_hosts(map, pod).find(|&bytes| bytes >= least)?))
     });
     map.settings.least_counted_bytes = present.collect();
-    for pod in pods(map) {
-        let counted_bytes = map.settings.least_counted_bytes.get(&pod).copied().unwrap_or(u64::MAX);
-        if let Some(bytes) = small_hosts(map, pod).rfind(|&bytes| bytes < counted_bytes)
-            && is_every_lane_reported(map, pod, input)
-            && let Some(room_bytes) = capacity::room_of_pod(map, pod)
-        {
-            let before = map.settings.least_counted_bytes.clone();
-            map.settings.least_counted_bytes.insert(pod, bytes);
-            let needed_bytes = held_bytes(map, pod, input) * 100 / most_percent;
-            if capacity::room_of_pod(map, pod) < Some(needed_bytes.min(room_bytes)) {
-                map.settings.least_counted_bytes = before;
-            }
+}
+
+fn count_host_of(node: NodeId, most_percent: u64, map: &mut ClusterMap, input: &PlanInput) {
+    forget_gone_hosts(map);
+    let Member { pod, ref profile, .. } = map.members[&node];
+    let host_bytes = capacity::host_memory(map, pod, &profile.host);
+    if let Some(bytes) = uncounted_hosts(map, pod).find(|&bytes| Some(bytes) == host_bytes) {
+        count_within(most_percent, (pod, bytes), map, input);
+    }
+}
+
+/// Counts a pod's hosts of so many bytes or more, unless that lowers its limit until it is over `most_percent` full.
+fn count_within(
+    most_percent: u64,
+    (pod, bytes): (PodId, u64),
+    map: &mut ClusterMap,
+    input: &PlanInput,
+) {
+    if map.settings.cluster_version >= ClusterSettings::COUNTED_HOSTS_VERSION
+        && is_every_lane_reported(map, pod, input)
+        && let Some(room_bytes) = capacity::room_of_pod(map, pod)
+    {
+        let before = map.settings.least_counted_bytes.clone();
+        map.settings.least_counted_bytes.insert(pod, bytes);
+        let needed_bytes = held_bytes(map, pod, input) * 100 / most_percent;
+        if capacity::room_of_pod(map, pod) < Some(needed_bytes.min(room_bytes)) {
+            map.settings.least_counted_bytes = before;
         }
     }
+}
+
+/// Those of the [`small_hosts`] that the pod's limit need not allow for.
+fn uncounted_hosts(map: &ClusterMap, pod: PodId) -> impl DoubleEndedIterator<Item = u64> + use<> {
+    let counted_bytes = map.settings.least_counted_bytes.get(&pod).copied().unwrap_or(u64::MAX);
+    small_hosts(map, pod).filter(move |&bytes| bytes < counted_bytes)
 }
 
 /// The amounts of memory that a pod's hosts have, the least first. The largest is left out, since it always counts.
@@ -108,5 +145,16 @@ fn held_bytes(map: &ClusterMap, pod: PodId, input: &PlanInput) -> u64 {
                 stats.memory.state_files.saturating_sub(lane_bytes + stats.memory.dormant);
         }
     }
-    lanes.into_values().sum::<u64>() + file_overhead_bytes
+    // A lane that has just been lost is reported in part or not at all, so it counts as the longest of its stripe.
+    let (mut lane_bytes, mut lane_count) = (0, 0);
+    for (id, stripe) in map.stripes_with_ids().filter(|(_, it)| it.pod == pod && it.has_slots()) {
+        let places = (0..stripe.code.width() as u8).map(|place| LaneId { stripe: id, place });
+        let longest = places.clone().filter_map(|lane| lanes.get(&lane)).max();
+        for lane in places {
+            let is_whole = map.holder(lane).is_some_and(|it| it.whole);
+            lane_bytes += lanes.get(&lane).filter(|_| is_whole).or(longest).unwrap_or(&0);
+            lane_count += 1;
+        }
+    }
+    lane_bytes + file_overhead_bytes * lane_count / (lanes.len() as u64).max(1)
 }

@@ -320,26 +320,36 @@ fn known_bug_a_small_host_that_joins_a_full_pod_cannot_repair_a_second_death() {
 #[test]
 fn a_drain_is_refused_if_it_would_take_the_room_for_rebuilds() {
     let mut cluster = formed(SIX_TWO, &hosts(12, 1, 1));
-    fill(&mut cluster);
+    fill_to(&mut cluster, 99);
     let address = cluster.nodes[0].profile.client_address.clone();
     let request = || AdminRequest::Drain { address: address.clone() };
     let reply = cluster.admin_request(request());
     assert!(matches!(reply, AdminReply::Refused(why) if why.contains("to rebuild two hosts")));
 
-    cluster.start(NodeProfile { memory_bytes: Some(GIB), ..profile(12, 1, None) });
-    cluster.settle();
+    join(&mut cluster, &hosts(1, 1, 1));
     assert!(matches!(cluster.admin_request(request()), AdminReply::Draining { .. }));
+}
+
+/// Returns whether the drain was accepted.
+fn begin_drain(cluster: &mut TestCluster, node: usize) -> bool {
+    let address = cluster.nodes[node].profile.client_address.clone();
+    !matches!(cluster.admin_request(AdminRequest::Drain { address }), AdminReply::Refused(_))
 }
 
 /// Returns whether the drain was accepted, and if so lets it end.
 fn drain(cluster: &mut TestCluster, node: usize) -> bool {
-    let address = cluster.nodes[node].profile.client_address.clone();
-    if let AdminReply::Refused(_) = cluster.admin_request(AdminRequest::Drain { address }) {
+    if !begin_drain(cluster, node) {
         return false;
     }
     cluster.run(ms(20_000));
     assert!(!cluster.map().lane_counts().contains_key(&cluster.nodes[node].id));
     true
+}
+
+fn cancel_drain(cluster: &mut TestCluster, node: usize) {
+    let address = cluster.nodes[node].profile.client_address.clone();
+    cluster.admin_request(AdminRequest::CancelDrain { address });
+    cluster.run(ms(20_000));
 }
 
 #[test]
@@ -348,11 +358,51 @@ fn a_small_host_counts_again_when_its_drain_is_cancelled() {
     fill_to(&mut cluster, 88);
     let before = data_bytes(&cluster);
     assert!(drain(&mut cluster, 7));
-    let address = cluster.nodes[7].profile.client_address.clone();
-    cluster.admin_request(AdminRequest::CancelDrain { address });
-    cluster.run(ms(20_000));
+    cancel_drain(&mut cluster, 7);
     let gain = data_bytes(&cluster) / before;
     assert!(gain < 1.05, "the limit has risen {gain:.2} times");
+}
+
+#[test]
+fn a_cancelled_drain_of_a_large_host_does_not_make_a_small_one_count() {
+    let mut cluster = formed(FOUR_TWO, &hosts(7, 1, 2));
+    fill_to(&mut cluster, 52);
+    join(&mut cluster, &hosts(1, 1, 1));
+    let before = data_bytes(&cluster);
+    assert!(drain(&mut cluster, 0));
+    cancel_drain(&mut cluster, 0);
+    let left = data_bytes(&cluster) / before;
+    assert!(left > 0.95, "the pod keeps {left:.2} of its room");
+}
+
+#[test]
+fn a_drain_is_refused_for_room_while_its_node_is_away_too() {
+    let mut cluster = formed(FOUR_TWO, &hosts(10, 1, 1));
+    fill_to(&mut cluster, 94);
+    cluster.hold_rebuilds(true);
+    kill_hosts(&mut cluster, &[0]);
+    cluster.run(ms(1500));
+    let address = cluster.nodes[0].profile.client_address.clone();
+    let reply = cluster.admin_request(AdminRequest::Drain { address });
+    assert!(matches!(&reply, AdminReply::Refused(why) if why.contains("% full")), "{reply:?}");
+}
+
+#[test]
+fn smaller_hosts_replace_a_dead_one_only_as_far_as_the_data_allows() {
+    for (percent_full, hosts_to_replace_it) in [(30, 1), (92, 2)] {
+        let mut cluster = formed(FOUR_TWO, &hosts(8, 1, 2));
+        let before = data_bytes(&cluster);
+        fill_to(&mut cluster, percent_full);
+        kill_hosts(&mut cluster, &[7]);
+        cluster.settle();
+        for _ in 0..hosts_to_replace_it {
+            assert_eq!(cluster.map().settings.departures.len(), 1);
+            join(&mut cluster, &hosts(1, 1, 1));
+            let fullness = percent_full as f64 * before / data_bytes(&cluster);
+            assert!(fullness < 97.0, "a join has made the pod {fullness:.0}% full");
+        }
+        assert_eq!(cluster.map().settings.departures.len(), 0);
+    }
 }
 
 #[test]
@@ -363,6 +413,60 @@ fn a_drain_waits_until_the_nodes_have_said_how_full_they_are() {
     for _ in 0..20 {
         assert!(!drain(&mut cluster, 0));
         cluster.run(ms(50));
+    }
+}
+
+#[test]
+fn a_drain_just_after_a_death_counts_the_dead_nodes_lanes() {
+    let mut cluster = formed(FOUR_TWO, &hosts(12, 1, 1));
+    fill_to(&mut cluster, 94);
+    assert!(!drain(&mut cluster, 0));
+    cluster.hold_rebuilds(true);
+    // The heirs report no lane that they have inherited.
+    cluster.nodes.iter_mut().for_each(|node| node.lane_lengths.clear());
+    kill_hosts(&mut cluster, &[5]);
+    cluster.restart_controllers();
+    for _ in 0..20 {
+        cluster.run(ms(200));
+        assert!(!begin_drain(&mut cluster, 0));
+    }
+}
+
+/// Drains one node of four on a host that the pod needs as a spare. Writes then fill the pod, and two other hosts die.
+fn repairs_with_a_partly_drained_host(percent_full: u64) -> bool {
+    let mut cluster = formed(FOUR_TWO, &hosts(8, 4, 1));
+    fill_to(&mut cluster, percent_full);
+    assert!(drain(&mut cluster, 0));
+    fill(&mut cluster);
+    cluster.set([0], ProcessState::Killed);
+    cluster.settle();
+    kill_hosts(&mut cluster, &[1, 2]);
+    cluster.run(ms(15_000));
+    !cluster.map().whole_pods().is_empty()
+}
+
+#[test]
+fn a_partly_drained_host_stays_a_spare_if_the_data_fits() {
+    assert!(repairs_with_a_partly_drained_host(63));
+}
+
+#[test]
+#[should_panic(expected = "are not repaired")]
+fn known_bug_a_partly_drained_host_of_a_full_pod_is_no_spare() {
+    assert!(repairs_with_a_partly_drained_host(80), "some stripes are not repaired");
+}
+
+#[test]
+fn a_host_that_is_drained_node_by_node_never_makes_its_pod_full() {
+    for percent in [24, 48, 72] {
+        let mut cluster = formed(FOUR_TWO, &hosts(8, 4, 1));
+        let held_bytes = data_bytes(&cluster) * percent as f64 / 100.0;
+        fill_to(&mut cluster, percent);
+        for node in 0..4 {
+            assert!(drain(&mut cluster, node));
+            let fullness = held_bytes / data_bytes(&cluster);
+            assert!(fullness < 0.93, "a pod at {percent}% is {fullness:.2} full after node {node}");
+        }
     }
 }
 
