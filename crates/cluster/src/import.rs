@@ -43,6 +43,10 @@ pub struct SwitchRecord {
     /// Whether the job only keeps the lanes closed: the clients have gone back after their move was finished, or a loss
     /// has ended the way back. Each side may have the only copy of some keys, so none is sent, and none is deleted.
     pub keeps_both_sides: bool,
+    /// The shards that a failed `go-back` is known not to have opened. Clients may have written to any other.
+    pub closed_shards: Vec<usize>,
+    /// Whether a cut-over has ever begun, so that a server which cannot be reached may have a fence.
+    pub has_begun: bool,
 }
 
 /// What the operator allows, so that the source is still closed after a restart.

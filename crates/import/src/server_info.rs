@@ -57,6 +57,11 @@ impl ServerInfo {
         self.0.get("role").is_some_and(|role| role == "master")
     }
 
+    /// Whether the server only waits for its replicas before it exits.
+    pub fn is_shutting_down(&self) -> bool {
+        self.0.contains_key("shutdown_in_milliseconds")
+    }
+
     /// The name that the server's process chose as it started.
     pub fn run_id(&self) -> &str {
         self.0.get("run_id").map_or("", String::as_str)

@@ -356,7 +356,23 @@ impl Fence {
     /// Ends the nodes' connections, and gives every user its rights again. It does so on every server
     /// that it can, even if some fail. Returns those whose files still have the fence.
     pub fn lower(&mut self) -> anyhow::Result<Unsaved> {
-        self.lower_with(|server| {
+        self.lower_except(&[])
+    }
+
+    /// The same, but it leaves a whole shard closed if its master fails first, since a replica that lacks some
+    /// writes may be promoted. It takes every other shard out of `closed_shards`.
+    pub fn lower_by_shard(&mut self, closed_shards: &mut Vec<usize>) -> anyhow::Result<Unsaved> {
+        let masters = self.servers.iter_mut().filter(|server| server.is_master);
+        let failures =
+            in_threads(masters, |it| Some((it.shard, it.call(delete_nodes_users).err()?)));
+        let (failed_shards, errors): (Vec<_>, Vec<_>) = failures.into_iter().flatten().unzip();
+        closed_shards.retain(|shard| failed_shards.contains(shard));
+        let lowered = self.lower_except(&failed_shards);
+        errors.into_iter().next().map_or(lowered, Err)
+    }
+
+    fn lower_except(&mut self, shards: &[usize]) -> anyhow::Result<Unsaved> {
+        self.lower_with(shards, |server| {
             delete_nodes_users(server)?;
             saver::lower_and_save(server)
         })
@@ -364,7 +380,7 @@ impl Fence {
 
     /// Undoes a cut-over that has failed in its pause. Each server goes on as soon as it can, whatever the others do.
     pub fn lower_and_unpause(&mut self) -> anyhow::Result<Unsaved> {
-        self.lower_with(|server| {
+        self.lower_with(&[], |server| {
             let lowered = saver::lower_and_save(server)?;
             server.run(&["CLIENT", "UNPAUSE"]).map(|()| lowered)
         })
@@ -372,9 +388,11 @@ impl Fence {
 
     fn lower_with(
         &mut self,
+        skipped_shards: &[usize],
         lower: impl Fn(&mut Connection) -> anyhow::Result<Lowered> + Sync,
     ) -> anyhow::Result<Unsaved> {
-        let outcomes = in_threads(&mut self.servers, |server| {
+        let servers = self.servers.iter_mut().filter(|it| !skipped_shards.contains(&it.shard));
+        let outcomes = in_threads(servers, |server| {
             let Lowered { saved_with, obstacle } = server.call(&lower)?;
             server.saved_with = saved_with;
             Ok(obstacle.map(|obstacle| (server.address.clone(), obstacle)))

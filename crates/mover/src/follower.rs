@@ -230,6 +230,7 @@ impl Follower<'_> {
             (progress.lag_ms, progress.lag_bytes) = lag.behind(self.feed.saved_position());
         });
         let mut stream = StreamReader::default();
+        let mut is_shutting_down = false;
         let [mut idle_marks, mut acks, mut samples] =
             [IDLE_MARK_INTERVAL, ACK_INTERVAL, SAMPLE_INTERVAL].map(Periodic::new);
         loop {
@@ -257,10 +258,14 @@ impl Follower<'_> {
 
             let saved = self.feed.saved_position();
             if acks.is_due() {
-                master.send_command(&["REPLCONF", "ACK", &saved.to_string()])?;
+                // `FAILOVER` promotes the first replica that has confirmed the very last byte. `WAIT` lengthens the
+                // stream, and so does without that byte. Only a master that is shutting down waits for it.
+                let confirmed = if is_shutting_down { saved } else { saved.saturating_sub(1) };
+                master.send_command(&["REPLCONF", "ACK", &confirmed.to_string()])?;
             }
             if samples.is_due() {
                 let info = source::replication_info(&mut observer)?;
+                is_shutting_down = info.is_shutting_down();
                 ensure!(
                     info.is_master() && info.lineage().id == id,
                     "it has been replaced as the master"

@@ -245,7 +245,7 @@ pub fn dump_at_once(
     outcome
 }
 
-/// The part of [`info`] that is about replication, which costs the server less.
+/// The part of [`info`] that is about replication and the process, which costs the server less.
 pub fn replication_info(server: &mut Connection) -> anyhow::Result<ServerInfo> {
-    Ok(ServerInfo::parse(server.ask(&["INFO", "replication"])?.as_bytes()))
+    Ok(ServerInfo::parse(server.ask(&["INFO", "replication", "server"])?.as_bytes()))
 }

@@ -323,11 +323,21 @@ async fn cancel(
     // A command that was interrupted may have left the source fenced.
     if phase != ImportPhase::Checking {
         let phase = if phase == ImportPhase::CuttingOver { ImportPhase::Following } else { phase };
+        let mut absent = Vec::new();
         let lowered = handle.take_over(client, phase, &args.without).await.and_then(|mut fence| {
+            absent.extend(fence.absent_servers().cloned());
             let (unsaved, found) = (fence.lower()?, fence.masters());
             fence.end_move();
             switch::check_reopened(&unsaved).and(found.map(drop).map_err(Into::into))
         });
+        // Nothing else remembers that such a server may be fenced. `go-back` has told of those that it missed.
+        let may_be_fenced = handle.job.switch.has_begun && (phase == ImportPhase::Following);
+        if let Some(server) = absent.first().filter(|_| may_be_fenced) {
+            bail!(
+                "the import has not ended, because {server} cannot be reached, and may still have the fence of a \
+                 cut-over. Bring it back and run this again, or add `--without {server}` if it is gone for good"
+            );
+        }
         match lowered {
             Ok(()) => {}
             Err(error) if error.is::<ForeignFence>() => {

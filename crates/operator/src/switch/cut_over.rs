@@ -92,6 +92,7 @@ pub async fn cut_over(args: CutOverArgs) -> anyhow::Result<ExitCode> {
 
     let _signals = defer_signals()?;
     handle.job.switch.saving = args.saving();
+    handle.job.switch.has_begun = true;
     let (mut step, mut paused_at) = (Step::Preparing, Instant::now());
     let outcome = async {
         handle.store(client, CuttingOver).await?;

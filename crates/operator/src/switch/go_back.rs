@@ -6,7 +6,7 @@ use std::time::Instant;
 use anyhow::{Context, anyhow, bail, ensure};
 use cluster::ImportPhase::{Checking, CuttingOver, Following, GoingBack, GoneBack, WayBack};
 use cluster::{MasterIdentity, ShardProgress};
-use mover::{NAMED_SOURCE, SourceArgs, Switch, describe_stray_writes};
+use mover::{NAMED_SOURCE, SourceArgs, Switch, Unsaved, describe_stray_writes};
 use runtime::settings::values;
 use status::format;
 
@@ -32,6 +32,9 @@ pub struct GoBackArgs {
     /// First send every key to the source again, in place of whatever it holds
     #[arg(long, conflicts_with = "lose_unsent_writes")]
     resend: bool,
+    /// With --resend, also overwrite this master, though an earlier run may have let clients write to it
+    #[arg(long, value_name = "HOST:PORT", value_parser = values::address, requires = "resend")]
+    overwrite: Vec<String>,
     /// Go back at once, and lose the writes that the source has not been sent
     #[arg(long, conflicts_with = "compare", group = "consent_to_loss")]
     lose_unsent_writes: bool,
@@ -57,6 +60,7 @@ pub async fn go_back(args: GoBackArgs) -> anyhow::Result<ExitCode> {
     let client = &mut args.target.controller_client().await?;
     let mut handle = JobHandle::read(client).await?.context(NO_IMPORT)?;
     let source = handle.job.source.address.clone();
+    let has_gone_back = handle.job.phase == GoneBack;
     let (mut switch, report) = match handle.job.phase {
         Checking | Following | CuttingOver => {
             bail!(
@@ -81,15 +85,7 @@ pub async fn go_back(args: GoBackArgs) -> anyhow::Result<ExitCode> {
             (handle.switch(client, fence)?, None)
         }
     };
-    // Once every owner has closed its lanes for good, no new sender can begin.
-    switch.follow(&handle.job);
-    await_closing(&mut switch, args.lose_unsent_writes)?;
-    if !args.lose_unsent_writes {
-        check_masters(client, &mut handle, &mut switch, args.resend).await.context(STILL_CLOSED)?;
-    }
-    let unsaved = switch.fence.lower();
-    let unsaved = unsaved
-        .context("some of the source's servers still refuse their clients: run this again")?;
+    let unsaved = open_source(client, &mut handle, &mut switch, &args, has_gone_back).await?;
     if let Some((compared, start)) = report {
         print_line(format!(
             "Gone back: {compared} matched, and writes paused for {:.2} s.",
@@ -115,6 +111,45 @@ pub async fn go_back(args: GoBackArgs) -> anyhow::Result<ExitCode> {
          `stripewell import --cancel` deletes the keys that are left here."
     ));
     Ok(ExitCode::SUCCESS)
+}
+
+/// Opens the source, once the map has closed the lanes for good. It `has_gone_back` if an earlier run did that.
+///
+/// The map lists the closed shards only between a failure and the next attempt to open them. So a command that is
+/// killed leaves no claim that may be false.
+async fn open_source(
+    client: &mut ControllerClient,
+    handle: &mut JobHandle,
+    switch: &mut Switch,
+    args: &GoBackArgs,
+    has_gone_back: bool,
+) -> anyhow::Result<Unsaved> {
+    let mut closed_shards = match has_gone_back {
+        true => handle.job.switch.closed_shards.clone(),
+        false => Vec::from_iter(0..handle.job.source.shards.len()),
+    };
+    let outcome = async {
+        // Once every owner has closed its lanes for good, no new sender can begin.
+        switch.follow(&handle.job);
+        await_closing(switch, args.lose_unsent_writes)?;
+        if !args.lose_unsent_writes {
+            check_masters(client, handle, switch, args, &mut closed_shards)
+                .await
+                .context(STILL_CLOSED)?;
+        }
+        if !std::mem::take(&mut handle.job.switch.closed_shards).is_empty() {
+            handle.store(client, GoneBack).await.context(STILL_CLOSED)?;
+        }
+        let unsaved = switch.fence.lower_by_shard(&mut closed_shards);
+        unsaved.context("some of the source's servers still refuse their clients: run this again")
+    }
+    .await;
+    if outcome.is_err() && (closed_shards != handle.job.switch.closed_shards) {
+        handle.job.switch.closed_shards = closed_shards;
+        // Without this record, the next run only asks for more consent.
+        _ = handle.store(client, GoneBack).await;
+    }
+    outcome
 }
 
 /// Waits until every owner has closed its lanes for good. If the operator `insists`, a silent one only gets a warning.
@@ -256,14 +291,16 @@ async fn close_lanes(
     if is_done { Ok(()) } else { Err(error.context(UNCHANGED)) }
 }
 
-/// Fails unless each master is the one that had every write when the lanes closed, or `may_resend` to it.
+/// Fails unless each master is the one that had every write when the lanes closed, or `args` let it be overwritten.
 async fn check_masters(
     client: &mut ControllerClient,
     handle: &mut JobHandle,
     switch: &mut Switch,
-    may_resend: bool,
+    args: &GoBackArgs,
+    closed_shards: &mut Vec<usize>,
 ) -> anyhow::Result<()> {
     let masters = switch.inspect_masters()?;
+    closed_shards.retain(|&shard| masters.get(shard).is_some_and(|(_, is_open)| !is_open));
     let compared = &handle.job.switch.unopened;
     if compared.is_empty() {
         let Some((master, _)) = masters.iter().find(|(_, is_open)| !is_open) else { return Ok(()) };
@@ -275,16 +312,12 @@ async fn check_masters(
     let is_doubtful =
         |&shard: &usize| !has_every_write(&compared[shard], &masters[shard].0, masters[shard].1);
     let doubtful = Vec::from_iter((0..masters.len()).filter(is_doubtful));
-    let Some(&first) = doubtful.first() else { return Ok(()) };
-    let (master, is_open) = &masters[first];
-    let cost = if *is_open { ", in place of what clients have written there since" } else { "" };
-    ensure!(
-        may_resend,
-        "{} has restarted, failed over or evicted keys since it was compared, so it may lack writes that only this \
-         cluster has. Run `stripewell go-back --resend` to send it every key again{cost}, or add \
-         --lose-unsent-writes to take it as it is",
-        master.address
-    );
+    if doubtful.is_empty() {
+        return Ok(());
+    }
+    let address = |&shard: &usize| masters[shard].0.address.as_str();
+    let opened = doubtful.iter().filter(|shard| !closed_shards.contains(shard)).map(address);
+    check_consent(&Vec::from_iter(doubtful.iter().map(address)), &Vec::from_iter(opened), args)?;
     // Counting afresh would clear a master for the next run, should this one fail. So the map keeps the doubt.
     doubtful.iter().for_each(|&shard| handle.job.switch.unopened[shard].run_id.clear());
     handle.store(client, GoneBack).await?;
@@ -302,6 +335,29 @@ async fn check_masters(
         handle.job.switch.unopened[shard] = master.clone();
     }
     handle.store(client, GoneBack).await
+}
+
+/// Fails unless the operator has asked to overwrite the `doubtful` masters, and has named those that may have been
+/// `opened` to clients.
+fn check_consent(doubtful: &[&str], opened: &[&str], args: &GoBackArgs) -> anyhow::Result<()> {
+    if args.resend && opened.iter().all(|&master| args.overwrite.iter().any(|it| it == master)) {
+        return Ok(());
+    }
+    let flags = String::from_iter(opened.iter().map(|master| format!(" --overwrite {master}")));
+    let cost = match opened {
+        [] => String::new(),
+        _ => format!(
+            ". Clients may have written to {} since, and a resend deletes those writes",
+            opened.join(", ")
+        ),
+    };
+    bail!(
+        "{}{} has restarted, failed over or evicted keys since it was compared, so it may lack writes that only this \
+         cluster has{cost}. Run `stripewell go-back --resend{flags}` to send it every key again, or `stripewell \
+         go-back --lose-unsent-writes` to take it as it is",
+        if doubtful.len() > 1 { "each of " } else { "" },
+        doubtful.join(", ")
+    )
 }
 
 /// Whether the `present` master still has what the `compared` one had. Once an earlier run has opened it, its

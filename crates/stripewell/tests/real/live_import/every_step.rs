@@ -6,7 +6,7 @@ use std::env;
 use std::process::Stdio;
 
 use super::relay::Relay;
-use super::source_faults::make_replica;
+use super::source_faults::{make_replica, run_advice};
 use super::*;
 
 /// Neither switch sends its master more requests than this, unless it has to wait.
@@ -194,7 +194,8 @@ fn going_back_loses_nothing_at_whatever_step_the_source_fails() -> Result<()> {
         let (has_succeeded, was_serving) = it.run_with_fault("go-back")?;
         it.demote_rival()?;
         if !has_succeeded && !it.run_again("go-back")? {
-            it.cluster.run(&["go-back", "--resend"])?;
+            let refusal = it.cluster.run(&["go-back"]).err().context("it has gone back unasked")?;
+            run_advice(&it.cluster, &format!("{refusal:#}"))?;
         }
         ensure!(!it.cluster_serves()?);
         for server in [MASTER, REPLICA] {

@@ -154,11 +154,7 @@ fn keys_that_the_source_has_evicted_are_reported_and_sent_again() -> Result<()> 
 fn a_replica_that_freezes_as_it_is_fenced_does_not_keep_the_master_closed() -> Result<()> {
     let mut source = empty_valkey("")?;
     let replica = source.add_replica(0)?;
-    let relay = Relay::to(source.address(replica))?;
-    let (_, port) = relay.address.split_once(':').context("an address has a port")?;
-    source.call(replica, &format!("CONFIG SET replica-announce-port {port}"))?;
-    source.call(0, "CLIENT KILL TYPE replica")?;
-    source.wait_to_hear(0, "INFO replication", &format!("port={port},state=online"), 1)?;
+    let relay = relay_to_replica(&source, replica)?;
     let cluster = TestCluster::start(small_plan())?;
     cluster.run(&["import", "--from", &source.address(0)])?;
 
@@ -232,4 +228,104 @@ fn a_switch_outlasts_the_sources_timeout_for_idle_clients() -> Result<()> {
     })?;
     switch(&cluster, "cut-over")?;
     fence::check_fenced(source, replica)
+}
+
+/// Has a replica of server 0 announce a relay's address as its own.
+fn relay_to_replica(source: &SourceServers, replica: usize) -> Result<Relay> {
+    let relay = Relay::to(source.address(replica))?;
+    let (_, port) = relay.address.split_once(':').context("an address has a port")?;
+    source.call(replica, &format!("CONFIG SET replica-announce-port {port}"))?;
+    source.call(0, "CLIENT KILL TYPE replica")?;
+    source.wait_to_hear(0, "INFO replication", &format!("port={port},state=online"), 1)?;
+    Ok(relay)
+}
+
+/// Runs the resend that a `refusal` of `go-back` names.
+pub fn run_advice(cluster: &TestCluster, refusal: &str) -> Result<()> {
+    let advice = refusal.split('`').find(|it| it.starts_with("stripewell go-back --resend"));
+    cluster.run(&Vec::from_iter(advice.context("no advice")?.split(' ').skip(1))).map(drop)
+}
+
+/// The master dies at the first request of `go-back` that has these `words`, and its replica is promoted.
+fn fail_over_as_source_is_opened(
+    words: &'static str,
+) -> Result<(SourceServers, TestCluster, Relay)> {
+    let mut source = empty_valkey("")?;
+    let heir = source.add_replica(0)?;
+    let relay = Relay::to(source.address(0))?;
+    let cluster = TestCluster::start(small_plan())?;
+    cluster.run(&["import", "--from", &relay.address])?;
+    switch(&cluster, "cut-over")?;
+    write_all(&cluster, "SET key moved")?;
+    let held = relay.hold(move |request| words.split(' ').all(|word| request.contains(word)));
+    let (mut go_back, request) = run_until_held(&cluster, "go-back", &held)?;
+    source.kill_without_loss(0, heir)?;
+    drop(request);
+    ensure!(!go_back.wait()?.success());
+    source.call(heir, "REPLICAOF NO ONE")?;
+    Ok((source, cluster, relay))
+}
+
+#[test]
+fn a_shard_stays_closed_if_its_master_dies_before_it_is_opened() -> Result<()> {
+    let (source, cluster, _relay) = fail_over_as_source_is_opened("DELUSER sender")?;
+    fence::check_fenced(&source, 1)?;
+    cluster.run(&["go-back", "--resend"])?;
+    source.wait_to_hear(1, "GET key", "moved", 1)
+}
+
+#[test]
+fn a_resend_overwrites_no_master_that_has_been_opened_unless_it_is_named() -> Result<()> {
+    let (source, cluster, _relay) = fail_over_as_source_is_opened("SETUSER default")?;
+    source.call(1, "SET key later")?;
+    let refusal = cluster.run(&["go-back", "--resend"]).err().context("it was overwritten")?;
+    source.wait_to_hear(1, "GET key", "later", 1)?;
+    run_advice(&cluster, &format!("{refusal:#}"))?;
+    source.wait_to_hear(1, "GET key", "moved", 1)
+}
+
+#[test]
+fn a_planned_failover_of_the_source_never_promotes_the_import() -> Result<()> {
+    for program in source_programs() {
+        let source = SourceServers::single(program, "--shutdown-timeout 1000")?;
+        let cluster = TestCluster::start(small_plan())?;
+        cluster.run(&["import", "--from", &source.address(0)])?;
+        let mut client = RawClient::connect(source.address(0))?;
+        client.call(&["SET", "key", "value"])?;
+        let confirmed = client.call(&["WAIT", "1", "0"])?;
+        ensure!(confirmed.contains('1'), confirmed);
+        source.call(0, "FAILOVER TIMEOUT 500")?;
+        source.wait_to_hear(0, "INFO replication", "no-failover", 1)?;
+        source.call(0, "SET key later")?;
+
+        let address = source.address(0);
+        thread::spawn(move || client.call(&["SHUTDOWN"]));
+        wait_for("the shutdown", TEST_TIMEOUT, || {
+            ensure!(std::net::TcpStream::connect(&address).is_err());
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_import_is_not_cancelled_while_a_server_that_may_be_fenced_is_down() -> Result<()> {
+    let mut source = empty_valkey("")?;
+    let replica = source.add_replica(0)?;
+    let relay = Relay::to(source.address(0))?;
+    let cluster = TestCluster::start(small_plan())?;
+    cluster.run(&["import", "--from", &relay.address])?;
+    let held = relay.hold(|request| request.contains("keys-of"));
+    let (mut cut_over, request) = run_until_held(&cluster, "cut-over", &held)?;
+    cut_over.kill()?;
+    cut_over.wait()?;
+    drop(request);
+    source.call(replica, "CONFIG REWRITE")?;
+    source.process(replica).kill();
+
+    expect_refusal(&cluster, &["import", "--cancel"], &[&source.address(replica), "--without"])?;
+    source.restart(replica)?;
+    source.wait_to_hear(replica, "INFO replication", "master_link_status:up", 1)?;
+    cluster.run(&["import", "--cancel"])?;
+    source.call(replica, "GET key").map(drop)
 }
