@@ -1,5 +1,6 @@
 //! What the map says of backups and restores, and what nodes report of them.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
@@ -73,7 +74,8 @@ pub struct RestoreJob {
     pub is_of_all_lanes: bool,
     /// The lanes that have been restored and opened.
     pub restored: LaneSet,
-    /// The lanes that were restored, and have been emptied since by accepting their loss.
+    /// The open lanes that a loss has left without the source's keys. They were emptied by accepting it, or came back
+    /// from the cluster's own backup as they were before this job.
     pub given_up: LaneSet,
     /// The slots of restored lanes that have been left empty, in order.
     pub skipped: Vec<SlotRange>,
@@ -87,6 +89,23 @@ pub struct RestoreJob {
     /// Whether a trial has found that the lanes will fit.
     #[serde(with = "wire::AddedField::<3>")]
     pub was_tried: bool,
+    /// The lanes that may have been overwritten whole, though their owners cannot tell. A cancel says so.
+    #[serde(with = "wire::AddedField::<3>")]
+    pub doubtful: LaneSet,
+    /// The restored lanes that the cluster's backup is not known to have copied again.
+    #[serde(with = "wire::AddedField::<3>")]
+    pub awaited_copies: BTreeMap<LaneId, FirstCheckpoint>,
+}
+
+/// Divides a lane's checkpoints into those from before its restore, which are less, and those from after it.
+///
+/// An owner drops its unfinished checkpoints as it overwrites a lane, and begins none until the lane is open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FirstCheckpoint {
+    /// The incarnation of the owner that has restored the lane.
+    pub incarnation: MapVersion,
+    /// How many checkpoints that owner's node had begun by then.
+    pub number: u64,
 }
 
 impl RestoreSource {
@@ -128,6 +147,8 @@ impl RestoreJob {
             suspended,
             obstacle: None,
             was_tried: false,
+            doubtful: LaneSet::default(),
+            awaited_copies: BTreeMap::new(),
         }
     }
 
@@ -139,6 +160,11 @@ impl RestoreJob {
     /// Whether the job has left no lane undone. It then stays only so that its command, if run again, repeats nothing.
     pub fn is_complete(&self) -> bool {
         self.closed.is_empty() && self.cancelled.is_empty() && self.given_up.is_empty()
+    }
+
+    /// Whether the job has begun to replace every lane's keys, and is not cancelled.
+    pub fn replaces_everything(&self) -> bool {
+        self.is_of_all_lanes && self.phase == RestorePhase::Loading && self.source.is_some()
     }
 
     /// Whether the job empties its lanes.
@@ -309,6 +335,9 @@ pub struct RestoreStats {
     /// The lanes that make up `loaded_keys`, each with its keys.
     #[serde(default, with = "wire::AddedField::<3>")]
     pub loaded_lanes: Vec<(LaneId, u64)>,
+    /// How many checkpoints the node has begun, of any lanes.
+    #[serde(default, with = "wire::AddedField::<3>")]
+    pub checkpoints_begun: u64,
 }
 
 /// Lengths of the lanes of one node, as a restore's bounds on them or as its needs.

@@ -13,7 +13,7 @@ use std::path::PathBuf;
 use anyhow::{Context, bail, ensure};
 use backup::{ObjectStore, StagedKeys};
 use backup_store::StoreUrl;
-use cluster::{ClusterId, HashSlot, RestoreSource};
+use cluster::{ClusterId, ClusterMap, HashSlot, RestoreSource};
 use rdb::{FileKey, FileReader, RdbError, Value};
 use status::format;
 use twox_hash::{XxHash3_64, XxHash3_128};
@@ -222,6 +222,22 @@ pub async fn remove_staged(source: Option<&RestoreSource>) {
     };
     if let Err(error) = removal.await {
         print_line(format!("The staged keys are still in {}: {error:#}", source.url));
+    }
+}
+
+/// The staged keys that the jobs of `map` may still need.
+pub fn staged_in(map: &ClusterMap) -> Vec<RestoreSource> {
+    let jobs = map.settings.restore.iter().chain(&map.settings.shelved_restore);
+    jobs.filter_map(|job| job.source.clone()).filter(|source| source.is_import).collect()
+}
+
+/// Removes those of the `staged` keys that no job of `map` needs.
+pub async fn remove_unneeded(staged: &[RestoreSource], map: &ClusterMap) {
+    let needed = staged_in(map);
+    for source in
+        staged.iter().filter(|source| needed.iter().all(|it| it.cluster != source.cluster))
+    {
+        remove_staged(Some(source)).await;
     }
 }
 

@@ -18,6 +18,7 @@ mod rdb_paths;
 mod report;
 mod reshape;
 mod restore;
+mod restore_cancel;
 mod restore_trial;
 mod safe_to_stop;
 mod scrub;

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
-use anyhow::{bail, ensure};
+use anyhow::bail;
 use backup::{LaneLoader, SlotsError};
 use cluster::{ClusterMap, RestoreJob, RestorePhase, RestoreSource, SlotRange};
-use controller::{AdminRequest, RestoreScope};
+use controller::RestoreScope;
 use keyspace::Superblock;
 use stripe::Geometry;
 
@@ -21,34 +21,19 @@ pub const DAMAGE_ADVICE: &str = "If the backup is damaged, mend it and run this 
 ///
 /// The nodes cannot try it if some may know of no trials. Nor can they beside an unfinished restore, since a trial
 /// that fails opens every lane, and some may be half written.
-///
-/// If the restore `replaces` no job, an empty one holds its place meanwhile. A cancel ends that, and so the restore.
 pub async fn arrange(
     client: &mut ControllerClient,
     source: &RestoreSource,
-    replaces: &mut Option<u64>,
 ) -> anyhow::Result<RestoreScope> {
     let map = read_map(client).await?;
     let unfinished = map.settings.restore.clone().filter(RestoreJob::is_loading);
     if map.settings.cluster_version >= RestorePhase::TRIAL_VERSION && unfinished.is_none() {
         return Ok(RestoreScope::EverythingAfterTrial);
     }
-    let placeholder = replaces.is_none().then(runtime::process::seed);
-    if let Some(id) = placeholder {
-        ensure!(
-            map.settings.restore.is_none(),
-            "another restore has just begun: see `stripewell status`"
-        );
-        client.request(AdminRequest::CancelRestore { id }).await?;
-        *replaces = Some(id);
-    }
     print_line("Trying it here first, while the keys stay in service.");
     let obstacles = find_obstacles(map, source.clone()).await?;
     if obstacles.is_empty() {
         return Ok(RestoreScope::Everything);
-    }
-    if let Some(id) = placeholder {
-        client.request(AdminRequest::EndRestore { id }).await?;
     }
     let is_in_use =
         unfinished.and_then(|job| job.source).is_some_and(|it| it.cluster == source.cluster);

@@ -81,7 +81,7 @@ pub struct RestoreStatus {
     pub is_of_all_slots: bool,
     /// Whether some slots that were asked for are opened as they are, and may not have been restored.
     pub is_partly_cancelled: bool,
-    /// The slots that were restored, and have been emptied since by accepting their loss.
+    /// The open slots that a loss has left without the restore's keys.
     pub given_up_slots: Vec<SlotRange>,
     /// The slots that have been left empty.
     pub skipped_slots: Vec<SlotRange>,
@@ -272,7 +272,13 @@ impl RestoreStatus {
             ));
         }
         if self.closed_slots.is_empty() {
-            return None;
+            return (self.is_of_all_slots && !self.given_up_slots.is_empty()).then(|| {
+                format!(
+                    "A loss has left a restore undone in slots {}. Run that restore again with --replace, which \
+                     replaces only those, or end it with `stripewell restore --cancel`.",
+                    format::slots(&self.given_up_slots, 8)
+                )
+            });
         }
         let slots = format::count(self.closed_slot_count(), "slot");
         let mut warning = match (self.phase, &self.source) {

@@ -561,7 +561,14 @@ fn a_clock_that_is_ahead_prunes_nothing_that_is_within_the_retention() {
 
 fn replacement(source: RestoreSource) -> AdminRequest {
     let (scope, loss) = (RestoreScope::Everything, LossList::default());
-    AdminRequest::Restore { id: 1, replaces: None, source, scope, loss }
+    AdminRequest::Restore {
+        id: 1,
+        replaces: None,
+        source,
+        scope,
+        loss,
+        findings: Default::default(),
+    }
 }
 
 impl World {
@@ -637,17 +644,16 @@ fn the_backup_gets_the_last_writes_of_a_lane_that_a_restore_has_closed() {
 
 #[test]
 fn a_cancelled_restore_tells_the_lanes_that_it_has_replaced_from_those_that_it_has_kept() {
-    cancel_at_each_moment(|_| {});
+    cancel_at_each_moment(None);
 }
 
 #[test]
-#[should_panic(expected = "old")]
-fn known_bug_an_heir_calls_a_lane_kept_that_a_cancelled_restore_has_replaced() {
-    cancel_at_each_moment(World::kill_key_owner);
+fn no_lane_is_called_kept_that_a_cancelled_restore_had_replaced_before_its_owner_died() {
+    cancel_at_each_moment(Some(World::kill_key_owner));
 }
 
 /// Some moments are between a lane's last step and its opening. The `fault` comes just before the cancel.
-fn cancel_at_each_moment(fault: fn(&mut World)) {
+fn cancel_at_each_moment(fault: Option<fn(&mut World)>) {
     let mut outcomes = std::collections::BTreeSet::new();
     for delay in (0..60).map(|it| millis(it * it) / 10) {
         let mut world = backed_up_cluster(7);
@@ -661,11 +667,16 @@ fn cancel_at_each_moment(fault: fn(&mut World)) {
         if world.restore_job().closed.is_empty() {
             break;
         }
-        fault(&mut world);
+        fault.inspect(|fault| fault(&mut world));
         world.cancel_restore();
         let (job, range) = (world.restore_job(), world.map().slots[0]);
         let reply = match job.cancelled.contains(range.lane) {
             _ if job.skipped.contains(&range) => "$-1",
+            true if job.doubtful.contains(range.lane) => {
+                assert!(fault.is_some(), "the lane's owner knows what it has written");
+                let client = DirectClient::connect(&mut world, KEY);
+                if client.ask(&mut world, &["GET", KEY]).contains("old") { "old" } else { "new" }
+            }
             true => "new",
             false => "old",
         };
@@ -735,8 +746,14 @@ fn cluster_that_loses_a_stripe_in_a_check() -> World {
         Vec::from_iter(map.stripes[1 - kept].nodes().filter(|&it| !is_shared(it)).take(3));
     assert_eq!(victims.len(), 3);
     let (source, scope) = (world.restore_source(Some(until_us)), RestoreScope::EverythingIfEmpty);
-    let request =
-        AdminRequest::Restore { id: 1, replaces: None, source, scope, loss: LossList::default() };
+    let request = AdminRequest::Restore {
+        id: 1,
+        replaces: None,
+        source,
+        scope,
+        loss: LossList::default(),
+        findings: Default::default(),
+    };
     world.inject(Fault::AdminRequest(request));
     world.wait_until(|it| it.map().settings.restore.is_some());
     for node in victims {

@@ -225,6 +225,7 @@ impl ClusterSettings {
             shelved_restore: None,
             least_counted_bytes: Default::default(),
             voters_given_up_at: None,
+            restores_cancelled_at: None,
             reshape: None,
             cluster_version: CONVERTED.newest,
             compression: self.compression,
@@ -260,6 +261,8 @@ impl RestoreJob {
             suspended: self.suspended,
             obstacle: None,
             was_tried: false,
+            doubtful: Default::default(),
+            awaited_copies: Default::default(),
         }
     }
 }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use cluster::{
-    ClusterMap, CompressionMode, ImportJob, MapVersion, NodeId, ProtocolVersion, RestoreSource,
-    SlotRange,
+    ClusterMap, CompressionMode, ImportJob, LaneSet, MapVersion, NodeId, ProtocolVersion,
+    RestoreSource, SlotRange,
 };
 use serde::{Deserialize, Serialize};
 use status::ClusterStatus;
@@ -72,6 +72,9 @@ pub enum AdminRequest {
         scope: RestoreScope,
         /// What [`RestoreScope::Lost`] may give up. The other scopes ignore it.
         loss: LossList,
+        /// What else the operator's command has seen.
+        #[serde(with = "cluster::wire::AddedField::<3>")]
+        findings: RestoreFindings,
     },
     /// Replaces a restore by a job that opens its lanes, and first empties those that are half written.
     CancelRestore {
@@ -118,6 +121,17 @@ pub enum AdminRequest {
         /// The new number of stripes. By default, a new code gets what suits the cluster's size.
         stripes: Option<StripeCount>,
     },
+    /// Has every restore refused whose command has begun, and has yet to ask for it.
+    CancelPendingRestores(#[serde(with = "cluster::wire::AddedVariant::<3>")] ()),
+}
+
+/// What the command that asks for a restore has seen.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreFindings {
+    /// The version of the map when the command began.
+    pub began_at: Option<MapVersion>,
+    /// The lost lanes that an earlier restore had filled, and that come back as they were before it.
+    pub uncopied: LaneSet,
 }
 
 /// How many stripes an operator wants.

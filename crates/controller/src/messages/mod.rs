@@ -5,6 +5,7 @@ mod admin;
 mod store;
 
 pub use admin::{
-    AdminReply, AdminRequest, AdminRequestId, LossList, RestoreScope, StripeCount, UnverifiedKeys,
+    AdminReply, AdminRequest, AdminRequestId, LossList, RestoreFindings, RestoreScope, StripeCount,
+    UnverifiedKeys,
 };
 pub use store::{StoreReply, StoreRequest};

@@ -2,14 +2,14 @@
 
 use cluster::LaneRestoreState::{Loaded, Replaced};
 use cluster::{
-    ClusterMap, LaneId, LaneRestoreState, LaneSet, MapVersion, MemberState, MonoTime, RestoreJob,
-    RestorePhase, RestoreSource, SlotRange,
+    ClusterMap, FirstCheckpoint, LaneId, LaneRestoreState, LaneSet, MapVersion, MemberState,
+    MonoTime, NodeStats, RestoreJob, RestorePhase, RestoreSource, RestoreStats, SlotRange,
 };
 use status::format;
 
 use super::restore_trial::{self, Verdict};
 use super::{MapBuilder, Objection, PlanInput};
-use crate::{LossList, RestoreScope, UnverifiedKeys};
+use crate::{LossList, RestoreFindings, RestoreScope, UnverifiedKeys};
 
 /// Begins a restore of any `scope` but lost lanes, unless it could not finish.
 pub(crate) fn begin_restore(
@@ -46,6 +46,46 @@ pub(crate) fn begin_restore(
         _ => begin_loading(builder, (id, source), scope, lanes.iter()),
     }
     Ok(())
+}
+
+/// Objects to a restore that was cancelled while its command prepared it.
+pub(crate) fn check_not_cancelled(
+    map: &ClusterMap,
+    findings: &RestoreFindings,
+) -> Result<(), Objection> {
+    match findings.began_at.zip(map.settings.restores_cancelled_at) {
+        Some((began_at, cancelled_at)) if began_at < cancelled_at => {
+            Err("`stripewell restore --cancel` has stopped this restore".to_owned().into())
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Begins to restore the `lost` lanes, which have just been given up.
+///
+/// From the cluster's latest backup they come back as the loss found them, but for the `uncopied` ones. So the record
+/// of a restore of every lane still holds. It is shelved, and its next run loads only what it has left undone.
+pub(crate) fn begin_restoring_lost(
+    builder: &mut MapBuilder,
+    id: u64,
+    source: &RestoreSource,
+    lost: impl IntoIterator<Item = LaneId>,
+    uncopied: &LaneSet,
+) {
+    let settings = &mut builder.map.settings;
+    let has_other_keys = |job: &RestoreJob| {
+        job.replaces_everything() && job.source.as_ref().is_some_and(|it| !it.has_same_keys(source))
+    };
+    let jobs = settings.restore.clone().into_iter().chain(settings.shelved_restore.take());
+    let interrupted =
+        jobs.filter(|_| source.is_latest_of(builder.map.cluster)).find(has_other_keys);
+    begin_loading(builder, (id, Some(source.clone())), RestoreScope::Lost, lost);
+    builder.map.settings.shelved_restore = interrupted.map(|mut job| {
+        let undone = job.restored.intersection(uncopied).union(&std::mem::take(&mut job.closed));
+        forget_outcomes(&mut job, &undone);
+        job.given_up = job.given_up.union(&undone);
+        job
+    });
 }
 
 /// Begins a flush in place of any other, unless it could not finish.
@@ -164,9 +204,18 @@ pub(crate) fn begin_loading(
 ) {
     let mut job = RestoreJob::new(id, builder.version(), source, lanes.into_iter().collect());
     job.is_of_all_lanes = scope == RestoreScope::Everything;
-    builder.map.settings.shelved_restore.take_if(|_| job.source.is_some());
-    let is_continued = |it: &RestoreJob| it.is_loading() || scope == RestoreScope::GivenUp;
-    if let Some(former) = builder.map.settings.restore.take().filter(is_continued) {
+    // A cancel that comes just too late must still learn what has been restored.
+    let is_continued = |it: &RestoreJob| {
+        let is_cancelled = job.source.is_none() && (it.phase == RestorePhase::Loading);
+        it.is_loading() || is_cancelled || (scope == RestoreScope::GivenUp)
+    };
+    let former = builder.map.settings.restore.take().filter(is_continued);
+    let keeps_shelf = match &former {
+        Some(former) => (scope != RestoreScope::Everything) && has_same_keys(&job, former),
+        None => job.source.is_none(),
+    };
+    builder.map.settings.shelved_restore.take_if(|_| !keeps_shelf);
+    if let Some(former) = former {
         // The lanes that have survived are at least as new as the cluster's latest backup.
         let keeps_survivors = scope == RestoreScope::Lost
             && job.source.as_ref().is_some_and(|it| it.is_latest_of(builder.map.cluster))
@@ -189,6 +238,7 @@ pub(crate) fn begin_loading(
 fn forget_outcomes(job: &mut RestoreJob, lanes: &LaneSet) {
     (job.restored, job.given_up) = (job.restored.difference(lanes), job.given_up.difference(lanes));
     job.skipped.retain(|it| job.restored.contains(it.lane));
+    job.awaited_copies.retain(|&lane, _| job.restored.contains(lane));
 }
 
 /// Records that the loss of some lanes has been accepted, which undoes their restore.
@@ -220,14 +270,27 @@ pub(crate) fn note_failed_restorers(before: &ClusterMap, builder: &mut MapBuilde
     }
 }
 
+/// Notes the lanes that were being loaded `before`, and have other owners in `map`. Only the owner that has written
+/// a lane's last step can tell the new keys from the old.
+pub(super) fn note_new_restorers(before: &ClusterMap, map: &mut ClusterMap) {
+    let Some(former) = before.settings.restore.as_ref().filter(|it| it.is_loading()) else {
+        return;
+    };
+    let owner = |map: &ClusterMap, lane| map.holder(lane).map(|it| (it.node, it.incarnation));
+    let moved = former.closed.iter().filter(|&it| owner(before, it) != owner(map, it)).collect();
+    if let Some(job) = &mut map.settings.restore {
+        job.doubtful = job.doubtful.union(&job.closed.intersection(&moved));
+    }
+}
+
 /// Acts on what the closed lanes' owners have reported.
 ///
 /// A report counts only if it is from the lane's present owner, since any later one begins again by
 /// overwriting the lane. Call this before any lane changes owner in this version.
 pub(crate) fn advance_restore(builder: &mut MapBuilder, input: &PlanInput) {
     let Some(mut job) = builder.map.settings.restore.take() else { return };
-    let stats_on =
-        |lane| input.reports.get(&builder.map.holder(lane)?.node)?.stats?.restore.as_ref();
+    let stats_of = |lane| input.reports.get(&builder.map.holder(lane)?.node)?.stats;
+    let stats_on = |lane| stats_of(lane)?.restore.as_ref();
     let report_on = |lane: LaneId| {
         let (owner, stats) = (builder.map.holder(lane)?, stats_on(lane)?);
         let is_current = |it: &&(LaneId, MapVersion, _)| (it.0, it.1) == (lane, owner.incarnation);
@@ -236,6 +299,7 @@ pub(crate) fn advance_restore(builder: &mut MapBuilder, input: &PlanInput) {
     let reports: Vec<_> = job.closed.iter().map(|lane| (lane, report_on(lane))).collect();
     let states = || reports.iter().map(|&(_, state)| state);
     let is_unwritable = |lane: &LaneId| !builder.map.stripe(lane.stripe).takes_writes(lane.place);
+    let mut replaced = LaneSet::default();
     match job.phase {
         RestorePhase::Checking if states().any(|it| it == Some(LaneRestoreState::Occupied)) => {
             job.phase = RestorePhase::Refused;
@@ -270,9 +334,20 @@ pub(crate) fn advance_restore(builder: &mut MapBuilder, input: &PlanInput) {
                 LaneSet::from_iter(reports.iter().filter(|it| it.1 == Some(state)).map(|it| it.0))
             };
             let loaded = lanes_in(Loaded).union(&lanes_in(Replaced(())));
-            job.cancelled = job.cancelled.difference(&lanes_in(Replaced(())));
+            // A lane that can save nothing may have retracted its last step, and may yet take it again.
+            let retractable = lanes_in(Replaced(())).iter().filter(is_unwritable).collect();
+            replaced = lanes_in(Replaced(())).difference(&retractable);
+            job.cancelled = job.cancelled.difference(&replaced);
+            job.doubtful = job.doubtful.union(&retractable);
+            job.awaited_copies
+                .retain(|&lane, _| !stats_of(lane).is_some_and(|it| has_copied(it, job.id, lane)));
             for (lane, stats) in loaded.iter().filter_map(|lane| Some((lane, stats_on(lane)?))) {
                 job.skipped.extend(stats.skipped_slots.iter().filter(|it| it.lane == lane));
+                let incarnation = builder.map.owner(lane).incarnation;
+                let first = FirstCheckpoint { incarnation, number: stats.checkpoints_begun };
+                if builder.map.settings.backup.is_some() {
+                    job.awaited_copies.insert(lane, first);
+                }
             }
             job.skipped.sort_unstable_by_key(|it| it.first);
             (job.closed, job.restored) =
@@ -289,12 +364,28 @@ pub(crate) fn advance_restore(builder: &mut MapBuilder, input: &PlanInput) {
     }
     let settings = &mut builder.map.settings;
     settings.shelved_restore.take_if(|_| job.was_tried);
+    if let Some(shelved) = settings.shelved_restore.as_mut().filter(|_| !replaced.is_empty()) {
+        shelved.given_up = shelved.given_up.difference(&replaced);
+        shelved.restored = shelved.restored.union(&replaced);
+        shelved
+            .awaited_copies
+            .extend(job.awaited_copies.iter().filter(|it| replaced.contains(*it.0)));
+    }
     // A reshape gives these lanes other slots.
     for job in [settings.restore.insert(job)].into_iter().chain(&mut settings.shelved_restore) {
         if job.is_complete() && settings.reshape.is_some() {
             job.restored = LaneSet::default();
+            job.awaited_copies.clear();
         }
     }
+}
+
+/// Whether a node has loaded `lane` for this `job`, which voided its backup, and has backed it up since.
+fn has_copied(stats: &NodeStats, job: u64, lane: LaneId) -> bool {
+    let has_loaded =
+        |it: &RestoreStats| it.job == job && it.loaded_lanes.iter().any(|it| it.0 == lane);
+    stats.restore.as_ref().is_some_and(has_loaded)
+        && stats.backup.iter().flat_map(|it| &it.lanes).any(|it| it.lane == lane)
 }
 
 fn has_same_keys(one: &RestoreJob, other: &RestoreJob) -> bool {
@@ -305,6 +396,8 @@ fn has_same_keys(one: &RestoreJob, other: &RestoreJob) -> bool {
 fn with_outcomes_of(mut job: RestoreJob, other: &RestoreJob) -> RestoreJob {
     job.restored = job.restored.union(&other.restored);
     job.given_up = job.given_up.union(&other.given_up);
+    job.doubtful = job.doubtful.union(&other.doubtful);
+    job.awaited_copies.extend(&other.awaited_copies);
     job.skipped.extend(&other.skipped);
     job.skipped.sort_unstable_by_key(|it| (it.first, it.last));
     job.skipped.dedup();

@@ -33,7 +33,14 @@ fn restore_request(id: u64, replaces: Option<u64>, scope: RestoreScope) -> Admin
         announced_us: None,
         damaged_slots: None,
     };
-    AdminRequest::Restore { id, replaces, source, scope, loss: LossList::default() }
+    AdminRequest::Restore {
+        id,
+        replaces,
+        source,
+        scope,
+        loss: LossList::default(),
+        findings: Default::default(),
+    }
 }
 
 fn begin_restore(cluster: &mut TestCluster, id: u64, scope: RestoreScope) {

@@ -314,6 +314,7 @@ pub fn requests(list: &LossList) -> [AdminRequest; 2] {
             source,
             scope: RestoreScope::Lost,
             loss: list.clone(),
+            findings: Default::default(),
         },
     ]
 }

@@ -439,6 +439,7 @@ impl RestoreScheduler {
             store_reads,
             loaded_keys,
             loaded_lanes: self.loaded_lanes.clone(),
+            checkpoints_begun: table.checkpoints_begun(),
             errors,
             skipped: self.skipped.clone(),
             room: table

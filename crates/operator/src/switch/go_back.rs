@@ -174,6 +174,9 @@ async fn give_writes_up(
     // The import can then be cancelled even if the source is gone.
     if !std::mem::take(&mut handle.job.switch.unopened).is_empty() {
         handle.store(client, GoneBack).await?;
+        print_line(
+            "The writes that only this cluster has are given up, so `stripewell import --cancel` would now delete them.",
+        );
     }
     let fence = handle.open_fence(client, &args.without)?;
     fence.check_no_dissent().context(UNCHANGED)?;
@@ -302,15 +305,26 @@ async fn check_masters(
     let masters = switch.inspect_masters()?;
     closed_shards.retain(|&shard| masters.get(shard).is_some_and(|(_, is_open)| !is_open));
     let compared = &handle.job.switch.unopened;
-    if compared.is_empty() {
+    if compared.is_empty() && !args.resend {
         let Some((master, _)) = masters.iter().find(|(_, is_open)| !is_open) else { return Ok(()) };
         bail!(
             "{} is fenced, and nothing shows which writes it has. Add --lose-unsent-writes to open it as it is",
             master.address
         );
     }
-    let is_doubtful =
-        |&shard: &usize| !has_every_write(&compared[shard], &masters[shard].0, masters[shard].1);
+    let is_master = |address: &&String| masters.iter().any(|(it, _)| it.address == **address);
+    if let Some(address) = args.overwrite.iter().find(|it| !is_master(it)) {
+        bail!("{address} is not a master of the source");
+    }
+    let is_doubtful = |&shard: &usize| {
+        let (master, is_open) = &masters[shard];
+        args.overwrite.contains(&master.address)
+            || match compared.get(shard) {
+                Some(compared) => !has_every_write(compared, master, *is_open),
+                // An earlier run has finished, or has given the writes up. So only the operator can choose.
+                None => args.overwrite.is_empty() || !is_open,
+            }
+    };
     let doubtful = Vec::from_iter((0..masters.len()).filter(is_doubtful));
     if doubtful.is_empty() {
         return Ok(());
@@ -318,6 +332,9 @@ async fn check_masters(
     let address = |&shard: &usize| masters[shard].0.address.as_str();
     let opened = doubtful.iter().filter(|shard| !closed_shards.contains(shard)).map(address);
     check_consent(&Vec::from_iter(doubtful.iter().map(address)), &Vec::from_iter(opened), args)?;
+    if compared.is_empty() {
+        handle.job.switch.unopened = masters.iter().map(|(master, _)| master.clone()).collect();
+    }
     // Counting afresh would clear a master for the next run, should this one fail. So the map keeps the doubt.
     doubtful.iter().for_each(|&shard| handle.job.switch.unopened[shard].run_id.clear());
     handle.store(client, GoneBack).await?;

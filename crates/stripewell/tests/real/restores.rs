@@ -1,5 +1,6 @@
 //! Restores into real clusters: after a mistake or a loss, through faults, and from damaged backups.
 
+mod cancels;
 mod flushes;
 mod losses;
 mod trials;
@@ -189,10 +190,17 @@ fn interrupt(cluster: &TestCluster, url: &str, words: &[&str]) -> Result<String>
     let words = &[words, skip_trial.as_slice()].concat();
     let printed =
         while_truncated(url, "/pages/00000-", || expect_refusal(cluster, words, "is truncated"))?;
-    await_status(cluster, "the restore to finish", |status| {
-        status.restore.as_ref().is_some_and(|job| job.closed_slots.is_empty())
-    })?;
-    await_status(cluster, "protection", |it| it.health == Health::Protected).map(|_| printed)
+    await_finished_job(cluster).map(|()| printed)
+}
+
+/// Waits until the map's job keeps no slot closed, and the cluster is protected. It suits any release.
+fn await_finished_job(cluster: &TestCluster) -> Result<()> {
+    wait_for("the restore to finish", TEST_TIMEOUT, || {
+        let status = cluster.status()?;
+        ensure!(status["restore"]["closed_slots"].as_array().is_some_and(Vec::is_empty));
+        ensure!(status["health"] == "protected");
+        Ok(())
+    })
 }
 
 /// The addresses of the owner of slot 0, and of another holder of its stripe.

@@ -44,7 +44,14 @@ fn read_every_lane(world: &mut World) -> Vec<String> {
 
 fn restore(world: &World, scope: RestoreScope) -> AdminRequest {
     let (source, loss) = (world.restore_source(None), LossList::default());
-    AdminRequest::Restore { id: 1, replaces: None, source, scope, loss }
+    AdminRequest::Restore {
+        id: 1,
+        replaces: None,
+        source,
+        scope,
+        loss,
+        findings: Default::default(),
+    }
 }
 
 fn cancel(world: &mut World) {

@@ -242,7 +242,7 @@ fn relay_to_replica(source: &SourceServers, replica: usize) -> Result<Relay> {
 
 /// Runs the resend that a `refusal` of `go-back` names.
 pub fn run_advice(cluster: &TestCluster, refusal: &str) -> Result<()> {
-    let advice = refusal.split('`').find(|it| it.starts_with("stripewell go-back --resend"));
+    let advice = refusal.split('`').rfind(|it| it.starts_with("stripewell go-back --resend"));
     cluster.run(&Vec::from_iter(advice.context("no advice")?.split(' ').skip(1))).map(drop)
 }
 
@@ -328,4 +328,18 @@ fn an_import_is_not_cancelled_while_a_server_that_may_be_fenced_is_down() -> Res
     source.wait_to_hear(replica, "INFO replication", "master_link_status:up", 1)?;
     cluster.run(&["import", "--cancel"])?;
     source.call(replica, "GET key").map(drop)
+}
+
+#[test]
+fn a_resend_fills_a_source_that_has_crashed_just_after_going_back() -> Result<()> {
+    let mut source = empty_valkey("")?;
+    source.call(0, "SET old 1")?;
+    let cluster = moved_in(&source)?;
+    write_all(&cluster, "SET new 2")?;
+    let expected = contents_of_cluster(&cluster.target())?;
+    switch(&cluster, "go-back")?;
+    source.restart(0)?;
+    let refusal = cluster.run(&["go-back", "--resend"]).err().context("it asks for no consent")?;
+    run_advice(&cluster, &format!("{refusal:#}"))?;
+    check_same(&expected, &contents_of_server(&ClusterTarget::at(vec![source.address(0)]))?)
 }

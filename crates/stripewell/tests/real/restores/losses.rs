@@ -7,22 +7,18 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use redis::cmd;
-use testkit::known_bug::{Outcome, expect_failure};
-use testkit::program::CapturedRun;
-use testkit::{ClusterPlan, ProcessId, Slot, TEST_TIMEOUT, TestCluster, wait_for};
+use testkit::{ProcessId, Slot, TEST_TIMEOUT, TestCluster, wait_for};
 
 use super::trials::refuse_unseen;
 use super::{
-    expect_all, holders_of_first_lane, interrupt, list_loss, lose_first_lane, run_patiently, spoil,
-    spoilt_cluster, while_truncated,
+    expect_all, holders_of_first_lane, interrupt, list_loss, lose_first_lane, run_patiently,
+    set_all, spoil, spoilt_cluster, while_truncated,
 };
 use crate::backup_load::{ask, client_of};
 use crate::backups::{
     announced_moment, backup_dir, cut_power, expect_refusal, files_in, plan, start,
 };
 use crate::fixture::{await_status, lose};
-use crate::migration::succeed;
-use crate::program::stripewell;
 
 #[test]
 fn lost_slots_keep_their_later_writes_beside_an_unfinished_restore_to_a_moment() -> Result<()> {
@@ -106,28 +102,12 @@ fn a_cancel_that_comes_too_late_says_so_and_a_partial_count_is_called_that() -> 
 }
 
 /// Moves that part to `hidden`, and returns its former path. A trial then lasts until the pipe is opened.
-fn put_pipe_for_first_part(url: &str, hidden: &Path) -> Result<PathBuf> {
+pub fn put_pipe_for_first_part(url: &str, hidden: &Path) -> Result<PathBuf> {
     let is_first_part = |path: &PathBuf| path.to_string_lossy().contains("/pages/00000-");
     let part = files_in(Path::new(url)).into_iter().find(is_first_part).context("no part")?;
     fs::rename(&part, hidden)?;
     ensure!(Command::new("mkfifo").arg(&part).status()?.success());
     Ok(part)
-}
-
-#[test]
-fn a_cancel_stops_a_restore_that_its_command_is_trying() -> Result<()> {
-    let Some(released) = crate::released::plan_of("0.2.0") else { return Ok(()) };
-    let (dir, url) = backup_dir();
-    let old = ClusterPlan { binary: released.binary, ..plan(5, (3, 1), &["--backup", &url]) };
-    let (cluster, until) = spoil(start(old))?;
-    let pipe = put_pipe_for_first_part(&url, &dir.path().join("part"))?;
-    let restore = |flags: &str| stripewell(&format!("restore --at {} {flags}", cluster.address(0)));
-    let undo = CapturedRun::start(restore(&format!("--until {until} --replace --skip-damaged")))?;
-    undo.wait_for("Trying it here")?;
-    succeed(restore("--cancel"))?;
-    let _writer = fs::File::options().read(true).write(true).open(pipe)?;
-    undo.wait_for("has begun or ended meanwhile")?;
-    expect_all(&cluster, |_| Some("mistake"))
 }
 
 /// With most votes lost, no controller can end the trial.
@@ -189,15 +169,74 @@ fn lost_slots_can_keep_their_later_writes_beside_a_restore_from_another_source()
 }
 
 #[test]
-fn known_bug_a_restore_that_a_loss_has_ended_cannot_be_finished_without_replacing_later_writes()
--> Result<()> {
-    expect_failure(|| {
-        with_loss_beside_foreign_restore(|cluster, old_url| {
-            wait_for("the restore", TEST_TIMEOUT, || {
-                cluster.run(&["restore", "--from", old_url, "--replace"])
-            })?;
-            Ok(expect_later_write(cluster)
-                .map_or_else(|error| Outcome::Shown(error.to_string()), |()| Outcome::Held))
-        })
+fn a_restore_that_a_loss_has_interrupted_is_finished_without_replacing_later_writes() -> Result<()>
+{
+    with_loss_beside_foreign_restore(|cluster, old_url| {
+        await_status(cluster, "protection", |it| it.health == status::Health::Protected)?;
+        cluster.run(&["restore", "--from", old_url, "--replace"])?;
+        expect_all(cluster, |slot| Some(if slot == 0 { "later" } else { "mistake" }))
     })
+}
+
+/// The cluster's own store fails throughout the restore, so it still has every lane as it was before.
+#[test]
+fn lost_slots_that_the_backup_had_not_copied_again_are_all_that_a_second_run_restores() -> Result<()>
+{
+    let ((_old_dir, old_url), (_dir, url)) = (backup_dir(), backup_dir());
+    drop(spoilt_cluster(&old_url)?);
+    let mut cluster = start(plan(5, (3, 1), &["--backup", &url]));
+    set_all(&cluster, "former")?;
+    cluster.run(&["backup"])?;
+    let id = cluster.status()?["cluster"].as_str().context("it has no id")?.to_owned();
+    let (pages, aside) = (Path::new(&url).join(id).join("pages"), tempfile::tempdir_in(&old_url)?);
+    fs::rename(&pages, aside.path().join("pages"))?;
+    fs::write(&pages, "")?;
+    let restore = ["restore", "--from", &old_url, "--replace"];
+    interrupt(&cluster, &old_url, &restore)?;
+    set_all(&cluster, "later")?;
+    let lost = lose_first_lane(&mut cluster)?;
+    let nodes = Vec::from_iter(cluster.nodes().map(ProcessId::Node));
+    nodes.iter().for_each(|&node| cluster.pause(node));
+    fs::remove_file(&pages)?;
+    fs::rename(aside.path().join("pages"), &pages)?;
+    nodes.iter().for_each(|&node| cluster.resume(node));
+
+    list_loss(&cluster)?;
+    run_patiently(&cluster, &["restore", "--lost"])?;
+    cluster.wait_until("protected")?;
+    cluster.run(&restore)?;
+    let is_lost = |slot| lost.iter().any(|it| (it.first.0..=it.last.0).contains(&slot));
+    expect_all(&cluster, |slot| Some(if is_lost(slot) { "mistake" } else { "later" }))
+}
+
+/// One paused node holds the flush up, until most are paused and the map can no longer change.
+#[test]
+fn lost_slots_are_not_restored_unasked_beside_an_unfinished_flush() -> Result<()> {
+    let (_dir, url) = backup_dir();
+    let (mut cluster, until) = spoilt_cluster(&url)?;
+    let victims = Vec::from_iter((0..3).map(ProcessId::Node));
+    wait_for("a flush that is caught unfinished", TEST_TIMEOUT, || {
+        victims.iter().for_each(|&node| cluster.resume(node));
+        cluster.wait_until("protected")?;
+        cluster.pause(victims[2]);
+        cluster.run(&["flush", "--yes", "--stall-timeout", "0"]).ok();
+        victims.iter().for_each(|&node| cluster.pause(node));
+        let printed = cluster.operator().run(&["status", "--json"], &cluster.address(4))?;
+        let status: status::ClusterStatus = serde_json::from_str(&printed)?;
+        ensure!(status.restore.is_some_and(|job| !job.closed_slots.is_empty()));
+        Ok(())
+    })?;
+    let nodes = Vec::from_iter(cluster.nodes().map(ProcessId::Node));
+    cluster.kill_at_once(&nodes);
+    nodes.iter().try_for_each(|&node| cluster.restart(node))?;
+    wait_for("the loss to be known", TEST_TIMEOUT, || {
+        cluster.run(&["restore", "--lost", "--dry-run", "--until", &until])
+    })?;
+    expect_refusal(&cluster, &["restore", "--lost", "--dry-run"], "were being deleted")?;
+    expect_refusal(
+        &cluster,
+        &["restore", "--lost", "--unverified-keys", "keep"],
+        "were being deleted",
+    )
+    .map(drop)
 }
