@@ -191,6 +191,10 @@ async fn prepare(
     handle: &mut JobHandle,
     args: &GoBackArgs,
 ) -> anyhow::Result<(Switch, String)> {
+    // An earlier run has died before it decided, so the source is closed. The lanes must open even if it is gone.
+    if handle.job.phase == GoingBack {
+        handle.store(client, WayBack).await?;
+    }
     let fence = handle.take_over(client, WayBack, &args.without).await?;
     handle.check_cluster_version()?;
     fence.check_agreement()?;

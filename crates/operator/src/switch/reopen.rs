@@ -45,6 +45,7 @@ pub async fn reopen_source(from: &str, args: &GoBackArgs) -> anyhow::Result<()> 
         fence = close_cluster(fence, source, &login, args).await?;
     }
     let unsaved = fence.lower()?;
+    let absent = fence.absent_servers().next().cloned();
     fence.end_move();
     check_reopened(&unsaved)?;
     let caution = match (map, phase) {
@@ -57,6 +58,12 @@ pub async fn reopen_source(from: &str, args: &GoBackArgs) -> anyhow::Result<()> 
         }
     };
     print_line(format!("{from} serves its clients again. {caution}"));
+    if let Some(server) = absent {
+        bail!(
+            "but {server} cannot be reached, and may still be fenced. Run this again once it is back, or add \
+             `--without {server}` if it is gone for good"
+        );
+    }
     Ok(())
 }
 

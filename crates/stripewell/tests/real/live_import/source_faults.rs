@@ -177,12 +177,7 @@ fn a_node_that_freezes_as_going_back_is_decided_costs_only_its_failover() -> Res
     cluster.run(&["import", "--from", &relay.address])?;
     switch(&cluster, "cut-over")?;
 
-    // The first look at the users after the comparison comes when the lanes are closed.
-    let mut has_compared = false;
-    let held = relay.hold(move |request| {
-        has_compared |= request.contains("SCAN");
-        has_compared && request.contains("ACL")
-    });
+    let held = hold_in_pause_of_go_back(&relay);
     let (mut go_back, request) = run_until_held(&cluster, "go-back", &held)?;
     cluster.pause(ProcessId::Controller(0));
     drop(request);
@@ -238,6 +233,15 @@ fn relay_to_replica(source: &SourceServers, replica: usize) -> Result<Relay> {
     source.call(0, "CLIENT KILL TYPE replica")?;
     source.wait_to_hear(0, "INFO replication", &format!("port={port},state=online"), 1)?;
     Ok(relay)
+}
+
+/// The first look at the users after the comparison comes when the lanes are closed.
+fn hold_in_pause_of_go_back(relay: &Relay) -> Receiver<HeldRequest> {
+    let mut has_compared = false;
+    relay.hold(move |request| {
+        has_compared |= request.contains("SCAN");
+        has_compared && request.contains("ACL")
+    })
 }
 
 /// Runs the resend that a `refusal` of `go-back` names.
@@ -342,4 +346,42 @@ fn a_resend_fills_a_source_that_has_crashed_just_after_going_back() -> Result<()
     let refusal = cluster.run(&["go-back", "--resend"]).err().context("it asks for no consent")?;
     run_advice(&cluster, &format!("{refusal:#}"))?;
     check_same(&expected, &contents_of_server(&ClusterTarget::at(vec![source.address(0)]))?)
+}
+
+#[test]
+fn opening_a_finished_moves_source_fails_while_one_of_its_masters_is_down() -> Result<()> {
+    let mut source = SourceServers::unreplicated_cluster(3)?;
+    moved_in(&source)?.run(&["import", "--finish"])?;
+    source.process(2).kill();
+    let words =
+        format!("go-back --lose-unsent-writes --cluster-is-gone --from {}", source.address(0));
+    let output = crate::program::stripewell(&words).output()?;
+    let is_named = String::from_utf8_lossy(&output.stderr).contains(&source.address(2));
+    ensure!(!output.status.success() && is_named, "{output:?}");
+    source.restart(2)?;
+    wait_for("the source to open", TEST_TIMEOUT, || {
+        crate::migration::succeed(crate::program::stripewell(&words))
+    })?;
+    source.call(2, "KEYS *").map(drop)
+}
+
+#[test]
+fn the_lanes_reopen_though_a_cluster_source_has_died_with_go_back_in_its_pause() -> Result<()> {
+    let mut source = SourceServers::unreplicated_cluster(3)?;
+    let relay = Relay::to(source.address(0))?;
+    let (_, port) = relay.address.split_once(':').context("an address has a port")?;
+    source.call(0, &format!("CONFIG SET cluster-announce-port {port}"))?;
+    (0..3).try_for_each(|it| source.wait_to_hear(it, "CLUSTER NODES", &format!(":{port}@"), 1))?;
+    let cluster = TestCluster::start(small_plan())?;
+    cluster.run(&["import", "--from", &relay.address])?;
+    switch(&cluster, "cut-over")?;
+
+    let held = hold_in_pause_of_go_back(&relay);
+    let (mut go_back, _request) = run_until_held(&cluster, "go-back", &held)?;
+    go_back.kill()?;
+    go_back.wait()?;
+    (0..3).for_each(|server| source.process(server).kill());
+    ensure!(cluster.status()?["import"]["phase"] == "going_back");
+    expect_refusal(&cluster, &["go-back"], &["stay where they are"])?;
+    write_all(&cluster, "SET key value")
 }

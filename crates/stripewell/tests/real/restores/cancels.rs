@@ -77,21 +77,27 @@ fn staged_files(url: &str) -> Vec<std::path::PathBuf> {
 fn a_cancel_stops_a_command_that_is_staging_files() -> Result<()> {
     let released = crate::released::plan_of("0.2.0").map(|it| it.binary);
     for binary in [BINARY.into()].into_iter().chain(released) {
-        let ((_dir, url), (_dumps_dir, dumps)) = (backup_dir(), backup_dir());
+        let ((dir, url), (_dumps_dir, dumps)) = (backup_dir(), backup_dir());
         let (cluster, _) =
             spoil(start(ClusterPlan { binary, ..plan(5, (3, 1), &["--backup", &url]) }))?;
         restore_files_unseen(&cluster, &url, &dumps)?;
         let manifest = staged_files(&url).pop().context("nothing is staged")?;
+        let (folder, hidden) = (manifest.parent().context("no folder")?, dir.path().join("hidden"));
+        fs::rename(folder, &hidden)?;
         run_patiently(&cluster, &["restore", "--from", &dumps])?;
+        fs::rename(&hidden, folder)?;
         set_all(&cluster, "later")?;
 
         // Staging begins with a look at the manifest, which lasts until the pipe is opened.
-        fs::create_dir_all(manifest.parent().context("it has no folder")?)?;
-        ensure!(Command::new("mkfifo").arg(&manifest).status()?.success());
+        let pipe = dir.path().join("pipe");
+        ensure!(Command::new("mkfifo").arg(&pipe).status()?.success());
+        fs::rename(&manifest, &hidden)?;
+        fs::hard_link(&pipe, &manifest)?;
         let staging = CapturedRun::start(restore(&cluster, &format!("--from {dumps} --replace")))?;
         staging.wait_for("Staging them")?;
         succeed(restore(&cluster, "--cancel"))?;
-        let _writer = fs::File::options().read(true).write(true).open(&manifest)?;
+        fs::rename(&hidden, &manifest)?;
+        let _writer = fs::File::options().read(true).write(true).open(pipe)?;
         staging.wait_for("error: nothing was changed: ")?;
         expect_all(&cluster, |_| Some("later"))?;
     }
