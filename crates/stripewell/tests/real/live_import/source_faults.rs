@@ -154,11 +154,7 @@ fn keys_that_the_source_has_evicted_are_reported_and_sent_again() -> Result<()> 
 fn a_replica_that_freezes_as_it_is_fenced_does_not_keep_the_master_closed() -> Result<()> {
     let mut source = empty_valkey("")?;
     let replica = source.add_replica(0)?;
-    let relay = Relay::to(source.address(replica))?;
-    let (_, port) = relay.address.split_once(':').context("an address has a port")?;
-    source.call(replica, &format!("CONFIG SET replica-announce-port {port}"))?;
-    source.call(0, "CLIENT KILL TYPE replica")?;
-    source.wait_to_hear(0, "INFO replication", &format!("port={port},state=online"), 1)?;
+    let relay = relay_to_replica(&source, replica)?;
     let cluster = TestCluster::start(small_plan())?;
     cluster.run(&["import", "--from", &source.address(0)])?;
 
@@ -181,12 +177,7 @@ fn a_node_that_freezes_as_going_back_is_decided_costs_only_its_failover() -> Res
     cluster.run(&["import", "--from", &relay.address])?;
     switch(&cluster, "cut-over")?;
 
-    // The first look at the users after the comparison comes when the lanes are closed.
-    let mut has_compared = false;
-    let held = relay.hold(move |request| {
-        has_compared |= request.contains("SCAN");
-        has_compared && request.contains("ACL")
-    });
+    let held = hold_in_pause_of_go_back(&relay);
     let (mut go_back, request) = run_until_held(&cluster, "go-back", &held)?;
     cluster.pause(ProcessId::Controller(0));
     drop(request);
@@ -232,4 +223,165 @@ fn a_switch_outlasts_the_sources_timeout_for_idle_clients() -> Result<()> {
     })?;
     switch(&cluster, "cut-over")?;
     fence::check_fenced(source, replica)
+}
+
+/// Has a replica of server 0 announce a relay's address as its own.
+fn relay_to_replica(source: &SourceServers, replica: usize) -> Result<Relay> {
+    let relay = Relay::to(source.address(replica))?;
+    let (_, port) = relay.address.split_once(':').context("an address has a port")?;
+    source.call(replica, &format!("CONFIG SET replica-announce-port {port}"))?;
+    source.call(0, "CLIENT KILL TYPE replica")?;
+    source.wait_to_hear(0, "INFO replication", &format!("port={port},state=online"), 1)?;
+    Ok(relay)
+}
+
+/// The first look at the users after the comparison comes when the lanes are closed.
+fn hold_in_pause_of_go_back(relay: &Relay) -> Receiver<HeldRequest> {
+    let mut has_compared = false;
+    relay.hold(move |request| {
+        has_compared |= request.contains("SCAN");
+        has_compared && request.contains("ACL")
+    })
+}
+
+/// Runs the resend that a `refusal` of `go-back` names.
+pub fn run_advice(cluster: &TestCluster, refusal: &str) -> Result<()> {
+    let advice = refusal.split('`').rfind(|it| it.starts_with("stripewell go-back --resend"));
+    cluster.run(&Vec::from_iter(advice.context("no advice")?.split(' ').skip(1))).map(drop)
+}
+
+/// The master dies at the first request of `go-back` that has these `words`, and its replica is promoted.
+fn fail_over_as_source_is_opened(
+    words: &'static str,
+) -> Result<(SourceServers, TestCluster, Relay)> {
+    let mut source = empty_valkey("")?;
+    let heir = source.add_replica(0)?;
+    let relay = Relay::to(source.address(0))?;
+    let cluster = TestCluster::start(small_plan())?;
+    cluster.run(&["import", "--from", &relay.address])?;
+    switch(&cluster, "cut-over")?;
+    write_all(&cluster, "SET key moved")?;
+    let held = relay.hold(move |request| words.split(' ').all(|word| request.contains(word)));
+    let (mut go_back, request) = run_until_held(&cluster, "go-back", &held)?;
+    source.kill_without_loss(0, heir)?;
+    drop(request);
+    ensure!(!go_back.wait()?.success());
+    source.call(heir, "REPLICAOF NO ONE")?;
+    Ok((source, cluster, relay))
+}
+
+#[test]
+fn a_shard_stays_closed_if_its_master_dies_before_it_is_opened() -> Result<()> {
+    let (source, cluster, _relay) = fail_over_as_source_is_opened("DELUSER sender")?;
+    fence::check_fenced(&source, 1)?;
+    cluster.run(&["go-back", "--resend"])?;
+    source.wait_to_hear(1, "GET key", "moved", 1)
+}
+
+#[test]
+fn a_resend_overwrites_no_master_that_has_been_opened_unless_it_is_named() -> Result<()> {
+    let (source, cluster, _relay) = fail_over_as_source_is_opened("SETUSER default")?;
+    source.call(1, "SET key later")?;
+    let refusal = cluster.run(&["go-back", "--resend"]).err().context("it was overwritten")?;
+    source.wait_to_hear(1, "GET key", "later", 1)?;
+    run_advice(&cluster, &format!("{refusal:#}"))?;
+    source.wait_to_hear(1, "GET key", "moved", 1)
+}
+
+#[test]
+fn a_planned_failover_of_the_source_never_promotes_the_import() -> Result<()> {
+    for program in source_programs() {
+        let source = SourceServers::single(program, "--shutdown-timeout 1000")?;
+        let cluster = TestCluster::start(small_plan())?;
+        cluster.run(&["import", "--from", &source.address(0)])?;
+        let mut client = RawClient::connect(source.address(0))?;
+        client.call(&["SET", "key", "value"])?;
+        let confirmed = client.call(&["WAIT", "1", "0"])?;
+        ensure!(confirmed.contains('1'), confirmed);
+        source.call(0, "FAILOVER TIMEOUT 500")?;
+        source.wait_to_hear(0, "INFO replication", "no-failover", 1)?;
+        source.call(0, "SET key later")?;
+
+        let address = source.address(0);
+        thread::spawn(move || client.call(&["SHUTDOWN"]));
+        wait_for("the shutdown", TEST_TIMEOUT, || {
+            ensure!(std::net::TcpStream::connect(&address).is_err());
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_import_is_not_cancelled_while_a_server_that_may_be_fenced_is_down() -> Result<()> {
+    let mut source = empty_valkey("")?;
+    let replica = source.add_replica(0)?;
+    let relay = Relay::to(source.address(0))?;
+    let cluster = TestCluster::start(small_plan())?;
+    cluster.run(&["import", "--from", &relay.address])?;
+    let held = relay.hold(|request| request.contains("keys-of"));
+    let (mut cut_over, request) = run_until_held(&cluster, "cut-over", &held)?;
+    cut_over.kill()?;
+    cut_over.wait()?;
+    drop(request);
+    source.call(replica, "CONFIG REWRITE")?;
+    source.process(replica).kill();
+
+    expect_refusal(&cluster, &["import", "--cancel"], &[&source.address(replica), "--without"])?;
+    source.restart(replica)?;
+    source.wait_to_hear(replica, "INFO replication", "master_link_status:up", 1)?;
+    cluster.run(&["import", "--cancel"])?;
+    source.call(replica, "GET key").map(drop)
+}
+
+#[test]
+fn a_resend_fills_a_source_that_has_crashed_just_after_going_back() -> Result<()> {
+    let mut source = empty_valkey("")?;
+    source.call(0, "SET old 1")?;
+    let cluster = moved_in(&source)?;
+    write_all(&cluster, "SET new 2")?;
+    let expected = contents_of_cluster(&cluster.target())?;
+    switch(&cluster, "go-back")?;
+    source.restart(0)?;
+    let refusal = cluster.run(&["go-back", "--resend"]).err().context("it asks for no consent")?;
+    run_advice(&cluster, &format!("{refusal:#}"))?;
+    check_same(&expected, &contents_of_server(&ClusterTarget::at(vec![source.address(0)]))?)
+}
+
+#[test]
+fn opening_a_finished_moves_source_fails_while_one_of_its_masters_is_down() -> Result<()> {
+    let mut source = SourceServers::unreplicated_cluster(3)?;
+    moved_in(&source)?.run(&["import", "--finish"])?;
+    source.process(2).kill();
+    let words =
+        format!("go-back --lose-unsent-writes --cluster-is-gone --from {}", source.address(0));
+    let output = crate::program::stripewell(&words).output()?;
+    let is_named = String::from_utf8_lossy(&output.stderr).contains(&source.address(2));
+    ensure!(!output.status.success() && is_named, "{output:?}");
+    source.restart(2)?;
+    wait_for("the source to open", TEST_TIMEOUT, || {
+        crate::migration::succeed(crate::program::stripewell(&words))
+    })?;
+    source.call(2, "KEYS *").map(drop)
+}
+
+#[test]
+fn the_lanes_reopen_though_a_cluster_source_has_died_with_go_back_in_its_pause() -> Result<()> {
+    let mut source = SourceServers::unreplicated_cluster(3)?;
+    let relay = Relay::to(source.address(0))?;
+    let (_, port) = relay.address.split_once(':').context("an address has a port")?;
+    source.call(0, &format!("CONFIG SET cluster-announce-port {port}"))?;
+    (0..3).try_for_each(|it| source.wait_to_hear(it, "CLUSTER NODES", &format!(":{port}@"), 1))?;
+    let cluster = TestCluster::start(small_plan())?;
+    cluster.run(&["import", "--from", &relay.address])?;
+    switch(&cluster, "cut-over")?;
+
+    let held = hold_in_pause_of_go_back(&relay);
+    let (mut go_back, _request) = run_until_held(&cluster, "go-back", &held)?;
+    go_back.kill()?;
+    go_back.wait()?;
+    (0..3).for_each(|server| source.process(server).kill());
+    ensure!(cluster.status()?["import"]["phase"] == "going_back");
+    expect_refusal(&cluster, &["go-back"], &["stay where they are"])?;
+    write_all(&cluster, "SET key value")
 }
