@@ -38,6 +38,8 @@ const MAX_WAVE_REQUESTS: usize = 1024;
 /// A gateway that is told to stop lets a pipeline or a transaction go on for this long. A library would send all of
 /// a pipeline again that was cut, or a transaction without its watch.
 const STOP_GRACE: Duration = Duration::from_secs(1);
+/// It waits this long for the next piece of a pipeline. A library that timed out in that time would repeat it all.
+const NEXT_PIECE_TIME: Duration = Duration::from_millis(100);
 
 const NO_CLUSTER: &str = "ERR This instance has cluster support disabled";
 const NOT_IN_TRANSACTION: &str = "ERR Command not allowed inside a transaction";
@@ -184,6 +186,10 @@ impl Session {
                     () = &mut stop => {}
                     outcome = self.await_event(reading) => outcome?,
                 },
+                // The last replies are kept back meanwhile, so that the client begins no further pipeline.
+                Some(_) if is_idle && self.commands.connection.forwarded.may_continue() => {
+                    self.is_closing = !self.io.read_within(NEXT_PIECE_TIME).await?;
+                }
                 Some(_) if is_idle => break,
                 Some(deadline) => tokio::select! {
                     () = sleep_until(deadline) => {}
@@ -403,8 +409,14 @@ impl Session {
             _ if is_restricted || (subscribes && !self.commands.transaction.is_open()) => {
                 return self.run_as_subscriber(args).await;
             }
-            _ if blocking::takes_element(route) && self.io.may_be_gone().await? => {
+            _ if blocking::takes_element(route)
+                && !self.commands.transaction.is_open()
+                && self.io.may_be_gone().await? =>
+            {
                 frames::error(NOTHING_POPPED)
+            }
+            _ if route.may_block && self.subscriber.is_some() => {
+                self.wait_as_subscriber(route, args).await?
             }
             _ => {
                 let reading = if route.may_block { Reading::BehindWait } else { Reading::Ahead };
@@ -430,6 +442,39 @@ impl Session {
             self.commands.connection.forwarded.set_socket(|| self.io.shared_socket());
         }
         Ok(())
+    }
+
+    /// Runs a blocking command, and passes messages on meanwhile, as RESP3 allows.
+    async fn wait_as_subscriber(
+        &mut self,
+        route: &Route,
+        args: RequestArgs<'_>,
+    ) -> io::Result<Bytes> {
+        let Self { io, commands, subscriber, is_closing, .. } = self;
+        let subscriber = subscriber.as_mut().expect("the client has subscribed");
+        let mut wait = std::pin::pin!(commands.run(route, args));
+        io.set_working(true);
+        loop {
+            let takes_messages = !*is_closing && !io.is_output_full();
+            tokio::select! {
+                biased;
+                reply = &mut wait => {
+                    io.set_working(false);
+                    return Ok(reply);
+                }
+                outcome = io.transfer(Reading::BehindWait) => if let Err(error) = outcome {
+                    wait.await;
+                    return Err(error);
+                },
+                delivery = subscriber.receive(), if takes_messages => match delivery {
+                    Some(Delivery::ForClient(message)) => io.push(message),
+                    Some(Delivery::EndOfCommand) | None => {
+                        *is_closing = true;
+                        io.end_waits();
+                    }
+                },
+            }
+        }
     }
 
     async fn run_as_subscriber(&mut self, args: RequestArgs<'_>) -> io::Result<()> {
