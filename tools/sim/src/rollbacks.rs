@@ -376,12 +376,13 @@ fn old_pages_that_are_put_back_in_the_middle_of_a_read_give_no_old_value() {
     }
 }
 
-/// Has a bit flip in the first lane, `bits_before` the text `marker`, in the middle of the next long script.
-fn flip_during_next_script(world: &mut World, bits_before: usize) {
+/// Has a bit flip in the first lane, in the middle of the next long script. `choose_bit` is told at which bit the
+/// text `marker` starts.
+fn flip_during_next_script(world: &mut World, choose_bit: impl Fn(usize) -> usize) {
     let ActorId::Node(address) = world.holder(0) else { unreachable!() };
     world.flipped = true;
     world.processes.failures.note_spoilt_memory(address);
-    let flipper = world.processes.state_dirs.page_flipper(address, b"marker", bits_before);
+    let flipper = world.processes.state_dirs.page_flipper(address, b"marker", choose_bit);
     let stopwatch = world.processes.nodes.get_mut(&address).unwrap().stopwatch.as_mut().unwrap();
     stopwatch.stop_stalling();
     stopwatch.intrusion = Some((100, flipper));
@@ -399,7 +400,7 @@ fn a_bit_that_flips_in_a_compressed_value_during_a_request_gives_no_wrong_value(
         });
         set(&mut world, &key, &value);
         let client = DirectClient::connect(&mut world, &key);
-        flip_during_next_script(&mut world, bits_before);
+        flip_during_next_script(&mut world, |marker| marker - bits_before);
         let reply = client.ask(&mut world, &["EVAL", SCRIPT, "1", &key]);
         let right = format!("$300\r\n{value}\r\n");
         assert!(reply == right || reply.starts_with("-TRYAGAIN"), "{reply}");
@@ -407,9 +408,9 @@ fn a_bit_that_flips_in_a_compressed_value_during_a_request_gives_no_wrong_value(
     }
 }
 
-/// Flips a bit shortly before a hash's only field, once a script that copies the field has verified its
+/// Flips a bit in the lane of a hash with one field, once a script that copies the field has verified its
 /// page. Checks that no wrong value is shown or kept, and returns the owner's panic, if it had one.
-fn flip_a_bit_in_a_hash(bits_before: usize, is_in_place: bool) -> Option<String> {
+fn flip_a_bit_in_a_hash(choose_bit: impl Fn(usize) -> usize, is_in_place: bool) -> Option<String> {
     const SCRIPT: &str = "for _ = 1, 200 do redis.call('HGET', KEYS[1], 'marker') end \
         local value = redis.call('HGET', KEYS[1], 'marker') \
         redis.call('HSET', KEYS[1], 'copy', value) return value";
@@ -420,7 +421,7 @@ fn flip_a_bit_in_a_hash(bits_before: usize, is_in_place: bool) -> Option<String>
     let key = format!("{{{key}}}hash");
     let client = DirectClient::connect(&mut world, &key);
     assert_eq!(client.ask(&mut world, &["HSET", &key, "marker", "value"]), ":1\r\n");
-    flip_during_next_script(&mut world, bits_before);
+    flip_during_next_script(&mut world, choose_bit);
     probes::avoid_shortcuts(is_in_place);
 
     let outcome = catch_panic(|| client.ask(&mut world, &["EVAL", SCRIPT, "1", &key]));
@@ -442,22 +443,30 @@ fn flip_a_bit_in_a_hash(bits_before: usize, is_in_place: bool) -> Option<String>
 #[test]
 fn a_bit_that_flips_in_a_page_that_is_being_parsed_is_neither_shown_nor_kept() {
     for bits_before in 1..=32 {
-        flip_a_bit_in_a_hash(bits_before, true);
+        flip_a_bit_in_a_hash(|marker| marker - bits_before, true);
     }
 }
 
 #[test]
 fn a_page_that_changes_after_a_small_request_has_verified_it_stops_no_node() {
     for bits_before in 1..=32 {
-        assert_eq!(flip_a_bit_in_a_hash(bits_before, false), None);
+        assert_eq!(flip_a_bit_in_a_hash(|marker| marker - bits_before, false), None);
     }
 }
 
-/// The bit is one of those that give the lengths of the field and its value.
+/// Some of these bits make the parser panic, which a real node contains.
 #[test]
-#[should_panic(expected = "a run is well formed")]
-fn known_bug_a_page_that_changes_after_a_large_request_has_verified_it_stops_no_node() {
-    assert_eq!(flip_a_bit_in_a_hash(3, true), None);
+fn a_hash_that_changes_after_a_large_request_has_verified_it_fails_no_request() {
+    containment::set_enabled(true);
+    for bits_before in 1..=32 {
+        assert_eq!(flip_a_bit_in_a_hash(|marker| marker - bits_before, true), None);
+    }
+}
+
+/// The bit makes a bucket of the index link to itself.
+#[test]
+fn a_large_request_does_not_follow_a_changed_link_for_ever() {
+    assert_eq!(flip_a_bit_in_a_hash(|_| 905, true), None);
 }
 
 /// The read sees a write that cannot be saved, and so runs a second time, as of before that write.

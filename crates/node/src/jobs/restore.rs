@@ -340,7 +340,7 @@ impl RestoreScheduler {
                 lane.data_mut().progress_mut().is_replaced =
                     self.source.is_some() && lengths == [write.lane.bytes.len(); 2];
             }
-            Err(TxnError::Pending) => {}
+            Err(TxnError::Pending | TxnError::Endless) => {}
             Err(TxnError::Full)
                 if now - *write.refused_since.get_or_insert(now) < MEMORY_TIMEOUT => {}
             Err(TxnError::Full) => {

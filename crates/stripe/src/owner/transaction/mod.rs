@@ -34,6 +34,9 @@ use crate::{GrowthLimit, LaneIo, PacedPrefetches, PageHints, Position};
 /// take no memory for them.
 const BUSY_TRANSACTIONS: u32 = if probes::ENABLED { 2 } else { 32 };
 
+/// So many reads take several times as long as any request may.
+const MAX_READS_IN_PLACE: u32 = 1 << 23;
+
 /// Why a transaction cannot go on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TxnError {
@@ -41,6 +44,8 @@ pub enum TxnError {
     Pending,
     /// The lane cannot get the memory to grow or to log the change, or the delta is too large.
     Full,
+    /// The transaction has read so often that it would most likely never end.
+    Endless,
 }
 
 /// A transaction's reusable buffers. A node needs only one set for all its lanes.
@@ -101,6 +106,7 @@ pub struct LaneTxn<'t> {
     kept: Option<Box<KeptPages>>,
     /// How much of the lane's start may be read from `kept`: a page, or nothing.
     kept_head_bytes: Cell<u32>,
+    reads_in_place: Cell<u32>,
     /// A page that has been copied, and may be worth keeping.
     hinted_page: Cell<Option<u32>>,
     length: u32,
@@ -155,6 +161,7 @@ impl Owner {
             copies,
             kept,
             kept_head_bytes: Cell::new(head_bytes as u32),
+            reads_in_place: Cell::new(0),
             hinted_page: Cell::new(None),
             length,
             base: (length, 0),
@@ -251,6 +258,11 @@ impl<'t> LaneTxn<'t> {
                 return Ok(bytes);
             }
         }
+        // A page that changes under the transaction can make its links go round in a circle (`journal/2023`).
+        if self.reads_in_place.get() == MAX_READS_IN_PLACE {
+            return Err(TxnError::Endless);
+        }
+        self.reads_in_place.update(|reads| reads + 1);
         self.go_in_place()?.read_in_place(offset, length)
     }
 
