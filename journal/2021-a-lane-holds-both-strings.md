@@ -19,7 +19,7 @@ What differs here is the limit on one lane. It was 12 MiB on nodes that had room
 
 ## What was tried
 
-On six such nodes, one string was overwritten 90 times, with and without pauses. All 90 were refused before, and none is now. Nor was any of 5,345 short writes to the same lane.
+On six such nodes, one string was overwritten 90 times, with and without pauses. All 90 were refused before, and none is now. Nor was any of 1,836 short writes to the same lane.
 
 The harder case is eight nodes with six to eight such strings, some of whose parities are then near their limit. One string was overwritten every 1.5 s, beside about 5,000 short writes to all slots.
 
@@ -28,7 +28,10 @@ The harder case is eight nodes with six to eight such strings, some of whose par
 |before|0, 0, 0|0, 0, 0|0.02|
 |the draft may take all of a node's room|4|72|0.9|
 |it leaves a sixteenth to other lanes|8, 2|1, 8|0.9|
-|**that, and its lane's other writes wait longer than it does**|6, 8, 0, 6|0, 0, 0, 0|1.0|
+|that, and its lane's other writes wait longer than it does|6, 8, 0, 6|0, 0, 0, 0|1.0|
+|**those, and only a write that was refused room waits**|6, 2, 6, 2|0, 0, 0, 0|1.1|
+
+**A wrong guess.** The first builds took 1.2 s for an overwrite that followed another, which we put down to freeing the old string. In fact a request that yields rolls back with the same abort as one that finds no room, and was held too.
 
 |not built|why|
 |---|---|
@@ -41,7 +44,7 @@ Eight nodes were also filled while such strings were being overwritten, and the 
 **What is left.** A node that is within one string of a limit on its sums refuses the overwrite. In these runs `status` called the fullest node at least 85% full. In a pod of eight nodes of 160 MiB, the parities of three strings of 8 MiB are enough for that.
 Collections that are stored over others get no such room.
 
-**Cost.** A third kind of claim, in protocol version 3. Below that version nothing changes. An overwrite that follows another at once took up to 1.2 s, while the earlier string was freed.
+**Cost.** A third kind of claim, in protocol version 3. Below that version nothing changes. An overwrite that follows another at once took up to 0.24 s. One that is refused can hold up its lane's other writes for a second.
 A lane that is lost during an overwrite can be twice as long as the limit, which is harder to place.
 
 **Tests.** `a_long_string_is_overwritten_in_a_lane_that_has_no_room_for_another` and `a_replacement_leaves_room_for_other_lanes_and_fits_on_an_heir`.

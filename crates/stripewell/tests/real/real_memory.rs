@@ -41,6 +41,13 @@ impl Measured {
         slots.map(run).sum()
     }
 
+    /// This also counts what the nodes took while they were empty.
+    fn judge_whole_nodes(&self, written_bytes: usize) -> Result<Outcome> {
+        let sizes = self.cluster.nodes().map(|node| self.cluster.resident_bytes(node));
+        let ratio = sizes.sum::<Result<u64>>()? as f64 / written_bytes as f64;
+        Ok(if ratio < 1.7 { Outcome::Held } else { Outcome::Shown(format!("it is {ratio:.2}x")) })
+    }
+
     fn await_promised_ratio(&self, written_bytes: usize) -> Result<()> {
         wait_for("memory to be under 1.7x", TEST_TIMEOUT, || {
             let taken = |node| {
@@ -159,9 +166,33 @@ fn known_bug_nodes_with_little_data_pass_the_promise() -> Result<()> {
             let value = noise(slot.0.into(), VALUE_BYTES);
             (cmd("SET").arg(slot.key("session")).arg(value).clone(), VALUE_BYTES)
         })?;
-        let sizes = measured.cluster.nodes().map(|node| measured.cluster.resident_bytes(node));
-        let ratio = sizes.sum::<Result<u64>>()? as f64 / written_bytes as f64;
-        Ok(if ratio < 1.7 { Outcome::Held } else { Outcome::Shown(format!("it is {ratio:.1}x")) })
+        measured.judge_whole_nodes(written_bytes)
+    })
+}
+
+#[test]
+fn known_bug_nodes_of_a_hundred_megabytes_pass_the_promise_at_four_plus_two() -> Result<()> {
+    const NODES: usize = 6;
+    expect_failure(|| {
+        let cluster = TestCluster::start(ClusterPlan {
+            nodes: NODES,
+            keeps_lanes: true,
+            ..ClusterPlan::new(BINARY)
+        })?;
+        let measured = Measured { cluster, empty_bytes: Vec::new() };
+        let written_bytes = measured.for_each_batch(|slot| {
+            let (mut write, mut bytes) = (cmd("MSET"), 0);
+            let mut random = fastrand::Rng::with_seed(slot.0.into());
+            while bytes < NODES * 100_000_000 / BATCHES as usize {
+                let key = slot.key(&format!("session{bytes}"));
+                let mut value = vec![0; (100.0 * 40_f64.powf(random.f64())) as usize];
+                random.fill(&mut value);
+                bytes += key.len() + value.len();
+                write.arg(key).arg(value);
+            }
+            (write, bytes)
+        })?;
+        measured.judge_whole_nodes(written_bytes)
     })
 }
 
