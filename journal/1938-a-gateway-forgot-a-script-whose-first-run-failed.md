@@ -1,0 +1,15 @@
+# 1938 A gateway forgot a script whose first run failed
+
+Subject: clients. State: current.
+
+A gateway keeps each script of a transaction that has compiled, whatever it has returned.
+
+**Found** by a tester of clients and connectors (a model), as connectors-3. Release 0.2.0 does not have it. ioredis sends a script's body once. That run returned an error, and 23 of the next 29 transactions got `NOSCRIPT` for the script while their other commands ran.
+
+**Cause.** [1319](1319-a-short-pipeline-took-a-gateway-to-1-3-gib.md) keeps only accepted scripts. Inside a transaction, any error was taken for a refusal, though a refusal there discards the whole transaction.
+
+**Fix.** Only an error of the compiler counts.
+
+**Test.** `a_gateway_keeps_a_script_whose_first_run_fails_inside_a_transaction`.
+
+**Cost.** None.
