@@ -51,9 +51,11 @@ pub struct ImportArgs {
     /// After the cut-over, send every key to the source again, and so give up what clients have written there
     #[arg(long, conflicts_with_all = ["from", "cancel", "finish", "differences"])]
     overwrite_source: bool,
-    /// Copy a master anew though it has restarted, and so give up the writes that only this cluster still has
-    #[arg(long, conflicts_with_all = ["cancel", "finish", "differences", "overwrite_source"])]
-    replace_copy: bool,
+    /// Copy a master anew though it has restarted, and so give up the writes that only this cluster still has. If
+    /// several have restarted, name them all
+    #[arg(long, value_name = "HOST:PORT", num_args = 0.., value_parser = values::address)]
+    #[arg(conflicts_with_all = ["cancel", "finish", "differences", "overwrite_source"])]
+    replace_copy: Option<Vec<String>>,
     #[command(flatten)]
     without: WithoutArgs,
     #[command(flatten)]
@@ -231,6 +233,7 @@ async fn follow(
     args: &ImportArgs,
     mut copied: BTreeSet<(usize, bool)>,
 ) -> anyhow::Result<()> {
+    let mut consent = args.replace_copy.clone();
     let bar = progress::bar_with_message()?;
     let (start, mut unhindered_at, mut reported_at) =
         (Instant::now(), Instant::now(), Instant::now());
@@ -254,12 +257,7 @@ async fn follow(
                     ));
                     return Ok(());
                 }
-                if let Some(shard) =
-                    import.shards.iter().find(|it| it.keeps_copy && !args.replace_copy)
-                {
-                    let problem = shard.problem.as_deref().unwrap_or_default();
-                    bail!("the import has stopped at {}: {problem}", shard.master);
-                }
+                check_may_replace(&import.shards, &mut consent)?;
                 let stopped = import.shards.iter().filter(|it| it.state == ShardState::Stopped);
                 let stopped = BTreeSet::from_iter(stopped.map(|it| (it.shard, it.keeps_copy)));
                 if !stopped.is_subset(&copied) {
@@ -295,6 +293,32 @@ async fn follow(
             None => unhindered_at = Instant::now(),
         }
     }
+}
+
+/// Fails if some shard keeps a copy that the operator has not given up. The `consent` holds only once, and so not for
+/// a master that restarts while the others are copied.
+fn check_may_replace(
+    shards: &[cluster::ShardProgress],
+    consent: &mut Option<Vec<String>>,
+) -> anyhow::Result<()> {
+    let kept = Vec::from_iter(shards.iter().filter(|shard| shard.keeps_copy));
+    let Some(first) = kept.first() else { return Ok(()) };
+    let masters = Vec::from_iter(kept.iter().map(|shard| shard.master.clone()));
+    let covers_all = |named: Vec<String>| {
+        (named.is_empty() && (masters.len() == 1)) || masters.iter().all(|it| named.contains(it))
+    };
+    if consent.take().is_some_and(covers_all) {
+        return Ok(());
+    }
+    let others = match masters.len() {
+        1 => String::new(),
+        count => format!(
+            "\nThat goes for {count} masters, so check each, and name them all: `stripewell import --replace-copy {}`",
+            masters.join(" ")
+        ),
+    };
+    let problem = first.problem.as_deref().unwrap_or_default();
+    bail!("the import has stopped at {}: {problem}{others}", first.master)
 }
 
 async fn cancel(

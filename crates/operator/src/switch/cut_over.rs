@@ -67,6 +67,11 @@ pub async fn cut_over(args: CutOverArgs) -> anyhow::Result<ExitCode> {
         Following | CuttingOver => {}
         WayBack => {
             print_line(format!("The cut-over from {source} is done already."));
+            // That run may have died before its last step.
+            if handle.job.switch.saving == FenceSaving::Never {
+                let fence = handle.open_fence(client, &args.without);
+                warn_of_old_files(fence.and_then(|mut it| it.renew_append_only_files()));
+            }
             return Ok(ExitCode::SUCCESS);
         }
         Checking | GoingBack | GoneBack => {
@@ -129,13 +134,14 @@ pub async fn cut_over(args: CutOverArgs) -> anyhow::Result<ExitCode> {
         pause.as_secs_f64()
     ));
     if args.unsaved_fence {
-        renew_append_only_files(&mut switch.fence);
+        warn_of_old_files(switch.fence.renew_append_only_files());
     }
     Ok(ExitCode::SUCCESS)
 }
 
-fn renew_append_only_files(fence: &mut Fence) {
-    let servers = match fence.renew_append_only_files() {
+/// Names the servers that have not begun a new append-only file.
+fn warn_of_old_files(unrenewed: anyhow::Result<Vec<String>>) {
+    let servers = match unrenewed {
         Ok(servers) if servers.is_empty() => return,
         Ok(servers) => servers.join(", "),
         Err(error) => format!("each server that has an append-only file ({error:#})"),

@@ -29,7 +29,13 @@ pub fn run_until_held(
     command: &str,
     held: &Receiver<HeldRequest>,
 ) -> Result<(Child, HeldRequest)> {
-    let spawn = || cluster.operator().command(&[command, "--at", &cluster.address(0)]).spawn();
+    let spawn = || {
+        cluster
+            .operator()
+            .command(&Vec::from_iter(command.split(' ')))
+            .args(["--at", &cluster.address(0)])
+            .spawn()
+    };
     let mut process = spawn()?;
     let request = wait_for("the step", TEST_TIMEOUT, || {
         if process.try_wait()?.is_some() {
@@ -384,4 +390,39 @@ fn the_lanes_reopen_though_a_cluster_source_has_died_with_go_back_in_its_pause()
     ensure!(cluster.status()?["import"]["phase"] == "going_back");
     expect_refusal(&cluster, &["go-back"], &["stay where they are"])?;
     write_all(&cluster, "SET key value")
+}
+
+#[test]
+fn the_copies_of_several_restarted_masters_are_replaced_only_if_all_are_named() -> Result<()> {
+    let mut source = SourceServers::unreplicated_cluster(3)?;
+    source.call(0, "SET b 1")?;
+    source.call(2, "SET a 1")?;
+    let cluster = TestCluster::start(small_plan())?;
+    cluster.run(&["import", "--from", &source.address(1)])?;
+    [0, 2].into_iter().try_for_each(|server| source.restart(server))?;
+    await_import(&cluster, "both stops", |it| {
+        it.shards.iter().filter(|it| it.keeps_copy).count() == 2
+    })?;
+    let (first, last) = (source.address(0), source.address(2));
+    let words = ["import", "--replace-copy", &first, &last];
+    for length in 1..words.len() {
+        expect_refusal(&cluster, &words[..length], &[&first, &last])?;
+    }
+    ensure!(source.figure(2, "sync_full")? == 0);
+    cluster.run(&words).map(drop)
+}
+
+#[test]
+fn a_second_cut_over_renews_the_append_only_file_if_the_first_has_died_before_that() -> Result<()> {
+    let source = SourceServers::single("redis-server", "--appendonly yes")?;
+    let relay = Relay::to(source.address(0))?;
+    let cluster = TestCluster::start(small_plan())?;
+    cluster.run(&["import", "--from", &relay.address])?;
+    let held = relay.hold(|request| request.contains("BGREWRITEAOF"));
+    let (mut cut_over, _request) = run_until_held(&cluster, "cut-over --unsaved-fence", &held)?;
+    cut_over.kill()?;
+    cut_over.wait()?;
+    let rewrites = source.figure(0, "aof_rewrites")?;
+    cluster.run(&["cut-over", "--unsaved-fence"])?;
+    source.wait_to_hear(0, "INFO persistence", &format!("aof_rewrites:{}\r", rewrites + 1), 1)
 }
