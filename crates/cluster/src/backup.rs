@@ -162,9 +162,12 @@ impl RestoreJob {
         self.closed.is_empty() && self.cancelled.is_empty() && self.given_up.is_empty()
     }
 
-    /// Whether the job has begun to replace every lane's keys, and is not cancelled.
+    /// Whether the job has begun to replace every lane's keys, is not cancelled, and still knows what has become of each.
+    /// A reshape has a complete job forget that.
     pub fn replaces_everything(&self) -> bool {
-        self.is_of_all_lanes && self.phase == RestorePhase::Loading && self.source.is_some()
+        let has_forgotten = self.is_complete() && self.restored.is_empty();
+        let is_replacing = (self.phase == RestorePhase::Loading) && self.source.is_some();
+        self.is_of_all_lanes && is_replacing && !has_forgotten
     }
 
     /// Whether the job empties its lanes.

@@ -45,12 +45,18 @@ pub async fn run(args: FlushArgs) -> anyhow::Result<ExitCode> {
             backup.describe_lag()
         ));
     }
+    client.request(AdminRequest::CheckRestore(RestoreScope::Everything)).await?;
     if !args.yes {
-        client.request(AdminRequest::CheckRestore(RestoreScope::Everything)).await?;
         bail!(
             "nothing was changed. Cluster {cluster} has about {}: to delete them all, run this again with --yes",
             format::count(status.traffic.keys as usize, "key")
         );
+    }
+    // The status may not know yet that the store has been emptied or swapped. Only a round looks afresh.
+    if status.backup.is_some() && lagging.is_none() {
+        backup::finish_round(&mut client, args.wait).await.context(
+            "nothing was deleted, because the backup may lack keys: see `stripewell status`, and run this again",
+        )?;
     }
 
     client.announce("Flushing", &status);

@@ -652,6 +652,18 @@ fn no_lane_is_called_kept_that_a_cancelled_restore_had_replaced_before_its_owner
     cancel_at_each_moment(Some(World::kill_key_owner));
 }
 
+#[test]
+fn a_cancel_that_comes_just_after_the_last_lane_has_opened_learns_that_all_were_replaced() {
+    let mut world = backed_up_cluster(7);
+    world.backup_checked_at = TrueTime::MAX;
+    world.replace_everything(world.restore_source(None));
+    world.await_recovery().unwrap();
+    assert!(world.restore_job().closed.is_empty());
+    world.cancel_restore();
+    let job = world.restore_job();
+    assert_eq!(job.restored.difference(&job.cancelled).iter().count(), world.map().slots.len());
+}
+
 /// Some moments are between a lane's last step and its opening. The `fault` comes just before the cancel.
 fn cancel_at_each_moment(fault: Option<fn(&mut World)>) {
     let mut outcomes = std::collections::BTreeSet::new();

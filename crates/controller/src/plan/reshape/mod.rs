@@ -175,7 +175,8 @@ impl ReshapePlanner<'_> {
                 && stripe.nodes().all(|it| !self.builder.is_away(it) && !self.input.is_stopping(it))
         };
         // A restore and an import name lanes, and so must find them as they were.
-        let is_alone = map.settings.restore.as_ref().is_none_or(|job| job.is_complete())
+        let is_alone = (map.settings.restore.iter().chain(&map.settings.shelved_restore))
+            .all(|job| job.is_complete())
             && map.settings.import.is_none();
         let mut stripes = batch.sources.iter().chain(&batch.targets).map(|&it| map.stripe(it));
         is_alone && stripes.all(is_intact)

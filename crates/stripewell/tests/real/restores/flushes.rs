@@ -9,7 +9,7 @@ use testkit::raw_client::RawClient;
 use testkit::{ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
 
 use crate::backup_load::{ask, client_of};
-use crate::backups::{backup_dir, expect_refusal, plan, start};
+use crate::backups::{backup_dir, expect_refusal, findings, plan, start};
 use crate::caching::{next_invalidation, tracking};
 use crate::fixture::await_status;
 use crate::key_oracle::{self, KeyOracle};
@@ -81,6 +81,27 @@ fn the_backup_has_a_flush_once_the_command_returns_and_can_undo_it() -> Result<(
     expect_no_key(&cluster)?;
     cluster.run(&["restore", "--from", &url, "--until", &before])?;
     oracle.move_to(&cluster);
+    oracle.check()
+}
+
+/// No client writes, so `status` takes seconds to notice.
+#[test]
+fn a_flush_can_be_undone_though_the_store_has_just_been_emptied() -> Result<()> {
+    let (dir, url) = backup_dir();
+    let cluster = start(plan(4, (2, 1), &["--backup", &url]));
+    let mut oracle = KeyOracle::fill(&cluster)?;
+    cluster.run(&["backup"])?;
+    for folder in std::fs::read_dir(&url)? {
+        std::fs::rename(folder?.path(), tempfile::tempdir_in(dir.path())?.path())?;
+    }
+    let printed = cluster.run(&["flush", "--yes"])?;
+    // On a busy machine the nodes may notice first, and the command then warns.
+    if printed.contains("no restore can bring back") {
+        ensure!(!printed.contains("can undo it"), printed);
+        return Ok(());
+    }
+    let earliest = findings(&cluster, "list", &url)?["earliest"].as_str().map(str::to_owned);
+    cluster.run(&["restore", "--replace", "--until", &earliest.unwrap_or_default()])?;
     oracle.check()
 }
 

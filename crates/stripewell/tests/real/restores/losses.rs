@@ -213,7 +213,10 @@ fn lost_slots_that_the_backup_had_not_copied_again_are_all_that_a_second_run_res
 #[test]
 fn lost_slots_are_not_restored_unasked_beside_an_unfinished_flush() -> Result<()> {
     let (_dir, url) = backup_dir();
-    let (mut cluster, until) = spoilt_cluster(&url)?;
+    let status = spoilt_cluster(&url)?.0.status()?;
+    let id = status["cluster"].as_str().context("it has no id")?;
+    // A backup of its own would hold the command up before the flush began.
+    let mut cluster = start(plan(5, (3, 1), &[]));
     let victims = Vec::from_iter((0..3).map(ProcessId::Node));
     wait_for("a flush that is caught unfinished", TEST_TIMEOUT, || {
         victims.iter().for_each(|&node| cluster.resume(node));
@@ -229,14 +232,12 @@ fn lost_slots_are_not_restored_unasked_beside_an_unfinished_flush() -> Result<()
     let nodes = Vec::from_iter(cluster.nodes().map(ProcessId::Node));
     cluster.kill_at_once(&nodes);
     nodes.iter().try_for_each(|&node| cluster.restart(node))?;
+    let words = |more: &[&'static str]| {
+        [&["restore", "--lost", "--from", &url, "--cluster", id], more].concat()
+    };
     wait_for("the loss to be known", TEST_TIMEOUT, || {
-        cluster.run(&["restore", "--lost", "--dry-run", "--until", &until])
+        cluster.run(&words(&["--dry-run", "--until", "0s ago"]))
     })?;
-    expect_refusal(&cluster, &["restore", "--lost", "--dry-run"], "were being deleted")?;
-    expect_refusal(
-        &cluster,
-        &["restore", "--lost", "--unverified-keys", "keep"],
-        "were being deleted",
-    )
-    .map(drop)
+    expect_refusal(&cluster, &words(&["--dry-run"]), "were being deleted")?;
+    expect_refusal(&cluster, &words(&[]), "were being deleted").map(drop)
 }
