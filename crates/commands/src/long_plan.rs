@@ -73,6 +73,8 @@ pub struct StagedString {
     pub draft: DraftKey,
     /// Whether the latest run has asked for another string in its place.
     pub is_outdated: bool,
+    /// Whether the latest run has given it to a key.
+    pub is_linked: bool,
 }
 
 impl StagedString {

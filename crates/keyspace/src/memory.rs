@@ -152,7 +152,10 @@ pub enum OverdraftPurpose {
     /// It takes a little, so that a client can empty a full cluster.
     Emptying,
     /// It adds to a draft no more than will be freed when that is linked.
-    Replacing,
+    Replacing {
+        /// Whether it is the first such write to that draft.
+        is_first: bool,
+    },
 }
 
 /// One transaction on a flat range of bytes, which starts out empty.

@@ -282,7 +282,9 @@ impl LongRequest {
             }
             Ok(()) => {
                 self.record(context, command, args);
-                self.end(context, false);
+                // A transaction may have lost its watch, and a script may have taken another branch.
+                let is_left_over = |it: &StagedString| !it.is_linked && !it.bytes.is_empty();
+                self.end(context, self.staged_strings.iter().any(is_left_over));
                 Ok(())
             }
         }
@@ -313,7 +315,12 @@ impl LongRequest {
                 Job::String(job) => {
                     if let Some(bytes) = job.step(slice)? {
                         let draft = std::mem::replace(&mut self.draft, new_draft_key(context));
-                        self.staged_strings.push(StagedString { bytes, draft, is_outdated: false });
+                        self.staged_strings.push(StagedString {
+                            bytes,
+                            draft,
+                            is_outdated: false,
+                            is_linked: false,
+                        });
                         Progress::Prepared(None)
                     } else {
                         Progress::Unfinished
@@ -356,6 +363,7 @@ impl LongRequest {
         run: OrdinaryRun,
     ) -> CommandResult {
         context.shared.observers.long.plan = None;
+        self.staged_strings.iter_mut().for_each(|it| it.is_linked = false);
         context.shared.observers.long.staged_strings = std::mem::take(&mut self.staged_strings);
         context.shared.observers.long.locked_at_us = Some(self.locked_at_us);
         let outcome = run(context, command, args);

@@ -34,7 +34,9 @@ impl StringJob {
     pub fn step(&mut self, slice: &mut Slice) -> SliceResult<Option<Vec<u8>>> {
         let start = self.written_bytes;
         let end = self.bytes.len().min(start + STRING_STEP_BYTES);
-        let overdraft = (start >= self.added_bytes).then_some(OverdraftPurpose::Replacing);
+        let overdraft = start
+            .checked_sub(self.added_bytes)
+            .map(|bytes| OverdraftPurpose::Replacing { is_first: bytes < STRING_STEP_BYTES });
         slice.write_draft(
             (start == 0).then_some(ValueKind::String),
             overdraft,

@@ -176,6 +176,7 @@ impl LaneHandle<'_> {
         let (room, floor_ahead_ms) = (data.write_room(io), data.floor_ahead(io).unwrap_or(0));
         let is_overdrawn = data.owner.is_overdrawn();
         let mut memory = LaneMemory::begin(&mut data.owner, &mut data.free_map, buffers, io);
+        memory.exempt.is_room_awaited = data.replacement.is_room_awaited(unix_ms);
         let overdrawn_bytes =
             is_overdrawn.then(|| used_bytes(&memory.transaction, memory.free_map));
         if let Some(log) = &mut data.change_log {
@@ -204,7 +205,7 @@ impl LaneHandle<'_> {
             let LaneMemory { exempt, was_refused_room, .. } = memory;
             return Err(match memory.deny(abort) {
                 TxnDenial::Aborted(TxnAbort::Full) if was_refused_room => {
-                    data.replacement.denial(exempt, unix_ms)
+                    data.replacement.handle_refusal(exempt, unix_ms)
                 }
                 denial => denial,
             });
@@ -234,15 +235,18 @@ impl LaneHandle<'_> {
             accesses.iter().any(|it| matches!(it, KeyAccess::Changed(_) | KeyAccess::ChangedAll));
         if wrote {
             data.admission.check_write(&transaction, room, may_be_late)?;
+            if exempt.must_give_way() {
+                return Err(TxnDenial::AwaitsCompaction);
+            }
             if transaction.is_overdrawn() {
                 data.overdraft_ceiling
                     .check_write(&mut transaction, free_map, overdrawn_bytes, exempt)
                     .map_err(|error| match to_abort(error) {
-                        TxnAbort::Full => data.replacement.denial(exempt, unix_ms),
+                        TxnAbort::Full => data.replacement.handle_refusal(exempt, unix_ms),
                         abort => TxnDenial::Aborted(abort),
                     })?;
                 if exempt.is_replacement {
-                    data.replacement.0 = Some(unix_ms);
+                    data.replacement.handle_write(unix_ms);
                 }
             }
             if exempt.added_bytes > 0 {

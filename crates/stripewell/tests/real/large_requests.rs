@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::net::Shutdown;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
@@ -9,7 +10,7 @@ use testkit::raw_client::RawClient;
 use testkit::{ClusterPlan, ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
 
 use crate::fixture::noise;
-use crate::program::small_plan;
+use crate::program::{BINARY, small_plan};
 
 /// A node's client, and a hash tag of that node. The node keeps its lanes, even if it gets no core.
 fn start(node_flags: &[&str]) -> Result<(TestCluster, RawClient, String)> {
@@ -184,6 +185,46 @@ fn a_long_string_is_overwritten_in_a_lane_that_has_no_room_for_another() -> Resu
     let reply = set(stored, 0)?;
     ensure!(reply.starts_with("-OOM"), "a new string has taken an old one's room: {reply}");
     Ok(())
+}
+
+/// On these nodes the string takes all but a few percent of its lane's limit.
+#[test]
+fn overwrites_that_follow_each_other_at_once_let_their_lane_take_new_keys() -> Result<()> {
+    let node_flags = ["--memory", "160MiB"].map(String::from).into();
+    let mut cluster = TestCluster::start(ClusterPlan {
+        nodes: 10,
+        k: 6,
+        node_flags,
+        ..ClusterPlan::new(BINARY)
+    })?;
+    let mut writer = RawClient::connect(cluster.address(0))?;
+    let mut neighbour = RawClient::connect(cluster.address(0))?;
+    let (key, value) = (format!("{{{}}}", writer.own_key()?), noise(0, 8 << 20));
+    cluster.pause(ProcessId::Controller(0));
+    let mut overwrite = || ask(&mut writer, &[b"SET", key.as_bytes(), &value]);
+    for _ in 0..2 {
+        ensure!(overwrite()? == "OK", "the string was not stored");
+    }
+    thread::scope(|scope| {
+        let short_writes = scope.spawn(|| {
+            // A starved node may not free the old string in time, now and then.
+            let mut refusals = 0;
+            for number in 0..100 {
+                let reply = ask(&mut neighbour, &["SET", &format!("{key}{number}"), "short"])?;
+                refusals += u32::from(reply != "OK");
+                ensure!(
+                    refusals < 10 || 2 * refusals < number,
+                    "{refusals} refusals by write {number}: {reply}"
+                );
+                thread::sleep(Duration::from_millis(10));
+            }
+            Ok(())
+        });
+        while !short_writes.is_finished() {
+            overwrite()?;
+        }
+        short_writes.join().expect("the neighbour panicked")
+    })
 }
 
 #[test]
