@@ -1,6 +1,6 @@
 # 1853 A long string needs room beside the old
 
-Subject: memory. State: replaced by 2021.
+Subject: memory. State: current.
 
 Overwriting a string of over 1 MiB takes room for both strings, and that stays a known issue.
 
@@ -19,5 +19,7 @@ These were weighed by reading, and none was built.
 - **Let the draft take [the overdraft](1417-an-overdraft-for-workers.md).** That is meant for a few pages. With 8 MiB more, the lane might fit on no other node if its owner died during the write.
 
 A fix would set room aside for a lane's longest string when that is first stored. It would refuse that first write on the same small nodes.
+
+[2021](2021-a-lane-holds-both-strings.md) has since built an overdraft for such drafts, and undone it.
 
 **Test.** `known_bug_a_long_string_cannot_be_overwritten_without_room_for_both`.

@@ -16,6 +16,8 @@ And one bit of the index made a bucket link to itself, so that a search never en
 - After a panic, the transaction's pages are verified. If one has changed, it is repaired and the request runs again. 540 had tried that, and dropped it because a release build could not unwind then.
 - A transaction is given up after 2^23 reads in place, and is then treated as one that has panicked. Every walk along links must read them, so this one count bounds them all. [531](531-a-flip-in-a-read-can-stop-its-node.md) had feared a guard at every use.
 
+In the simulator, each of a lane's first 5,000 bits was then flipped under a script that worked in place. None stopped or hung the node, and none gave a wrong value.
+
 **What is left.** A flip in the lane's superblock gives that request `TRYAGAIN`. A contained panic is still logged, and `status` counts it as a bug.
 A loop that reads nothing would not be caught. None has been seen.
 

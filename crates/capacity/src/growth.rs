@@ -20,20 +20,14 @@ pub struct GrowthLimits {
     /// other lost lanes. So a lane may take the even share of its slots, and a quarter of that memory
     /// besides, for a few large keys.
     pub lane_bytes: u64,
-    /// The longest lane that fits into that spare memory by itself.
-    pub inheritable_bytes: u64,
     /// The part of the total that parity lanes may take. See `parity_share`.
     pub parity_bytes: u64,
 }
 
 impl GrowthLimits {
     /// The limits of a node whose memory has no bound.
-    pub const UNBOUNDED: Self = Self {
-        total_bytes: u64::MAX,
-        lane_bytes: u64::MAX,
-        inheritable_bytes: u64::MAX,
-        parity_bytes: u64::MAX,
-    };
+    pub const UNBOUNDED: Self =
+        Self { total_bytes: u64::MAX, lane_bytes: u64::MAX, parity_bytes: u64::MAX };
 
     /// These limits and one part in `divisor` more, within the `room_bytes` that the node has for all lanes.
     pub fn raised(self, divisor: u64, room_bytes: u64) -> Self {
@@ -42,7 +36,6 @@ impl GrowthLimits {
             total_bytes: raise(self.total_bytes).min(room_bytes),
             lane_bytes: raise(self.lane_bytes),
             parity_bytes: raise(self.parity_bytes),
-            ..self
         }
     }
 }
@@ -155,7 +148,6 @@ impl LaneRoom {
         let limits = GrowthLimits {
             total_bytes: total_bytes.max(least_bytes),
             lane_bytes,
-            inheritable_bytes: spare_bytes,
             parity_bytes: parity_bytes.max(least_bytes),
         };
         (limits, slot_bytes)

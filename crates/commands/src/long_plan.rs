@@ -73,8 +73,6 @@ pub struct StagedString {
     pub draft: DraftKey,
     /// Whether the latest run has asked for another string in its place.
     pub is_outdated: bool,
-    /// Whether the latest run has given it to a key.
-    pub is_linked: bool,
 }
 
 impl StagedString {
@@ -95,8 +93,8 @@ pub enum LongPlan {
     Members(MemberInput, MemberOutput),
     /// Stores a list or a stream, piece by piece.
     Pieces(PieceInput, StoreTarget),
-    /// Writes a string to a draft, and then runs the request again. That will free a string of `replaced_bytes`.
-    String { bytes: Vec<u8>, replaced_bytes: usize },
+    /// Writes a string to a draft, and then runs the request again.
+    String(Vec<u8>),
     /// Checks the payload of a `RESTORE`, and then runs the request again.
     Checksum,
     /// Searches a list, and then runs the request again.

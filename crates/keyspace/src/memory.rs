@@ -146,18 +146,6 @@ impl SequenceChange {
     }
 }
 
-/// Why a write may take memory beyond the usual limits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum OverdraftPurpose {
-    /// It takes a little, so that a client can empty a full cluster.
-    Emptying,
-    /// It adds to a draft no more than will be freed when that is linked.
-    Replacing {
-        /// Whether it is the first such write to that draft.
-        is_first: bool,
-    },
-}
-
 /// One transaction on a flat range of bytes, which starts out empty.
 ///
 /// Every changed byte is sent over the network, and every page that is accessed may have to be
@@ -195,8 +183,8 @@ pub trait TxnMemory {
     /// Grows by zeros, or shrinks. Shrinking costs as much as writing the bytes that go.
     fn resize(&mut self, length: u32) -> Result<(), TxnAbort>;
 
-    /// Says whether the writes that follow lead to memory being freed, and so may take some beyond its limit.
-    fn allow_overdraft(&mut self, _purpose: Option<OverdraftPurpose>) {}
+    /// Says whether the writes that follow lead to memory being freed, and so may take a little beyond its limit.
+    fn allow_overdraft(&mut self, _is_allowed: bool) {}
 
     /// Fails if a page that the transaction has accessed is corrupt, and has that page repaired.
     fn verify(&mut self) -> Result<(), TxnAbort> {

@@ -3,7 +3,7 @@
 use crate::free_map::FreeMap;
 use crate::header::{HEADER_OFFSET, KeyspaceHeader};
 use crate::key_change::ChangeLog;
-use crate::memory::{KeyAccess, KeyChange, OverdraftPurpose, TransactionSize, TxnAbort, TxnMemory};
+use crate::memory::{KeyAccess, KeyChange, TransactionSize, TxnAbort, TxnMemory};
 
 const PAGE_BYTES: u32 = 1024;
 
@@ -153,8 +153,8 @@ impl TxnMemory for PlainMemory {
         Ok(())
     }
 
-    fn allow_overdraft(&mut self, purpose: Option<OverdraftPurpose>) {
-        self.may_overdraw = purpose.is_some();
+    fn allow_overdraft(&mut self, is_allowed: bool) {
+        self.may_overdraw = is_allowed;
     }
 
     fn resize(&mut self, length: u32) -> Result<(), TxnAbort> {

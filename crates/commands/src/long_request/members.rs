@@ -128,7 +128,7 @@ impl MemberJob {
                 reply.write(others.into_iter(), slice.context.meter)?;
             }
             Sink::Store(StoreTarget { kind, .. }) => {
-                slice.write_draft((self.count == 0).then_some(*kind), None, |drafts, draft| {
+                slice.write_draft((self.count == 0).then_some(*kind), |drafts, draft| {
                     drafts.append_by_name(draft, pending.iter().map(|it| it.member))
                 })?;
                 for OrderedMember { member, has_twin, order } in pending.iter() {
@@ -171,7 +171,7 @@ impl MemberJob {
             Sink::Reply { reply, .. } => {
                 reply.write(pending.iter().map(|it| it.member), slice.context.meter)?
             }
-            Sink::Store(_) => slice.write_draft(None, None, |drafts, draft| {
+            Sink::Store(_) => slice.write_draft(None, |drafts, draft| {
                 drafts.append_by_weight(draft, pending.iter().map(|it| (it.member, it.has_twin)))
             })?,
         }

@@ -93,7 +93,7 @@ pub fn handle_yield(
     let plan = long
         .plan
         .take()
-        .filter(|plan| context.meter.may_slice() || matches!(plan.1, LongPlan::String { .. }));
+        .filter(|plan| context.meter.may_slice() || matches!(plan.1, LongPlan::String(_)));
     let refusal = long.locks.take_refusal();
     let link = &context.shared.sessions[&client].gateway_link;
     if (refusal.is_some() || plan.is_some()) && link.as_ref().is_some_and(|link| link.is_shared) {
@@ -180,9 +180,7 @@ impl Job {
                 Self::Members(MemberJob::new(input, output, context.reply.protocol).into())
             }
             LongPlan::Pieces(input, target) => Self::Pieces(PieceJob::new(input, target).into()),
-            LongPlan::String { bytes, replaced_bytes } => {
-                Self::String(StringJob::new(bytes, replaced_bytes))
-            }
+            LongPlan::String(bytes) => Self::String(StringJob::new(bytes)),
             LongPlan::Checksum => Self::Checksum(PayloadCheck::default()),
             LongPlan::Search(search) => Self::Search(SearchJob::new(search).into()),
             LongPlan::Entries(ranges) => {
@@ -282,9 +280,7 @@ impl LongRequest {
             }
             Ok(()) => {
                 self.record(context, command, args);
-                // A transaction may have lost its watch, and a script may have taken another branch.
-                let is_left_over = |it: &StagedString| !it.is_linked && !it.bytes.is_empty();
-                self.end(context, self.staged_strings.iter().any(is_left_over));
+                self.end(context, false);
                 Ok(())
             }
         }
@@ -315,12 +311,7 @@ impl LongRequest {
                 Job::String(job) => {
                     if let Some(bytes) = job.step(slice)? {
                         let draft = std::mem::replace(&mut self.draft, new_draft_key(context));
-                        self.staged_strings.push(StagedString {
-                            bytes,
-                            draft,
-                            is_outdated: false,
-                            is_linked: false,
-                        });
+                        self.staged_strings.push(StagedString { bytes, draft, is_outdated: false });
                         Progress::Prepared(None)
                     } else {
                         Progress::Unfinished
@@ -363,7 +354,6 @@ impl LongRequest {
         run: OrdinaryRun,
     ) -> CommandResult {
         context.shared.observers.long.plan = None;
-        self.staged_strings.iter_mut().for_each(|it| it.is_linked = false);
         context.shared.observers.long.staged_strings = std::mem::take(&mut self.staged_strings);
         context.shared.observers.long.locked_at_us = Some(self.locked_at_us);
         let outcome = run(context, command, args);

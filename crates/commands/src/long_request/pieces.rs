@@ -1,6 +1,6 @@
 //! The steps of a long request that stores a string, a list or a stream, whose parts need no sorting.
 
-use keyspace::{OverdraftPurpose, STRING_CHUNK_BYTES, Value, ValueKind};
+use keyspace::{STRING_CHUNK_BYTES, Value, ValueKind};
 use rdb::PayloadCheck;
 
 use super::slice::{Progress, Slice, SliceResult};
@@ -16,14 +16,12 @@ const PAYLOAD_WORD: usize = 3;
 
 pub struct StringJob {
     bytes: Vec<u8>,
-    /// How much longer it is than the string that it replaces. Only these bytes stay in the lane for good.
-    added_bytes: usize,
     written_bytes: usize,
 }
 
 impl StringJob {
-    pub fn new(bytes: Vec<u8>, replaced_bytes: usize) -> Self {
-        Self { added_bytes: bytes.len().saturating_sub(replaced_bytes), bytes, written_bytes: 0 }
+    pub fn new(bytes: Vec<u8>) -> Self {
+        Self { bytes, written_bytes: 0 }
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -34,14 +32,9 @@ impl StringJob {
     pub fn step(&mut self, slice: &mut Slice) -> SliceResult<Option<Vec<u8>>> {
         let start = self.written_bytes;
         let end = self.bytes.len().min(start + STRING_STEP_BYTES);
-        let overdraft = start
-            .checked_sub(self.added_bytes)
-            .map(|bytes| OverdraftPurpose::Replacing { is_first: bytes < STRING_STEP_BYTES });
-        slice.write_draft(
-            (start == 0).then_some(ValueKind::String),
-            overdraft,
-            |drafts, draft| drafts.write_draft_bytes(draft, start, &self.bytes[start..end]),
-        )?;
+        slice.write_draft((start == 0).then_some(ValueKind::String), |drafts, draft| {
+            drafts.write_draft_bytes(draft, start, &self.bytes[start..end])
+        })?;
         self.written_bytes = end;
         Ok((end == self.bytes.len()).then(|| std::mem::take(&mut self.bytes)))
     }

@@ -1,7 +1,7 @@
 //! What one step of a long request works with.
 
 use cluster::HashSlot;
-use keyspace::{DraftKey, Keyspace, OverdraftPurpose, TxnAbort, ValueKind};
+use keyspace::{DraftKey, Keyspace, TxnAbort, ValueKind};
 use resp::RequestArgs;
 
 use crate::failure::{CommandFailure, CommandResult};
@@ -67,17 +67,13 @@ impl Slice<'_, '_> {
     pub fn write_draft(
         &mut self,
         kind_to_begin: Option<ValueKind>,
-        overdraft: Option<OverdraftPurpose>,
         write: impl Fn(&mut Keyspace, &DraftKey) -> Result<(), TxnAbort>,
     ) -> SliceResult {
         self.context.host.expect_write();
         self.transact(|txn, draft| {
             let drafts = txn.keys.drafts();
-            drafts.allow_overdraft(overdraft);
             kind_to_begin.map_or(Ok(()), |kind| drafts.begin_draft(draft, kind))?;
-            let outcome = drafts.renew_draft(draft)?.then(|| write(drafts, draft)).transpose()?;
-            drafts.allow_overdraft(None);
-            Ok(outcome)
+            Ok(drafts.renew_draft(draft)?.then(|| write(drafts, draft)).transpose()?)
         })
     }
 

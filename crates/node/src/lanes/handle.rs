@@ -176,7 +176,6 @@ impl LaneHandle<'_> {
         let (room, floor_ahead_ms) = (data.write_room(io), data.floor_ahead(io).unwrap_or(0));
         let is_overdrawn = data.owner.is_overdrawn();
         let mut memory = LaneMemory::begin(&mut data.owner, &mut data.free_map, buffers, io);
-        memory.exempt.is_room_awaited = data.replacement.is_room_awaited(unix_ms);
         let overdrawn_bytes =
             is_overdrawn.then(|| used_bytes(&memory.transaction, memory.free_map));
         if let Some(log) = &mut data.change_log {
@@ -202,13 +201,7 @@ impl LaneHandle<'_> {
                 }
                 _ => {}
             }
-            let LaneMemory { exempt, was_refused_room, .. } = memory;
-            return Err(match memory.deny(abort) {
-                TxnDenial::Aborted(TxnAbort::Full) if was_refused_room => {
-                    data.replacement.handle_refusal(exempt, unix_ms)
-                }
-                denial => denial,
-            });
+            return Err(memory.deny(abort));
         }
         // A later owner may obey a floor that fast clocks have left, and would take the key for expired.
         if memory.soonest_deadline_ms < floor_ahead_ms {
@@ -235,19 +228,10 @@ impl LaneHandle<'_> {
             accesses.iter().any(|it| matches!(it, KeyAccess::Changed(_) | KeyAccess::ChangedAll));
         if wrote {
             data.admission.check_write(&transaction, room, may_be_late)?;
-            if exempt.must_give_way() {
-                return Err(TxnDenial::AwaitsCompaction);
-            }
             if transaction.is_overdrawn() {
                 data.overdraft_ceiling
                     .check_write(&mut transaction, free_map, overdrawn_bytes, exempt)
-                    .map_err(|error| match to_abort(error) {
-                        TxnAbort::Full => data.replacement.handle_refusal(exempt, unix_ms),
-                        abort => TxnDenial::Aborted(abort),
-                    })?;
-                if exempt.is_replacement {
-                    data.replacement.handle_write(unix_ms);
-                }
+                    .map_err(|error| TxnDenial::Aborted(to_abort(error)))?;
             }
             if exempt.added_bytes > 0 {
                 data.expiry_shortage = ExpiryShortage::default();

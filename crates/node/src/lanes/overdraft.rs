@@ -4,21 +4,13 @@
 //! would need a new overdraft, until there was none left. So while a lane is overdrawn, other writes may take
 //! only as many bytes as the lane used before (`journal/1417`).
 
-use keyspace::{FreeMap, TxnAbort};
+use keyspace::FreeMap;
 use stripe::{LaneTxn, TxnError};
-
-use super::txn::TxnDenial;
 
 /// How long expiries wait for an overdraft. Compaction, the release of the room and a new claim each take a tick or two.
 const EXPIRY_PATIENCE_MS: u64 = 1000;
 /// After such a wait has been in vain, no expiry waits until the node has refused none for this long.
 const FUTILE_WAIT_MEMORY_MS: u64 = 10_000;
-/// How long the draft of a replacement waits for some of an earlier one's old string to be freed.
-const DRAFT_PATIENCE_MS: u64 = 1000;
-/// The lane's other writes wait longer, since a draft that has waited in vain must be freed in turn.
-const NEIGHBOUR_PATIENCE_MS: u64 = 3000;
-/// A write that waits for room is tried again several times in this span.
-const RETRY_SPAN_MS: u64 = 200;
 
 /// The bytes of the lane that are not known to be free.
 #[inline]
@@ -34,20 +26,6 @@ pub struct ExemptWrites {
     pub added_bytes: u32,
     /// Whether such a write has found the allowance used up.
     pub was_refused: bool,
-    /// Whether the transaction adds to the draft of a string that replaces another.
-    pub is_replacement: bool,
-    /// Whether it is the first to do so.
-    pub begins_replacement: bool,
-    /// Whether another write still waits for the room that an earlier replacement took.
-    pub is_room_awaited: bool,
-}
-
-impl ExemptWrites {
-    /// Overwrites that follow each other at once would otherwise keep their lane overdrawn for good.
-    #[inline]
-    pub fn must_give_way(self) -> bool {
-        self.begins_replacement && self.is_room_awaited
-    }
 }
 
 /// The most that other writes may have the lane use. It is set by the first write that finds the lane overdrawn.
@@ -99,43 +77,4 @@ impl ExpiryShortage {
     pub fn may_pass(&self, unix_ms: u64) -> bool {
         self.0.is_some_and(|since_ms| unix_ms.abs_diff(since_ms) < EXPIRY_PATIENCE_MS)
     }
-}
-
-/// The draft of a string that replaces another, and has overdrawn its lane.
-///
-/// The old string will soon be freed. So a write that finds no room meanwhile waits, and is not refused.
-#[derive(Default)]
-pub struct OverdrawnReplacement {
-    written_at_ms: Option<u64>,
-    /// When another write was last told to wait.
-    awaited_at_ms: Option<u64>,
-}
-
-impl OverdrawnReplacement {
-    pub fn handle_write(&mut self, unix_ms: u64) {
-        self.written_at_ms = Some(unix_ms);
-    }
-
-    /// Says what becomes of a write that has found no room.
-    pub fn handle_refusal(&mut self, write: ExemptWrites, unix_ms: u64) -> TxnDenial {
-        let patience_ms =
-            if write.is_replacement { DRAFT_PATIENCE_MS } else { NEIGHBOUR_PATIENCE_MS };
-        if !is_within(self.written_at_ms, patience_ms, unix_ms) && !write.must_give_way() {
-            return TxnDenial::Aborted(TxnAbort::Full);
-        }
-        if !write.is_replacement {
-            self.awaited_at_ms = Some(unix_ms);
-        }
-        TxnDenial::AwaitsCompaction
-    }
-
-    #[inline]
-    pub fn is_room_awaited(&self, unix_ms: u64) -> bool {
-        is_within(self.awaited_at_ms, RETRY_SPAN_MS, unix_ms)
-    }
-}
-
-#[inline]
-fn is_within(at_ms: Option<u64>, span_ms: u64, unix_ms: u64) -> bool {
-    at_ms.is_some_and(|at_ms| unix_ms.abs_diff(at_ms) < span_ms)
 }

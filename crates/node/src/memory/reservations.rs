@@ -11,10 +11,6 @@ use crate::memory::limits::NodeLimits;
 const RESTORE_ALLOWANCE_DIVISOR: u64 = 16;
 /// The same for an overdraft. That is under a third of the twentieth that is left free even after two losses.
 const OVERDRAFT_DIVISOR: u64 = 64;
-/// What the draft of the longest string takes in a lane, with its tree and its name.
-const LONGEST_DRAFT_BYTES: u64 = keyspace::MAX_STRING_BYTES as u64 * 17 / 16;
-/// Such a draft may wait for room, so beyond its lane's limit it leaves one part in this many to the other lanes.
-const REPLACEMENT_MARGIN_DIVISOR: u64 = 16;
 /// A trial can only estimate what lanes will reserve. So it leaves one part in this many of the node's room free,
 /// and the restore that follows it is held to nothing but that room.
 const TRIAL_SLACK_DIVISOR: u64 = 32;
@@ -23,7 +19,7 @@ const TRIAL_SLACK_DIVISOR: u64 = 32;
 /// what lanes reserve beyond their lengths.
 pub fn untried_restore_room(map: &ClusterMap, node: NodeId) -> RestoreRoom {
     let room_bytes = NodeLimits::real(map.members[&node].profile.memory_bytes).lane_bytes;
-    let GrowthLimits { total_bytes, lane_bytes, parity_bytes, .. } = growth_limits(map, node)
+    let GrowthLimits { total_bytes, lane_bytes, parity_bytes } = growth_limits(map, node)
         .raised(2 * RESTORE_ALLOWANCE_DIVISOR, room_bytes.unwrap_or(u64::MAX));
     RestoreRoom { total_bytes, parity_bytes, lane_bytes }
 }
@@ -114,7 +110,7 @@ impl MemoryReservations {
 
     /// How long the lanes could be if all of them were restored, and reserved `headroom_bytes` beyond that.
     pub fn restore_room(&self, headroom_bytes: u64) -> RestoreRoom {
-        let GrowthLimits { total_bytes, lane_bytes, parity_bytes, .. } = self.restore_limits();
+        let GrowthLimits { total_bytes, lane_bytes, parity_bytes } = self.restore_limits();
         let slack_bytes = headroom_bytes + self.room_bytes / TRIAL_SLACK_DIVISOR;
         let most_bytes = self.file_limit_bytes.min(self.room_bytes.saturating_sub(slack_bytes));
         let total_bytes = total_bytes.min(most_bytes).saturating_sub(self.file_overhead_bytes);
@@ -166,22 +162,6 @@ impl MemoryReservations {
     /// The same for a write that leads to memory being freed.
     pub fn overdraw(&mut self, lane: LaneId, held: u32, wanted: u32) -> u32 {
         let limits = self.limits.raised(OVERDRAFT_DIVISOR, self.room_bytes);
-        self.reserve_within(limits, lane, held, wanted)
-    }
-
-    /// The same for a draft that will free as much as it takes. The lane may pass its limit by one long string, if
-    /// an heir could still take it, and the node has that much more room to spare. The node's sums are not raised.
-    pub fn reserve_for_replacement(&mut self, lane: LaneId, held: u32, wanted: u32) -> u32 {
-        let usual = self.limits;
-        let less_margin = |bytes: u64| bytes - bytes / REPLACEMENT_MARGIN_DIVISOR;
-        let free_bytes = usual.total_bytes.saturating_sub(self.total_bytes);
-        let excess_bytes = LONGEST_DRAFT_BYTES.min(usual.lane_bytes).min(free_bytes);
-        let limits = GrowthLimits {
-            total_bytes: less_margin(usual.total_bytes),
-            lane_bytes: usual.lane_bytes.saturating_add(excess_bytes).min(usual.inheritable_bytes),
-            parity_bytes: less_margin(usual.parity_bytes),
-            ..usual
-        };
         self.reserve_within(limits, lane, held, wanted)
     }
 
@@ -253,28 +233,10 @@ mod tests {
             total_bytes: 1000,
             lane_bytes: 500,
             parity_bytes: 0,
-            ..GrowthLimits::UNBOUNDED
         });
         reservations.find_parities(&testkit::samples::map(8, 1));
         reservations.recount((0..3).map(|place| (LaneId { stripe: StripeId(0), place }, 100)));
         assert_eq!(reservations.fill_percent(100), Some(30));
-    }
-
-    #[test]
-    fn a_replacement_leaves_room_for_other_lanes_and_fits_on_an_heir() {
-        let lane = |place| LaneId { stripe: StripeId(0), place };
-        let roomy = GrowthLimits { lane_bytes: 100, ..GrowthLimits::UNBOUNDED };
-        let granted = |limits, place| {
-            let mut reservations = MemoryReservations::new();
-            reservations.set_limits(limits);
-            reservations.find_parities(&testkit::samples::map(8, 1));
-            assert_eq!(reservations.reserve(lane(place), 0, 1000), 100);
-            reservations.reserve_for_replacement(lane(place), 100, 1000)
-        };
-        assert_eq!(granted(roomy, 0), 200);
-        assert_eq!(granted(GrowthLimits { inheritable_bytes: 130, ..roomy }, 0), 130);
-        assert_eq!(granted(GrowthLimits { total_bytes: 160, ..roomy }, 0), 150);
-        assert_eq!(granted(GrowthLimits { parity_bytes: 160, ..roomy }, 5), 150);
     }
 
     /// A restarted node counts its lanes before it has a map to tell it which are parities.

@@ -6,7 +6,6 @@
 //!
 //! Some writes lead to memory being freed, but first take a little: a worker reads a job before it deletes it. If
 //! such a write is refused room, it claims an *overdraft*. Other writes may not grow into that (`journal/1417`).
-//! So does the draft of a long string, which will free the string that it replaces (`journal/2021`).
 
 use probes::{RarePath, reach};
 
@@ -63,7 +62,7 @@ impl Owner {
         limit: GrowthLimit,
         io: &mut dyn LaneIo,
     ) -> Result<(), TxnError> {
-        let may_overdraw = limit != GrowthLimit::Usual;
+        let may_overdraw = limit == GrowthLimit::Overdraft;
         let usual = match self.overdraft_at(length) {
             None => self.reserve_usual_space(length, io),
             Some(_) if may_overdraw && (length <= self.granted_length()) => Ok(()),
@@ -73,7 +72,7 @@ impl Owner {
                 .inspect(|()| self.overdraft = None),
         };
         match usual {
-            Err(TxnError::Full) if may_overdraw => self.overdraw(length, limit, io),
+            Err(TxnError::Full) if may_overdraw => self.overdraw(length, io),
             _ => usual,
         }
     }
@@ -92,12 +91,7 @@ impl Owner {
 
     /// An overdraft has little headroom, since all of a node's lanes share one small allowance.
     #[cold]
-    fn overdraw(
-        &mut self,
-        length: u32,
-        limit: GrowthLimit,
-        io: &mut dyn LaneIo,
-    ) -> Result<(), TxnError> {
+    fn overdraw(&mut self, length: u32, io: &mut dyn LaneIo) -> Result<(), TxnError> {
         let geometry = *self.pages.geometry();
         if length > geometry.capacity_bytes {
             return Err(TxnError::Full);
@@ -107,7 +101,7 @@ impl Owner {
             let wanted = length.saturating_add(headroom).min(geometry.capacity_bytes);
             let so_far = self.overdraft.take().unwrap_or(self.granted_length() + 1..=wanted);
             self.overdraft = Some(*so_far.start()..=wanted.max(*so_far.end()));
-            self.claim_space(wanted, limit, io);
+            self.claim_space(wanted, GrowthLimit::Overdraft, io);
         }
         self.check_grants(length, self.overdraft_refused)
     }
@@ -157,7 +151,7 @@ impl Owner {
 
     fn handle_refusal(&mut self, limit: GrowthLimit) {
         self.space_refused = true;
-        self.overdraft_refused |= limit != GrowthLimit::Usual;
+        self.overdraft_refused |= limit == GrowthLimit::Overdraft;
     }
 
     /// Releases the reservations that the lane no longer needs because it has shrunk, or cannot use
