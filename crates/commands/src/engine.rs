@@ -115,6 +115,7 @@ impl CommandEngine {
         observers.long.forget_request(client);
         observers.long.suspended.remove(&client);
         self.shared.observers.tracker.disable(client);
+        self.shared.reservations.release(client);
         self.shared.end_wait(client);
         self.shared.observers.pubsub.subscriptions.remove_client(client);
         self.shared.sweeps.handle_close(session.fingerprint(), session.sweep_warnings);

@@ -16,7 +16,7 @@ use crate::watch::WatchTable;
 /// How often a request that waits for a lock looks whether that is free.
 pub const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(4);
 /// A request that has not run for this long, as when its client has stopped reading, loses its locks and claims.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
+pub const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Requests are numbered as they begin to wait.
 type Ticket = u64;

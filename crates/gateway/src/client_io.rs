@@ -13,8 +13,9 @@ use std::time::Duration;
 
 use auth::ClientStream;
 use bytes::{Buf, Bytes, BytesMut};
-use cluster::timeouts::{ACKNOWLEDGE_DELAY, ACKNOWLEDGE_SLACK, MAX_PROBE_TIME};
-use runtime::client_path::{self, FIRST_LOOK_DELAY};
+use cluster::timeouts::{ACKNOWLEDGE_DELAY, ACKNOWLEDGE_SLACK, MAX_PROBE_TIME, MAX_RESEND_WAIT};
+use runtime::client_path::{self, FIRST_LOOK_DELAY, PacketCounts};
+use runtime::loss_filter::LossFilter;
 use runtime::send_queue::unacknowledged_bytes;
 use runtime::tcp_info::{shortest_round_trip, tcp_info};
 use socket2::SockRef;
@@ -60,9 +61,11 @@ pub struct ClientIo {
     account: Rc<Account>,
     presence: Rc<Cell<Presence>>,
     hangup: Hangup,
+    loss_filter: LossFilter,
     /// When to look at the path to the client, and whether that has been done before.
     next_look: Pin<Box<Sleep>>,
     has_looked: bool,
+    packets: PacketCounts,
     /// When input last arrived, if nothing has been written since.
     unanswered_since: Option<Instant>,
     has_input_ended: bool,
@@ -108,8 +111,10 @@ impl ClientIo {
             account,
             presence,
             hangup: Hangup::new(Instant::now()),
+            loss_filter: LossFilter::default(),
             next_look: Box::pin(sleep(FIRST_LOOK_DELAY)),
             has_looked: false,
+            packets: PacketCounts::default(),
             unanswered_since: None,
             has_input_ended: false,
             is_reset: false,
@@ -237,12 +242,21 @@ impl ClientIo {
         if self.await_arrival(Instant::now() + ACKNOWLEDGE_DELAY).await? {
             return Ok(());
         }
-        let socket = self.stream.socket().as_fd();
-        let window = client_path::acknowledge_lone_packet(socket, self.input.len())?;
-        if !window.is_empty() {
-            let now = Instant::now();
-            self.hangup.handle_acknowledged(now + window.start..now + window.end);
-            self.await_arrival(now + window.end).await?;
+        let (socket, bytes) = (self.stream.socket().as_fd(), self.input.len());
+        let wait = client_path::acknowledge_lone_packet(
+            socket,
+            bytes,
+            self.packets,
+            &mut self.loss_filter,
+        );
+        let has_passed = match wait.unwrap_or_default() {
+            Duration::ZERO => false,
+            wait => self.await_arrival(Instant::now() + wait).await?,
+        };
+        if self.loss_filter.turn_off(self.stream.socket().as_fd())? && !has_passed {
+            let until = Instant::now() + MAX_RESEND_WAIT;
+            self.hangup.handle_kept_back(until);
+            self.await_arrival(until).await?;
         }
         Ok(())
     }
@@ -295,6 +309,7 @@ impl ClientIo {
             let is_first = !std::mem::replace(&mut self.has_looked, true);
             let report = client_path::look(self.stream.socket().as_fd(), is_first)?;
             let now = Instant::now();
+            self.packets = report.packets;
             self.hangup.handle_broken_path(now + report.suspect_for.unwrap_or_default());
             self.next_look.as_mut().reset(now + report.next_look_in);
         }
@@ -344,7 +359,10 @@ impl ClientIo {
         let now = Instant::now();
         let follows_pause = self.pauses.aftermath(now).is_some();
         if self.presence.get() == Presence::Present {
-            self.presence.set(self.hangup.judge(now, follows_pause));
+            let socket = self.stream.socket().as_fd();
+            let was_held_up =
+                tcp_info(&socket).is_ok_and(|it| self.packets.has_repeated_input(socket, &it));
+            self.presence.set(self.hangup.judge(now, follows_pause || was_held_up));
         }
         if self.presence.get() >= Presence::HungUpLate {
             if unacknowledged_bytes(self.stream.socket().as_fd()).is_ok_and(|bytes| bytes > 0) {

@@ -8,8 +8,7 @@ use std::time::Duration;
 use cluster::MonoTime;
 use mio::Token;
 use node::MIN_PATIENCE;
-use runtime::client_path::{self, FIRST_LOOK_DELAY};
-use runtime::tcp_info::tcp_info;
+use runtime::client_path::{self, FIRST_LOOK_DELAY, PacketCounts};
 
 /// The next look at one client's connection.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,13 +38,20 @@ impl PathWatch {
     }
 
     /// If the path is broken, returns until when a request that it has held up may arrive.
-    pub fn look(&mut self, look: Look, socket: BorrowedFd<'_>, now: MonoTime) -> Option<MonoTime> {
+    pub fn look(
+        &mut self,
+        look: Look,
+        socket: BorrowedFd<'_>,
+        packets: &mut PacketCounts,
+        now: MonoTime,
+    ) -> Option<MonoTime> {
         let report = client_path::look(socket, look.is_first).ok()?;
         self.looks.push(Reverse(Look {
             due_at: now + report.next_look_in,
             is_first: false,
             ..look
         }));
+        *packets = report.packets;
         report.suspect_for.map(|span| now + span)
     }
 
@@ -56,13 +62,11 @@ impl PathWatch {
 
 /// Whether a client that has just been seen to hang up had waited after its last request. The node may have been
 /// too busy to read that request, but the kernel knows when each of the two arrived.
-pub fn has_waited_before_hangup(socket: BorrowedFd<'_>, is_reset: bool) -> bool {
-    tcp_info(&socket).is_ok_and(|info| {
-        // An orderly close counts as an acknowledgement. The time of a reset is not kept.
-        let hangup_age_ms = if is_reset { 0 } else { info.tcpi_last_ack_recv };
-        let waited_ms = info.tcpi_last_data_recv.saturating_sub(hangup_age_ms);
-        Duration::from_millis(waited_ms.into()) >= MIN_PATIENCE
-    })
+pub fn has_waited_before_hangup(info: &libc::tcp_info, is_reset: bool) -> bool {
+    // An orderly close counts as an acknowledgement. The time of a reset is not kept.
+    let hangup_age_ms = if is_reset { 0 } else { info.tcpi_last_ack_recv };
+    let waited_ms = info.tcpi_last_data_recv.saturating_sub(hangup_age_ms);
+    Duration::from_millis(waited_ms.into()) >= MIN_PATIENCE
 }
 
 #[cfg(test)]
@@ -75,6 +79,29 @@ mod tests {
     use super::*;
 
     #[test]
+    fn copies_of_one_request_show_a_delay_and_as_many_requests_do_not() -> std::io::Result<()> {
+        for requests in [1, 3] {
+            let listener = TcpListener::bind("127.0.0.1:0")?;
+            let mut client = TcpStream::connect(listener.local_addr()?)?;
+            let (server, _) = listener.accept()?;
+            client.set_nodelay(true)?;
+            let lose_all = socket2::SockFilter::new(libc::BPF_RET as u16, 0, 0, 0);
+            SockRef::from(&client).attach_filter(&[lose_all])?;
+            (0..requests).try_for_each(|_| std::io::Write::write_all(&mut client, b"PING\r\n"))?;
+            let info = loop {
+                let info = runtime::tcp_info::tcp_info(&server)?;
+                if info.tcpi_data_segs_in >= 3 {
+                    break info;
+                }
+                std::thread::sleep(Duration::from_millis(10));
+            };
+            let is_held_up = PacketCounts::default().has_repeated_input(server.as_fd(), &info);
+            assert_eq!(is_held_up, requests == 1);
+        }
+        Ok(())
+    }
+
+    #[test]
     fn a_client_in_a_crowd_is_tested_every_second_and_outlasts_a_long_outage() -> std::io::Result<()>
     {
         let listener = TcpListener::bind("127.0.0.1:0")?;
@@ -82,7 +109,7 @@ mod tests {
         let (mut paths, now) = (PathWatch::default(), MonoTime::default() + FIRST_LOOK_DELAY);
         (0..10_000).for_each(|number| paths.add(Token(number), MonoTime::default()));
         let look = paths.next_due(now).unwrap();
-        assert_eq!(paths.look(look, stream.as_fd(), now), None);
+        assert_eq!(paths.look(look, stream.as_fd(), &mut PacketCounts::default(), now), None);
 
         let socket = SockRef::from(&stream);
         assert_eq!(socket.tcp_keepalive_time()?, Duration::from_secs(1));

@@ -4,17 +4,17 @@
 //! have TCP test each idle client with keepalives, and note when one goes unanswered.
 //!
 //! A shorter outage shows in the client's kernel. After a timeout that sends one packet, and keeps the rest back, even
-//! a close, until the packet is acknowledged (journal/1640).
+//! a close, until the packet is acknowledged (journal/1640). What it then sends has [the marks of the loss](LossFilter).
+//! If its packets were held up and not lost, [all the copies](PacketCounts) of its request arrive (journal/1902).
 
 use std::io;
-use std::ops::Range;
 use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
 use cluster::timeouts::{ACKNOWLEDGE_SLACK, MAX_PROBE_TIME};
 use socket2::{SockRef, TcpKeepalive};
 
-use crate::clock;
+use crate::loss_filter::{LossFilter, dropped_packets};
 use crate::tcp_info::{shortest_round_trip, tcp_info};
 
 /// How long after a connection is made its path is first looked at. One that ends sooner costs no system call.
@@ -29,11 +29,40 @@ const ANSWER_SLACK: Duration = Duration::from_millis(30);
 /// Linux waits no longer than this to send a lost packet again.
 const MAX_RESEND_DELAY: Duration = Duration::from_secs(120);
 
-/// How long a server may take to see a close. With more, more healthy closes would be taken for late ones.
-const WAKE_SLACK: Duration = Duration::from_micros(400);
 /// TCP delays an acknowledgement for a little longer than this.
 const SLOW_REPLY_TIME: Duration = Duration::from_millis(30);
 const TCP_ESTABLISHED: u8 = 1;
+const TCP_CLOSE_WAIT: u8 = 8;
+/// Linux sends a lone packet again after 0.2 s, and once more after 0.4 s. No acknowledgement is delayed for that long.
+const MIN_REPEATS: u32 = 2;
+
+/// How many packets a connection had brought at the last look at it. The counts wrap.
+#[derive(Clone, Copy, Default)]
+pub struct PacketCounts {
+    all: u32,
+    with_data: u32,
+    dropped: u32,
+}
+
+impl PacketCounts {
+    fn of(socket: BorrowedFd<'_>, info: &libc::tcp_info) -> Self {
+        let dropped = dropped_packets(socket).unwrap_or_default();
+        Self { all: info.tcpi_segs_in, with_data: info.tcpi_data_segs_in, dropped }
+    }
+
+    /// Whether the only input since then is one packet, which the client's kernel has had to send again and again.
+    pub fn has_repeated_input(self, socket: BorrowedFd<'_>, info: &libc::tcp_info) -> bool {
+        let with_data = info.tcpi_data_segs_in.wrapping_sub(self.with_data);
+        if with_data <= MIN_REPEATS {
+            return false;
+        }
+        let latest = Self::of(socket, info);
+        // A client's own keepalives count as dropped, and so may any packet with no data but its close.
+        let closes = u32::from(info.tcpi_state == TCP_CLOSE_WAIT);
+        let others = latest.all.wrapping_sub(self.all).saturating_sub(with_data + closes);
+        latest.dropped.wrapping_sub(self.dropped).saturating_sub(others) >= with_data - 1
+    }
+}
 
 /// What one look at a client's connection has found. Its times count from the look.
 pub struct PathReport {
@@ -41,6 +70,8 @@ pub struct PathReport {
     pub next_look_in: Duration,
     /// If the path is broken, for how long a request that it has held up may still arrive.
     pub suspect_for: Option<Duration>,
+    /// The caller must keep these until the next look.
+    pub packets: PacketCounts,
 }
 
 /// Looks at the path to a client. The first look starts its keepalives.
@@ -62,7 +93,7 @@ pub fn look(socket: BorrowedFd<'_>, is_first: bool) -> io::Result<PathReport> {
     // most as long after that as the path was broken.
     let longest_wait = MAX_RESEND_DELAY.min(silence + next_look_in);
     let suspect_for = (is_keepalive_lost || is_reply_lost).then(|| next_look_in + longest_wait);
-    Ok(PathReport { next_look_in, suspect_for })
+    Ok(PathReport { next_look_in, suspect_for, packets: PacketCounts::of(socket, &info) })
 }
 
 /// Call this with the first reply to any input. After a slow one, TCP would acknowledge the next request at once, and
@@ -76,34 +107,34 @@ pub fn handle_reply(socket: BorrowedFd<'_>, took: Duration) {
 
 /// Acknowledges the `bytes` that have ended a client's silence, and that nothing has followed for a while.
 ///
-/// Returns when more input or a close must arrive, counted from now, to have been kept back for that acknowledgement.
-/// The range is empty if the client's kernel cannot have been waiting for it.
+/// Returns how soon anything will have arrived that was kept back for that acknowledgement. The caller must then
+/// [turn the filter off](LossFilter::turn_off), even after an error.
 pub fn acknowledge_lone_packet(
     socket: BorrowedFd<'_>,
     bytes: usize,
-) -> io::Result<Range<Duration>> {
-    let (began, before) = (clock::instant(), tcp_info(&socket)?);
+    packets: PacketCounts,
+    filter: &mut LossFilter,
+) -> io::Result<Duration> {
+    let before = tcp_info(&socket)?;
     let is_alone = (before.tcpi_state == TCP_ESTABLISHED)
         && (bytes <= before.tcpi_rcv_mss as usize)
         && (rustix::io::ioctl_fionread(socket)? == 0);
-    if !is_alone {
-        return Ok(Range::default());
+    let round_trip = shortest_round_trip(&before);
+    let wait = MAX_PROBE_TIME.min(2 * round_trip + ACKNOWLEDGE_SLACK);
+    // TCP has acknowledged the copies at once, so a close may be on its way.
+    if packets.has_repeated_input(socket, &before) {
+        return Ok(wait);
+    }
+    if !is_alone || !filter.turn_on(socket, &before)? {
+        return Ok(Duration::ZERO);
     }
     SockRef::from(&socket).set_tcp_quickack(true)?;
-    let (after, took) = (tcp_info(&socket)?, clock::instant() - began);
-    let round_trip = shortest_round_trip(&before);
-    let longest = MAX_PROBE_TIME.min(2 * round_trip + WAKE_SLACK);
-    Ok(if after.tcpi_segs_out == before.tcpi_segs_out {
-        Range::default()
-    } else if after.tcpi_bytes_received > before.tcpi_bytes_received {
-        // A close counts as a byte.
-        Duration::ZERO..MAX_PROBE_TIME
-    } else if (round_trip < ACKNOWLEDGE_SLACK) && is_local(socket)? {
-        // Within one machine, any answer would have arrived during the call.
-        Range::default()
-    } else {
-        (round_trip * 3 / 4).saturating_sub(took)..longest.saturating_sub(took)
-    })
+    let was_acknowledged = tcp_info(&socket)?.tcpi_segs_out == before.tcpi_segs_out;
+    // Within one machine, any answer has arrived during the call.
+    if was_acknowledged || ((round_trip < ACKNOWLEDGE_SLACK) && is_local(socket)?) {
+        return Ok(Duration::ZERO);
+    }
+    Ok(wait)
 }
 
 fn is_local(socket: BorrowedFd<'_>) -> io::Result<bool> {

@@ -20,7 +20,8 @@ use cluster::{ClockReading, MonoTime, NodeProfile};
 use mio::event::Event;
 use mio::{Events, Registry, Token, Waker};
 use node::{
-    CloseReason, ConnId, ConnKind, IoAction, MIN_PATIENCE, Node, Probe, Slab, SocketBacklog,
+    CloseReason, ConnId, ConnKind, IoAction, LossTestStep, MIN_PATIENCE, Node, Probe, Slab,
+    SocketBacklog,
 };
 use runtime::client_path::{self, acknowledge_lone_packet};
 use runtime::clock;
@@ -102,6 +103,8 @@ struct Hangup {
     is_reset: bool,
     /// Whether it is a client's, which had waited after its last request.
     has_waited: bool,
+    /// Whether the network has held that request up.
+    was_held_up: bool,
 }
 
 impl SocketTable {
@@ -179,10 +182,13 @@ impl SocketTable {
         if let Some(id) = connection.open().filter(|_| events.has_hangup()) {
             let is_reset = event.is_write_closed();
             let is_first = !std::mem::replace(&mut connection.has_hung_up, true);
-            let has_waited = is_first
-                && (connection.kind == ConnKind::Client)
-                && has_waited_before_hangup(connection.channel.socket(), is_reset);
-            self.hung_up.push(Hangup { id, is_reset, has_waited });
+            let socket = connection.channel.socket();
+            let is_judged = is_first && (connection.kind == ConnKind::Client);
+            let info = is_judged.then(|| runtime::tcp_info::tcp_info(&socket).ok()).flatten();
+            let has_waited = info.is_some_and(|it| has_waited_before_hangup(&it, is_reset));
+            let was_held_up =
+                info.is_some_and(|it| connection.packets.has_repeated_input(socket, &it));
+            self.hung_up.push(Hangup { id, is_reset, has_waited, was_held_up });
             if connection.is_probed && is_reset {
                 self.gone.push(token);
             }
@@ -193,12 +199,16 @@ impl SocketTable {
 
     /// Reads the ready sockets, and passes their input and events to the node.
     pub fn deliver(&mut self, node: &mut Node) {
-        while let Some(Hangup { id, is_reset, has_waited }) = self.hung_up.pop() {
+        while let Some(Hangup { id, is_reset, has_waited, was_held_up }) = self.hung_up.pop() {
             let now = clock::instant();
-            if has_waited {
+            if was_held_up {
                 node.handle_delay(id, now + MIN_PATIENCE);
             }
-            node.handle_hangup(id, now);
+            if has_waited {
+                node.handle_late_hangup(id, now);
+            } else {
+                node.handle_hangup(id, now);
+            }
             if is_reset {
                 node.handle_reset(id, now);
                 if let Some(bytes) = self.unacknowledged_bytes(id) {
@@ -268,9 +278,8 @@ impl SocketTable {
         while let Some((id, probe)) = node.poll_probe() {
             self.probe(id, probe, node);
         }
-        while let Some((id, bytes)) = node.poll_lone_packet() {
-            let window = self.socket_of(id).and_then(|it| acknowledge_lone_packet(it, bytes).ok());
-            node.handle_acknowledged(id, window.unwrap_or_default(), clock::instant());
+        while let Some((id, step)) = node.poll_loss_test() {
+            self.test_for_loss(id, step, node);
         }
         while let Some(id) = node.poll_wanted_receipt() {
             if let Some(bytes) = self.unacknowledged_bytes(id) {
@@ -314,6 +323,26 @@ impl SocketTable {
         });
     }
 
+    fn test_for_loss(&mut self, id: ConnId, step: LossTestStep, node: &mut Node) {
+        let Some(connection) = self.tokens.get(&id).and_then(|it| self.connections.get_mut(it))
+        else {
+            return;
+        };
+        let socket = connection.channel.socket();
+        let filter = connection.loss_filter.get_or_insert_default();
+        match step {
+            LossTestStep::Acknowledge { bytes } => {
+                let wait = acknowledge_lone_packet(socket, bytes, connection.packets, filter)
+                    .unwrap_or_default();
+                node.handle_acknowledged(id, clock::instant() + wait);
+            }
+            LossTestStep::End => {
+                let has_dropped = filter.turn_off(socket).unwrap_or_default();
+                node.handle_loss_test_end(id, has_dropped, clock::instant());
+            }
+        }
+    }
+
     fn socket_of(&self, id: ConnId) -> Option<BorrowedFd<'_>> {
         Some(self.connections.get(self.tokens.get(&id)?)?.channel.socket())
     }
@@ -327,9 +356,10 @@ impl SocketTable {
     pub fn watch_paths(&mut self, node: &mut Node, now: MonoTime) {
         for _ in 0..MIN_LOOKS_PER_TURN.max(self.tokens.len() / TURNS_PER_ROUND_OF_LOOKS) {
             let Some(look) = self.paths.next_due(now) else { return };
-            if let Some(connection) = self.connections.get(&look.token)
+            if let Some(connection) = self.connections.get_mut(&look.token)
                 && let Some(id) = connection.open()
-                && let Some(until) = self.paths.look(look, connection.channel.socket(), now)
+                && let Some(until) =
+                    self.paths.look(look, connection.channel.socket(), &mut connection.packets, now)
             {
                 node.handle_delay(id, until);
             }

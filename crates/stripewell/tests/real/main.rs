@@ -21,6 +21,7 @@ mod hangups;
 mod io_threads;
 mod key_oracle;
 mod large_requests;
+mod last_writes;
 mod leases;
 mod limits;
 mod live_import;
