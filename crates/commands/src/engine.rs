@@ -227,6 +227,11 @@ impl CommandEngine {
         (link.map(|link| link.id), link.and_then(|link| link.stamp))
     }
 
+    /// The node has a new map.
+    pub fn handle_map(&mut self, map: &cluster::ClusterMap, now: cluster::MonoTime) {
+        self.shared.rounds.handle_map(map, now);
+    }
+
     /// Whether a client is between `MULTI` and `EXEC`.
     pub fn is_queueing(&self, client: ClientId) -> bool {
         self.shared.sessions.get(&client).is_some_and(|session| session.queue.is_some())

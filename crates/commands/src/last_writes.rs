@@ -12,7 +12,7 @@ use crate::key_reservations::KeyScope;
 use crate::long_request;
 use crate::lookahead::AUTHENTICATED_LIMITS;
 use crate::request::{ClientId, CommandFlag, CommandSpec, KeySpec, RequestContext, missing_right};
-use crate::slot_of;
+use crate::slot::slot_of;
 use crate::watch::WatchTable;
 
 /// To parse or to reserve more for one client would take too much of a turn.

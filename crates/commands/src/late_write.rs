@@ -17,7 +17,7 @@ use crate::settings::RequestLimits;
 /// A transaction with more commands is taken to write, so that judging it takes little time.
 const MAX_JUDGED_COMMANDS: usize = 256;
 /// No network has larger packets, and TCP would acknowledge them at once.
-const MAX_PACKET_BYTES: usize = 16 << 10;
+pub const MAX_PACKET_BYTES: usize = 16 << 10;
 /// Neither what these write nor their replies depend on what was there.
 const BLIND_WRITES: [&str; 4] = ["setex", "psetex", "mset", "hmset"];
 /// The options with which the reply to `SET` tells of the old value.

@@ -14,7 +14,7 @@
 //! 4. `request`: what a command is, and what it is given to work on.
 //! 5. `acl`, `entry_reply`, `list_search`,
 //!    `typed_keyspace`, `observers`, `long_plan`, `key_reservations`, `key_locks`, `tracking`, `change_log`, `pubsub`, `statistics`,
-//!    `script_cache`, `script_source`,
+//!    `script_cache`, `script_source`, `open_rounds`,
 //!    `sweep_guard`, `scan_progress`, `cluster_cursor`, `blocked`, `relayed_reads`, `watch`, `lost_watches`, `slowlog`, `cost`, `topology`, `glob`,
 //!    `resends`, `recent_writes`, `hot_keys`, `slot_traffic`, `score` and `long_double`: state and algorithms that know of no command.
 //! 6. `meter`: the time and memory of the running request.
@@ -55,6 +55,7 @@ mod lost_watches;
 mod manual;
 mod meter;
 mod observers;
+mod open_rounds;
 mod pubsub;
 mod random;
 mod recent_writes;
@@ -96,7 +97,7 @@ pub use host::{
     TxnBody,
 };
 pub use hot_keys::HotKeys;
-pub use late_write::{SecondRun, lone_packet_may_write};
+pub use late_write::{MAX_PACKET_BYTES, SecondRun, lone_packet_may_write};
 pub use lone_read::LoneReadHost;
 pub use lookahead::PeekedKey;
 pub use lost_watches::{LOST_WATCH_ERROR, LostWatches, MarkUpdate, WatchKind, can_lose_watch};

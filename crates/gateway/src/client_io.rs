@@ -237,6 +237,18 @@ impl ClientIo {
         self.hangup.take_silence()
     }
 
+    /// Reads the rest of a large packet, which a test would otherwise take for further input.
+    pub async fn read_whole_packet(&mut self) -> io::Result<()> {
+        while (READ_BYTES..=commands::MAX_PACKET_BYTES).contains(&self.input.len()) {
+            let outcome =
+                poll_fn(|context| Poll::Ready(self.poll_transfer(context, Reading::InDoubt)));
+            if outcome.await?.is_pending() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
     /// Leaves the input unacknowledged for a moment, and then sees whether the client's kernel has been waiting for that.
     pub async fn test_for_loss(&mut self) -> io::Result<()> {
         if self.await_arrival(Instant::now() + ACKNOWLEDGE_DELAY).await? {

@@ -198,7 +198,11 @@ impl Session {
         if self.io.is_output_full() {
             return Ok(Some(Reading::Ahead));
         }
-        if let Some(since) = self.io.take_silence()
+        let silence = self.io.take_silence();
+        if silence.is_some() {
+            self.io.read_whole_packet().await?;
+        }
+        if let Some(since) = silence
             && let Some(caller) = &self.commands.connection.caller
             && !self.io.has_hung_up()
             && Box::pin(may_undo_write(caller, &mut self.parser, self.io.input(), since)).await

@@ -85,6 +85,7 @@ mod tests {
             let mut client = TcpStream::connect(listener.local_addr()?)?;
             let (server, _) = listener.accept()?;
             client.set_nodelay(true)?;
+            let packets = client_path::look(server.as_fd(), false)?.packets;
             let lose_all = socket2::SockFilter::new(libc::BPF_RET as u16, 0, 0, 0);
             SockRef::from(&client).attach_filter(&[lose_all])?;
             (0..requests).try_for_each(|_| std::io::Write::write_all(&mut client, b"PING\r\n"))?;
@@ -95,7 +96,7 @@ mod tests {
                 }
                 std::thread::sleep(Duration::from_millis(10));
             };
-            let is_held_up = PacketCounts::default().has_repeated_input(server.as_fd(), &info);
+            let is_held_up = packets.has_repeated_input(server.as_fd(), &info);
             assert_eq!(is_held_up, requests == 1);
         }
         Ok(())

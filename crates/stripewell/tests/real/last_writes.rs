@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use socket2::SockRef;
+use testkit::known_bug::{Outcome, expect_failure};
 use testkit::raw_client::RawClient;
 use testkit::{ClusterPlan, ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
 
@@ -116,16 +117,40 @@ fn a_write_that_waits_for_a_lock_runs_though_its_client_leaves_the_gateway() -> 
 #[test]
 fn a_write_that_its_library_repeats_behind_a_lock_counts_once() -> Result<()> {
     let mut set = LockableSet::start()?;
-    let (node, lock) = (set.cluster.address(0), set.lock()?);
+    let gateway = TestGateway::start(&set.cluster, "")?;
     let request =
         "EVAL \"redis.call('SADD', KEYS[1], redis.call('INCR', KEYS[2]))\" 2 @ @count\r\n";
-    for _ in 0..3 {
-        let _timed_out = set.send(&node, "go-redis", request)?;
-        sleep(PATIENCE);
+    for address in [set.cluster.address(0), gateway.port.address().to_string()] {
+        let lock = set.lock()?;
+        for _ in 0..3 {
+            let _timed_out = set.send(&address, "go-redis", request)?;
+            sleep(PATIENCE);
+        }
+        let mut last_try = set.send(&address, "go-redis", request)?;
+        set.unlock(lock)?;
+        last_try.reply()?;
+        assert_eq!(set.client.call(&["GETDEL", &format!("{}count", set.key)])?, "1", "{address}");
     }
-    let mut last_try = set.send(&node, "go-redis", request)?;
-    set.unlock(lock)?;
-    last_try.reply()?;
-    assert_eq!(set.client.call(&["GET", &format!("{}count", set.key)])?, "1");
     Ok(())
+}
+
+/// To find all its keys would take too much of a turn.
+#[test]
+fn known_bug_a_huge_pipeline_behind_a_lock_is_dropped_if_its_client_closes_late() -> Result<()> {
+    let mut set = LockableSet::start()?;
+    let (node, lock) = (set.cluster.address(0), set.lock()?);
+    let writer = set.send(&node, "", &"SADD @ kept\r\n".repeat(30_000))?;
+    set.await_clients("sadd", 1)?;
+    sleep(PATIENCE);
+    drop(writer);
+    set.unlock(lock)?;
+    crate::hangups::await_only_client(&mut set.client)?;
+    let count = set.client.call(&["SREM", &set.key, "kept"])?;
+    expect_failure(|| {
+        Ok(if count == "1" {
+            Outcome::Held
+        } else {
+            Outcome::Shown("the writes were dropped".into())
+        })
+    })
 }

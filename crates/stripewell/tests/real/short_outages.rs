@@ -136,6 +136,19 @@ fn a_write_that_was_lost_in_a_short_outage_undoes_nothing_whatever_its_library()
 }
 
 #[test]
+fn a_late_write_in_a_jumbo_frame_undoes_nothing() -> Result<()> {
+    at_a_node_and_a_gateway(|address, key| {
+        let requests = [5000, 8000].map(|bytes| format!("SET {key} {}\r\n", "x".repeat(bytes)));
+        assert_nothing_is_undone(
+            (address, address),
+            key,
+            &requests,
+            (SILENCES[0], &["SET", key, "latest"]),
+        )
+    })
+}
+
+#[test]
 fn a_late_write_at_a_gateway_undoes_none_that_has_gone_another_way() -> Result<()> {
     let cluster = TestCluster::start(small_plan())?;
     let key = RawClient::connect(cluster.address(0))?.own_key()?;
