@@ -23,7 +23,7 @@ use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, Sleep, sleep, timeout, timeout_at};
 
 use crate::budget::{Account, Holding};
-use crate::client_socket::ClientSocket;
+use crate::client_socket::{ClientSocket, PeerState};
 use crate::hangup::{Hangup, Presence};
 use crate::process::Pauses;
 use crate::resends::ForwardedWrites;
@@ -42,6 +42,9 @@ const MAX_PIPELINE_BYTES: usize = 64 << 20;
 const LINGER_TIME: Duration = Duration::from_secs(2);
 /// TCP doubles what it sends in each round trip, so a few of them bring a long pipeline.
 const MAX_PROBE_ROUNDS: usize = 8;
+/// How long a client that has hung up gets to acknowledge its replies, and how often the kernel is asked.
+const LAST_ACKNOWLEDGEMENT_TIME: Duration = Duration::from_secs(2);
+const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_millis(1);
 
 pub struct ClientIo {
     stream: Box<dyn ClientStream>,
@@ -69,6 +72,8 @@ pub struct ClientIo {
     /// When input last arrived, if nothing has been written since.
     unanswered_since: Option<Instant>,
     has_input_ended: bool,
+    /// Whether a request or a reply has been held up, and the client had hung up by the end of that wait.
+    has_left_a_wait: bool,
     /// Whether the client reads no more. What it has sent still runs, unless it has given up on that.
     is_reset: bool,
     pauses: Rc<Pauses>,
@@ -117,6 +122,7 @@ impl ClientIo {
             packets: PacketCounts::default(),
             unanswered_since: None,
             has_input_ended: false,
+            has_left_a_wait: false,
             is_reset: false,
             pauses,
             forwarded,
@@ -190,7 +196,36 @@ impl ClientIo {
 
     /// Says whether requests are waiting for the cluster.
     pub fn set_working(&mut self, is_working: bool) {
+        self.has_left_a_wait |=
+            self.has_hung_up() && self.hangup.held_up_at().is_some_and(|at| at <= Instant::now());
         self.hangup.set_working_since(is_working.then(Instant::now));
+    }
+
+    /// The client is about to be closed, so its blocking commands end as after a hangup.
+    pub fn end_waits(&self) {
+        self.presence.update(|presence| presence.max(Presence::HungUp));
+    }
+
+    /// Whether the next reply may reach nobody. A client that has closed, and not only half-closed, answers the earlier
+    /// replies with a reset. A load balancer hides that, so a hangup during a wait counts too, as at a node (journal/1932).
+    pub async fn may_be_gone(&mut self) -> io::Result<bool> {
+        // The hangup may have arrived together with the last reply of a node.
+        _ = poll_fn(|context| Poll::Ready(self.poll_transfer(context, Reading::Ahead))).await?;
+        if self.presence.get() == Presence::Present {
+            return Ok(false);
+        }
+        let Some(position) = self.reply_position() else { return Ok(true) };
+        let deadline = Instant::now() + LAST_ACKNOWLEDGEMENT_TIME;
+        while !self.has_left_a_wait && !matches!(position.socket.peer_state(), PeerState::Reset) {
+            if position.has_arrived() {
+                return Ok(false);
+            }
+            timeout(ACKNOWLEDGEMENT_INTERVAL, self.transfer(Reading::Ahead))
+                .await
+                .unwrap_or(Ok(()))?;
+            self.has_left_a_wait = Instant::now() > deadline;
+        }
+        Ok(true)
     }
 
     /// Writes and reads what it can, and returns once it has done some of either, or the client's [`Presence`] may have
@@ -326,6 +361,15 @@ impl ClientIo {
             self.next_look.as_mut().reset(now + report.next_look_in);
         }
         Ok(())
+    }
+
+    /// Writes nothing, and returns whether more input or a hangup has come within `time`.
+    pub async fn read_within(&mut self, time: Duration) -> io::Result<bool> {
+        let read = poll_fn(|context| match self.poll_read(context, Reading::ForRequest) {
+            Ok(false) => Poll::Pending,
+            outcome => Poll::Ready(outcome),
+        });
+        timeout(time, read).await.unwrap_or(Ok(false))
     }
 
     /// Writes the last replies. To close on unread input would reset the connection, and could take them back.

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use auth::ClientStream;
 use bytes::Bytes;
-use commands::{MAX_REQUEST_BYTES, Route};
+use commands::{MAX_REQUEST_BYTES, NOTHING_POPPED, Route, refused_exec_error};
 use resp::{OwnedArgs, ParseLimits, ParseProgress, ParsedRequest, RequestArgs, RequestParser};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
@@ -38,6 +38,8 @@ const MAX_WAVE_REQUESTS: usize = 1024;
 /// A gateway that is told to stop lets a pipeline or a transaction go on for this long. A library would send all of
 /// a pipeline again that was cut, or a transaction without its watch.
 const STOP_GRACE: Duration = Duration::from_secs(1);
+/// It waits this long for the next piece of a pipeline. A library that timed out in that time would repeat it all.
+const NEXT_PIECE_TIME: Duration = Duration::from_millis(100);
 
 const NO_CLUSTER: &str = "ERR This instance has cluster support disabled";
 const NOT_IN_TRANSACTION: &str = "ERR Command not allowed inside a transaction";
@@ -76,6 +78,8 @@ enum NextStep {
     RunWave,
     Read,
     Refuse(String),
+    /// As in Redis, this ends the transaction, and drops the watches even if there is no `MULTI`.
+    RefuseExec(String),
     RunAlone(Route, OwnedArgs),
 }
 
@@ -182,6 +186,10 @@ impl Session {
                     () = &mut stop => {}
                     outcome = self.await_event(reading) => outcome?,
                 },
+                // The last replies are kept back meanwhile, so that the client begins no further pipeline.
+                Some(_) if is_idle && self.commands.connection.forwarded.may_continue() => {
+                    self.is_closing = !self.io.read_within(NEXT_PIECE_TIME).await?;
+                }
                 Some(_) if is_idle => break,
                 Some(deadline) => tokio::select! {
                     () = sleep_until(deadline) => {}
@@ -228,6 +236,13 @@ impl Session {
                 self.commands.transaction.mark_dirty();
                 self.io.push(frames::error(&error));
             }
+            NextStep::RefuseExec(error) => {
+                if let Some(caller) = &mut self.commands.connection.caller {
+                    let ending = Box::pin(self.commands.transaction.end(caller));
+                    beside_transfers(&mut self.io, Reading::Ahead, ending).await?;
+                }
+                self.io.push(frames::error(&refused_exec_error(&error)));
+            }
             NextStep::RunAlone(route, args) => {
                 Box::pin(self.run_alone(&route, args.as_args())).await?
             }
@@ -241,7 +256,7 @@ impl Session {
         match step {
             NextStep::RunWave => self.wave.parts.iter().any(|part| !part.is_repeatable),
             NextStep::RunAlone(route, _) => !route.is_repeatable || route.name == "exec",
-            NextStep::Read | NextStep::Refuse(_) => false,
+            NextStep::Read | NextStep::Refuse(_) | NextStep::RefuseExec(_) => false,
         }
     }
 
@@ -323,6 +338,9 @@ impl Session {
                     args.iter().for_each(|word| owned.push(word));
                     break NextStep::RunAlone(route, owned);
                 }
+                Err(error) if args[0].eq_ignore_ascii_case(b"exec") => {
+                    break NextStep::RefuseExec(error);
+                }
                 Err(error) => {
                     // A web page can make a browser send HTTP to loopback, with commands in its body.
                     self.is_closing = args[0].eq_ignore_ascii_case(b"post")
@@ -395,6 +413,15 @@ impl Session {
             _ if is_restricted || (subscribes && !self.commands.transaction.is_open()) => {
                 return self.run_as_subscriber(args).await;
             }
+            _ if blocking::takes_element(route)
+                && !self.commands.transaction.is_open()
+                && self.io.may_be_gone().await? =>
+            {
+                frames::error(NOTHING_POPPED)
+            }
+            _ if route.may_block && self.subscriber.is_some() => {
+                self.wait_as_subscriber(route, args).await?
+            }
             _ => {
                 let reading = if route.may_block { Reading::BehindWait } else { Reading::Ahead };
                 beside_transfers(&mut self.io, reading, self.commands.run(route, args)).await?
@@ -419,6 +446,39 @@ impl Session {
             self.commands.connection.forwarded.set_socket(|| self.io.shared_socket());
         }
         Ok(())
+    }
+
+    /// Runs a blocking command, and passes messages on meanwhile, as RESP3 allows.
+    async fn wait_as_subscriber(
+        &mut self,
+        route: &Route,
+        args: RequestArgs<'_>,
+    ) -> io::Result<Bytes> {
+        let Self { io, commands, subscriber, is_closing, .. } = self;
+        let subscriber = subscriber.as_mut().expect("the client has subscribed");
+        let mut wait = std::pin::pin!(commands.run(route, args));
+        io.set_working(true);
+        loop {
+            let takes_messages = !*is_closing && !io.is_output_full();
+            tokio::select! {
+                biased;
+                reply = &mut wait => {
+                    io.set_working(false);
+                    return Ok(reply);
+                }
+                outcome = io.transfer(Reading::BehindWait) => if let Err(error) = outcome {
+                    wait.await;
+                    return Err(error);
+                },
+                delivery = subscriber.receive(), if takes_messages => match delivery {
+                    Some(Delivery::ForClient(message)) => io.push(message),
+                    Some(Delivery::EndOfCommand) | None => {
+                        *is_closing = true;
+                        io.end_waits();
+                    }
+                },
+            }
+        }
     }
 
     async fn run_as_subscriber(&mut self, args: RequestArgs<'_>) -> io::Result<()> {

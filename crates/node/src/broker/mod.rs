@@ -28,6 +28,7 @@ mod lookups;
 mod peers;
 mod publisher_order;
 mod questions;
+mod silence;
 mod strangers;
 mod timers;
 mod witnesses;

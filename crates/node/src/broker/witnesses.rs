@@ -11,6 +11,7 @@ use cluster::{ClusterMap, MemberState, NodeId};
 
 use super::peers::Peers;
 use super::questions::Questioner;
+use super::silence::SilenceWatch;
 use crate::transport::{Backlog, PubSubMessage};
 
 /// One more than must answer, so that a slow witness holds no publisher up.
@@ -94,28 +95,34 @@ fn hosts_with_own<'m>(
     members.map(|member| &*member.profile.host).collect()
 }
 
-/// A witness's part. For each sender and a node that it owes messages, it has the sender's state as last seen.
+struct WitnessedSender {
+    last_state: Option<MemberState>,
+    silence: SilenceWatch,
+}
+
+/// A witness's part. It has an entry for each sender and a node that it owes messages.
 #[derive(Default)]
-pub struct WitnessedBacklogs(BTreeMap<(NodeId, NodeId), Option<MemberState>>);
+pub struct WitnessedBacklogs(BTreeMap<(NodeId, NodeId), WitnessedSender>);
 
 impl WitnessedBacklogs {
     pub fn handle_backlog(&mut self, sender: NodeId, Backlog { to, is_owed }: Backlog) {
         if is_owed {
-            self.0.insert((sender, to), Some(MemberState::Up));
+            let (last_state, silence) = (Some(MemberState::Up), SilenceWatch::default());
+            self.0.insert((sender, to), WitnessedSender { last_state, silence });
         } else {
             self.0.remove(&(sender, to));
         }
     }
 
-    /// A sender that is called dead may only be cut off. So its gap is told once more when it leaves the map.
+    /// A sender that is silent or called dead may only be cut off. So its gap is told once more when it leaves the map.
     pub fn review(&mut self, peers: &mut Peers<'_>) {
-        self.0.retain(|&(sender, to), last_state| {
+        self.0.retain(|&(sender, to), WitnessedSender { last_state, silence }| {
             let (state, is_to_member) = (peers.state_of(sender), peers.state_of(to).is_some());
-            if std::mem::replace(last_state, state) != state
-                && peers.has_ended(sender)
-                && is_to_member
-                && to != peers.local
-            {
+            let has_just_ended =
+                (std::mem::replace(last_state, state) != state) && peers.has_ended(sender);
+            silence.probe(sender, peers);
+            let has_fallen_silent = !peers.has_ended(sender) && silence.check_is_gap(sender, peers);
+            if (has_just_ended || has_fallen_silent) && is_to_member && to != peers.local {
                 peers.send(to, PubSubMessage::Gap);
             }
             state.is_some() && is_to_member

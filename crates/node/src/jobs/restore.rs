@@ -340,7 +340,7 @@ impl RestoreScheduler {
                 lane.data_mut().progress_mut().is_replaced =
                     self.source.is_some() && lengths == [write.lane.bytes.len(); 2];
             }
-            Err(TxnError::Pending) => {}
+            Err(TxnError::Pending | TxnError::Endless) => {}
             Err(TxnError::Full)
                 if now - *write.refused_since.get_or_insert(now) < MEMORY_TIMEOUT => {}
             Err(TxnError::Full) => {
@@ -439,6 +439,7 @@ impl RestoreScheduler {
             store_reads,
             loaded_keys,
             loaded_lanes: self.loaded_lanes.clone(),
+            checkpoints_begun: table.checkpoints_begun(),
             errors,
             skipped: self.skipped.clone(),
             room: table

@@ -122,14 +122,20 @@ fn a_write_that_its_library_repeats_behind_a_lock_counts_once() -> Result<()> {
         "EVAL \"redis.call('SADD', KEYS[1], redis.call('INCR', KEYS[2]))\" 2 @ @count\r\n";
     for address in [set.cluster.address(0), gateway.port.address().to_string()] {
         let lock = set.lock()?;
-        for _ in 0..3 {
-            let _timed_out = set.send(&address, "go-redis", request)?;
-            sleep(PATIENCE);
-        }
         let mut last_try = set.send(&address, "go-redis", request)?;
+        for _ in 0..3 {
+            last_try.stream.set_read_timeout(Some(PATIENCE))?;
+            if last_try.stream.peek(&mut [0]).is_ok() {
+                break;
+            }
+            drop(last_try);
+            last_try = set.send(&address, "go-redis", request)?;
+        }
         set.unlock(lock)?;
-        last_try.reply()?;
+        let reply = last_try.reply()?;
+        assert!(reply.starts_with("-UNCERTAIN"), "{reply}");
         assert_eq!(set.client.call(&["GETDEL", &format!("{}count", set.key)])?, "1", "{address}");
+        assert_eq!(set.client.call(&["SREM", &set.key, "1"])?, "1");
     }
     Ok(())
 }

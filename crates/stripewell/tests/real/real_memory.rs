@@ -5,6 +5,7 @@ use anyhow::{Result, ensure};
 use procfs::process::{MMPermissions, MMapPath};
 use redis::{Cmd, cmd};
 use testkit::known_bug::{Outcome, expect_failure};
+use testkit::raw_client::RawClient;
 use testkit::{ClusterClient, ClusterPlan, ProcessId, Slot, TEST_TIMEOUT, TestCluster, wait_for};
 
 use crate::fixture::{await_status, noise};
@@ -40,6 +41,13 @@ impl Measured {
         slots.map(run).sum()
     }
 
+    /// This also counts what the nodes took while they were empty.
+    fn judge_whole_nodes(&self, written_bytes: usize) -> Result<Outcome> {
+        let sizes = self.cluster.nodes().map(|node| self.cluster.resident_bytes(node));
+        let ratio = sizes.sum::<Result<u64>>()? as f64 / written_bytes as f64;
+        Ok(if ratio < 1.7 { Outcome::Held } else { Outcome::Shown(format!("it is {ratio:.2}x")) })
+    }
+
     fn await_promised_ratio(&self, written_bytes: usize) -> Result<()> {
         wait_for("memory to be under 1.7x", TEST_TIMEOUT, || {
             let taken = |node| {
@@ -55,19 +63,26 @@ impl Measured {
 }
 
 /// Linux may map a whole folio of the page cache at each fault, as far as the faulting mapping reaches.
+/// The mapping is divided from the moment that the node serves (journal/2050).
 #[test]
 fn one_fault_maps_only_a_little_of_the_program() -> Result<()> {
     let cluster = TestCluster::start(ClusterPlan::new(BINARY))?;
     let pid = cluster.supervised(ProcessId::Node(0)).process().id();
     let node = procfs::process::Process::new(pid.cast_signed())?;
-    wait_for("the code to be divided", TEST_TIMEOUT, || {
-        let program = MMapPath::Path(node.exe()?);
-        let of_program = node.maps()?.into_iter().filter(|it| it.pathname == program);
-        let code = of_program.filter(|it| it.perms.contains(MMPermissions::EXECUTE));
-        let longest = code.map(|it| it.address.1 - it.address.0).max();
-        ensure!(longest.is_some_and(|bytes| bytes <= 128 << 10), "a mapping has {longest:?} bytes");
+    // A node that answers by its map has ended the turn in which it got that map, by its next answer.
+    let mut client = RawClient::connect(cluster.address(0))?;
+    wait_for("node0 to have the map", TEST_TIMEOUT, || {
+        let info = client.call(&["CLUSTER", "INFO"])?;
+        ensure!(info.contains("cluster_state:ok"), "{info}");
         Ok(())
-    })
+    })?;
+    client.call(&["PING"])?;
+    let program = MMapPath::Path(node.exe()?);
+    let of_program = node.maps()?.into_iter().filter(|it| it.pathname == program);
+    let code = of_program.filter(|it| it.perms.contains(MMPermissions::EXECUTE));
+    let longest = code.map(|it| it.address.1 - it.address.0).max();
+    ensure!(longest.is_some_and(|bytes| bytes <= 128 << 10), "a mapping has {longest:?} bytes");
+    Ok(())
 }
 
 #[test]
@@ -151,9 +166,33 @@ fn known_bug_nodes_with_little_data_pass_the_promise() -> Result<()> {
             let value = noise(slot.0.into(), VALUE_BYTES);
             (cmd("SET").arg(slot.key("session")).arg(value).clone(), VALUE_BYTES)
         })?;
-        let sizes = measured.cluster.nodes().map(|node| measured.cluster.resident_bytes(node));
-        let ratio = sizes.sum::<Result<u64>>()? as f64 / written_bytes as f64;
-        Ok(if ratio < 1.7 { Outcome::Held } else { Outcome::Shown(format!("it is {ratio:.1}x")) })
+        measured.judge_whole_nodes(written_bytes)
+    })
+}
+
+#[test]
+fn known_bug_nodes_of_a_hundred_megabytes_pass_the_promise_at_four_plus_two() -> Result<()> {
+    const NODES: usize = 6;
+    expect_failure(|| {
+        let cluster = TestCluster::start(ClusterPlan {
+            nodes: NODES,
+            keeps_lanes: true,
+            ..ClusterPlan::new(BINARY)
+        })?;
+        let measured = Measured { cluster, empty_bytes: Vec::new() };
+        let written_bytes = measured.for_each_batch(|slot| {
+            let (mut write, mut bytes) = (cmd("MSET"), 0);
+            let mut random = fastrand::Rng::with_seed(slot.0.into());
+            while bytes < NODES * 100_000_000 / BATCHES as usize {
+                let key = slot.key(&format!("session{bytes}"));
+                let mut value = vec![0; (100.0 * 40_f64.powf(random.f64())) as usize];
+                random.fill(&mut value);
+                bytes += key.len() + value.len();
+                write.arg(key).arg(value);
+            }
+            (write, bytes)
+        })?;
+        measured.judge_whole_nodes(written_bytes)
     })
 }
 

@@ -5,6 +5,7 @@ use controller::AdminRequest;
 
 use super::{CONTROLLERS, cluster};
 use crate::actor::ActorId;
+use crate::clients::LoadLevel;
 use crate::direct_client::DirectClient;
 use crate::faults::Fault;
 use crate::network::MachineState;
@@ -28,14 +29,18 @@ fn a_shard_subscription_that_has_taken_effect_is_not_refused_when_its_lane_fails
     assert!(reply.starts_with("-UNCERTAIN") && reply.contains("ssubscribe"), "{reply}");
 }
 
-fn quiet_cluster() -> World {
+pub(super) fn quiet_cluster() -> World {
     let mut world = cluster("3+2", 8, |_| {});
     world.stop_clients().unwrap();
     world
 }
 
 #[track_caller]
-fn assert_has_message_or_is_closed(subscriber: DirectClient, world: &mut World, payload: &str) {
+pub(super) fn assert_has_message_or_is_closed(
+    subscriber: DirectClient,
+    world: &mut World,
+    payload: &str,
+) {
     let heard = subscriber.take_replies_if_open(world);
     assert!(heard.as_ref().is_none_or(|it| it.contains(payload)), "it is open, with {heard:?}");
 }
@@ -280,4 +285,39 @@ fn drained_hosts_that_stop_together_close_no_subscriber() {
     world.end_all(&spares, MachineState::Stopped);
     world.wait(8000);
     assert!(subscriber.take_replies_if_open(&mut world).is_some());
+}
+
+/// The flags of events are in the map, and nothing is left of the version that has set them (journal/1930).
+#[test]
+fn events_are_owed_again_once_they_are_turned_back_on_after_the_loss_of_their_setting() {
+    let mut world = cluster("3+2", 6, |_| {});
+    world.add_messaging_client();
+    world.set_load_level(LoadLevel::Steady);
+    let (nodes, before) = (world.nodes_except(&[]), world.map().version());
+    world.share_key_events().unwrap();
+    let processes = [&nodes[..], &CONTROLLERS].concat();
+    world.end_all(&processes, MachineState::Stopped);
+    world.inject(Fault::SetStoreBack(Some(before)));
+    world.start_all(&processes);
+    world.wait(3000);
+    world.accept_loss().unwrap();
+    assert!(!world.map().settings.key_events.flags.announce_any());
+    world.wait(5000);
+    world.audit_messages().unwrap();
+    assert!(world.map().settings.key_events.flags.announce_any());
+}
+
+#[test]
+fn a_subscriber_to_events_is_closed_if_an_owner_ends_while_no_controller_runs() {
+    for power in [MachineState::Stopped, MachineState::PoweredOff] {
+        let mut world = quiet_cluster();
+        let (key, writer, subscriber) = listen_to_a_key(&mut world);
+        let (owner, spare) = (world.holder(0), world.spares()[2]);
+        world.end_all(&CONTROLLERS, MachineState::Stopped);
+        world.cut(&[owner], &[spare], 60_000);
+        assert_eq!(writer.ask_briefly(&mut world, &["INCR", &key], millis(20)), ":2\r\n");
+        world.end_all(&[owner], power);
+        world.wait(8000);
+        assert_has_message_or_is_closed(subscriber, &mut world, "incrby");
+    }
 }

@@ -3,7 +3,7 @@
 use std::io::Read;
 use std::net::Shutdown;
 use std::thread::{self, sleep};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 
@@ -17,6 +17,13 @@ pub fn tell_nodes(cluster: &TestCluster, words: &[&str]) -> Result<()> {
         assert_eq!(RawClient::connect(address)?.call(words)?, "OK");
     }
     Ok(())
+}
+
+fn await_only_client(client: &mut RawClient) -> Result<()> {
+    wait_for("the gateway to let the other clients go", TEST_TIMEOUT, || {
+        ensure!(client.call(&["INFO", "gateway"])?.contains("gateway_clients:1\r"));
+        Ok(())
+    })
 }
 
 /// Sends `requests` in as many segments, shuts the sending side down, and reads to the end, as `nc -N` does.
@@ -260,11 +267,74 @@ fn a_gateway_knows_a_repeat_of_a_write_whose_reply_never_arrived() -> Result<()>
     first.stream.peek(&mut [0])?;
     sleep(CLIENT_TIMEOUT);
     first.stream.shutdown(Shutdown::Write)?;
-    wait_for("the gateway to let the client go", TEST_TIMEOUT, || {
-        ensure!(second.call(&["INFO", "gateway"])?.contains("gateway_clients:1\r"));
-        Ok(())
-    })?;
+    await_only_client(&mut second)?;
     ensure!(second.call(&write)?.starts_with("-UNCERTAIN"));
     assert_eq!(second.call(&["GET", "count"])?, "1");
+    Ok(())
+}
+
+/// Has a worker send `requests` while the nodes hold writes, and `hang_up` at once. Its job must stay in the queue.
+fn assert_job_stays(requests: &str, hang_up: fn(RawClient) -> Option<RawClient>) -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let (mut other, mut worker) = (gateway.client()?, gateway.client()?);
+    assert_eq!(worker.call(&["RPUSH", "jobs", "job"])?, "1");
+    tell_nodes(&cluster, &["CLIENT", "PAUSE", "600000", "WRITE"])?;
+    worker.stream.write_all(requests.as_bytes())?;
+    let _half_closed = hang_up(worker);
+    tell_nodes(&cluster, &["CLIENT", "UNPAUSE"])?;
+    await_only_client(&mut other)?;
+    assert_eq!(other.call(&["LLEN", "jobs"])?, "1");
+    Ok(())
+}
+
+/// A load balancer passes a close on in this way, and still acknowledges replies.
+fn close_through_a_balancer(worker: RawClient) -> Option<RawClient> {
+    worker.stream.shutdown(Shutdown::Write).expect("the socket is connected");
+    sleep(CLIENT_TIMEOUT);
+    Some(worker)
+}
+
+#[test]
+fn a_gateway_pops_nothing_for_a_client_that_is_gone_by_the_reply_before() -> Result<()> {
+    assert_job_stays("INCR count\r\nBLPOP jobs 0\r\n", |_| None)
+}
+
+#[test]
+fn a_gateway_pops_nothing_behind_a_held_write_whose_client_has_hung_up() -> Result<()> {
+    assert_job_stays("INCR count\r\nBLPOP jobs 0\r\n", close_through_a_balancer)
+}
+
+#[test]
+fn a_held_poll_pops_nothing_for_a_client_that_has_hung_up() -> Result<()> {
+    assert_job_stays("BLPOP jobs other 0\r\n", close_through_a_balancer)
+}
+
+/// redis-py writes a long pipeline in pieces of 6 KB, each of which ends with a whole request.
+#[test]
+fn a_gateway_that_stops_waits_for_the_next_piece_of_a_pipeline() -> Result<()> {
+    const PIECE_REQUESTS: usize = 250;
+    const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+    let cluster = TestCluster::start(small_plan())?;
+    let (_gateway, client) =
+        wait_for("two pieces to be sent soon after each other", TEST_TIMEOUT, || {
+            let mut gateway = TestGateway::start(&cluster, "")?;
+            // Each of the gateway's threads gets an idle client, whose close shows that the thread is stopping.
+            let mut clients = [gateway.client()?, gateway.client()?, gateway.client()?];
+            for client in &mut clients {
+                ensure!(client.call(&["CLIENT", "SETINFO", "LIB-NAME", "redis-py"])? == "OK");
+            }
+            let ([mut client, idle @ ..], began) = (clients, Instant::now());
+            client.send(&["INCR", "count"], PIECE_REQUESTS)?;
+            client.stream.peek(&mut [0])?;
+            sleep(LONGEST_PAUSE / 5);
+            gateway.process.signal(Signal::TERM);
+            idle.into_iter().try_for_each(|it| read_until_closed(it.stream).map(drop))?;
+            client.send(&["INCR", "count"], PIECE_REQUESTS)?;
+            ensure!(began.elapsed() < LONGEST_PAUSE, "the machine has held this test up");
+            Ok((gateway, client))
+        })?;
+    let replies = String::from_utf8(read_until_closed(client.stream)?)?;
+    assert_eq!(replies.lines().count(), 2 * PIECE_REQUESTS);
     Ok(())
 }
