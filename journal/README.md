@@ -66,6 +66,7 @@ What was decided.
 - [1460 Three outages that stay](1460-three-outages-that-stay.md). A takeover in a full tmpfs, slots that switch in a disaster, and a burst that is taken for silence were each looked at again, and none is fixed. *Open.*
 - [1607 Three bugs that lose nothing, and stay](1607-three-bugs-that-lose-nothing-and-stay.md). The status behind a firewall that rejects had a trial which was not kept, and a broken return and switching slots were only reasoned about. *Open.*
 - [1608 An old lease and a new clock](1608-an-old-lease-and-a-new-clock.md). A write that stores nothing because its expiry has passed now needs a lease from after that expiry.
+- [1965 Reads of slots that are switching](1965-reads-of-slots-that-are-switching.md). A closed source that asks its targets whether they have switched could serve most reads in a disaster, but it brought expired keys back, and was not kept. *Open.*
 
 ## Nodes that fail, pause and come back
 
@@ -331,9 +332,15 @@ What was decided.
 - [1727 Memory after growth and a reshape](1727-memory-after-growth-and-a-reshape.md). A reshape leaves each node about 3 MiB of heap and code, so a cluster of the assured size takes 1.50x afterwards, and only very small nodes pass 1.7x. *Open.*
 - [1730 A pipeline of expiries waited in every lane](1730-a-pipeline-of-expiries-waited-in-every-lane.md). Once an expiry has waited for room in vain, its whole node refuses such expiries at once.
 - [1731 A cancelled drain left a small host uncounted](1731-a-cancelled-drain-left-a-small-host-uncounted.md). When a drain is cancelled, its host counts towards the limit again if the data fits at all.
-- [1764 A small node cannot restore 16 MiB](1764-a-small-node-cannot-restore-16-mib.md). To keep 0.2.0's word that every node restores 16 MiB would break the bound on memory, so the narrower limit is a known issue. *Open.*
+- [1764 A small node cannot restore 16 MiB](1764-a-small-node-cannot-restore-16-mib.md). To keep 0.2.0's word that every node restores 16 MiB would break the bound on memory, so the narrower limit is a known issue.
 - [1852 A request with no buffer is refused](1852-a-request-with-no-buffer-is-refused.md). A long request that does not fit among the clients' buffers gets `OOM`, and its connection stays open.
-- [1853 A long string needs room beside the old](1853-a-long-string-needs-room-beside-the-old.md). Overwriting a string of over 1 MiB takes room for both strings, and that stays a known issue.
+- [1853 A long string needs room beside the old](1853-a-long-string-needs-room-beside-the-old.md). Overwriting a string of over 1 MiB takes room for both strings, and that stays a known issue. *Replaced by [2021](2021-a-lane-holds-both-strings.md) and [2021](2021-a-lane-holds-both-strings.md).*
+- [1963 A partly drained host stopped being a spare](1963-a-partly-drained-host-stopped-being-a-spare.md). What stays of a drained host now counts towards the limit if the pod is then at most 90% full, and a cancelled drain counts only its own host. *Open.*
+- [1964 A sealed layer is charged for its pages](1964-a-sealed-layer-is-charged-for-its-pages.md). A layer that a broken return has left behind now takes only the room that its file has, so a node in a crash loop no longer fills its only spare. *Open.*
+- [1966 A smaller replacement made a pod full](1966-a-smaller-replacement-made-a-pod-full.md). A newcomer with less memory than a dead node now replaces only as much as it has, if the data needs the rest.
+- [2020 A payload is sorted in windows](2020-a-payload-is-sorted-in-windows.md). `RESTORE` reads a payload several times if it cannot hold all the members at once, so a small node takes back what it has dumped.
+- [2021 A lane holds both strings](2021-a-lane-holds-both-strings.md). The draft of a long string may pass the limit on one lane by as much as it will free, so an overwrite is refused only if a node is nearly full.
+- [2050 A node was filled before it gave its program back](2050-a-node-was-filled-before-it-gave-its-program-back.md). A node now gives back the pages that only its start needed in the turn in which it gets its first map.
 
 ## Speed
 
@@ -404,6 +411,7 @@ What was decided.
 - [1686 A cheap script was taken for one of a crowd](1686-a-cheap-script-was-taken-for-one-of-a-crowd.md). A link for each client let a node tell a gateway's cheap scripts from a crowd's, but filled the node's connections, and was undone. *Open.*
 - [1728 A writer in batches is a bulk load](1728-a-writer-in-batches-is-a-bulk-load.md). Connections that only write, in batches, show on one machine the requests that queue in an overload, and no rule can refuse them without refusing loaders. *Open.*
 - [1813 A crowd at a lock was taken for an overload](1813-a-crowd-at-a-lock-was-taken-for-an-overload.md). Sixteen or more writes that waited for a long command got `OVERLOADED` after 1.5 s, with no fault.
+- [1934 A starved node ran each costly script four times](1934-a-starved-node-ran-each-costly-script-four-times.md). A request that runs out of time is tried again only if a stall has been counted as its CPU time.
 
 ## Commands and clients
 
@@ -567,6 +575,20 @@ What was decided.
 - [1820 A closed pipeline was cut at its first blocking command](1820-a-closed-pipeline-was-cut-at-its-first-blocking-command.md). If a client closed while its pipeline waited for a lock, nothing behind its first `XREAD` or `BLPOP` ran, with no fault.
 - [1850 Small nodes refused reads within their limits](1850-small-nodes-refused-reads-within-their-limits.md). A read of a stream goes on in slices when it proves long, whatever was estimated, and `DUMP` of a string has the limit of `GET`.
 - [1851 A staged string is patched](1851-a-staged-string-is-patched.md). A script's long string may differ from the one that its earlier run had staged.
+- [1931 A malformed EXEC left a gateway in its transaction](1931-a-malformed-exec-left-a-gateway-in-its-transaction.md). A gateway now ends a transaction at any `EXEC`, and spoils one for a `WATCH` that a node would refuse.
+- [1932 A gateway popped for a client that had gone](1932-a-gateway-popped-for-a-client-that-had-gone.md). A blocking pop of a client that has hung up runs only if that client has acknowledged its earlier replies, and none of its requests was held up.
+- [1933 An event came late after its lane had returned](1933-an-event-came-late-after-its-lane-had-returned.md). An event is compared with the latest version that its slot has been announced in, whichever node did so.
+- [1935 A proxy that loses the reply to EXEC](1935-a-proxy-that-loses-the-reply-to-exec.md). No gateway can tell ioredis's repeat of a watched transaction from another client's, once a proxy has acknowledged the reply. *Open.*
+- [1936 A transaction outwaited its left watch](1936-a-transaction-outwaited-its-left-watch.md). A gateway keeps a left watch for as long as a transaction that came in time can still be tried.
+- [1937 A transaction with no key ran without its watch](1937-a-transaction-with-no-key-ran-without-its-watch.md). A node looks for a lost watch in the slot that a script turns out to use, but a transaction that uses no key is still not checked. *Open.*
+- [1938 A gateway forgot a script whose first run failed](1938-a-gateway-forgot-a-script-whose-first-run-failed.md). A gateway keeps each script of a transaction that has compiled, whatever it has returned.
+- [1939 Events ended with their owner while no controller ran](1939-events-ended-with-their-owner-while-no-controller-ran.md). A node's own link to an owner now shows its silence too.
+- [1940 A blocked subscriber got no messages](1940-a-blocked-subscriber-got-no-messages.md). A gateway passes messages on while their client waits in a blocking command.
+- [1941 A stopping gateway cut a pipeline between two pieces](1941-a-stopping-gateway-cut-a-pipeline-between-two-pieces.md). After a long piece of a pipeline, a stopping gateway keeps its last replies back until the client has been quiet for 0.1 s.
+- [1942 A gateway cannot count keys while slots keep moving](1942-a-gateway-cannot-count-keys-while-slots-keep-moving.md). `DBSIZE` and `FLUSHDB` still fail at a gateway during a reshape, but `DBSIZE` now names the cause. *Open.*
+- [1961 A cache outlasted a switch](1961-a-cache-outlasted-a-switch.md). A node now drops its clients' caches when a reshape closes one of its lanes, and not only when it hears of the switch.
+- [2052 A dark sender's gap was never told](2052-a-dark-senders-gap-was-never-told.md). A witness now tells of a gap once the sender has been out of its reach for 3 s, whatever the map says.
+- [2053 A deaf subscriber stayed open while a link was down](2053-a-deaf-subscriber-stayed-open-while-a-link-was-down.md). A subscription that a living home could not be told of is now closed within 3 s of its answer.
 
 ## Credentials and hostile input
 
@@ -796,6 +818,7 @@ What was decided.
 - [1802 Lanes that were given up were sent to the source](1802-lanes-that-were-given-up-were-sent-to-the-source.md). After an interrupted `go-back` and `accept-loss`, the advised `go-back --resend` deleted every key of the source.
 - [1803 A stopped import took any rerun for consent](1803-a-stopped-import-took-any-rerun-for-consent.md). If an import had stopped at a command, a plain `import` replaced its copy by a master that had restarted empty.
 - [1812 Four leads in the chart](1812-four-leads-in-the-chart.md). The chart's alerts never saw a process that was down, and a rolling switch to TLS would have stalled with keys out.
+- [1962 A drain missed the lanes of a dead node](1962-a-drain-missed-the-lanes-of-a-dead-node.md). The check of a drain now counts every place of every stripe, and applies to a node that is away too.
 
 ## Testing and measuring
 
@@ -862,6 +885,11 @@ What was decided.
 - [1761 A held-up controller ends a move beside a handover](1761-a-held-up-controller-ends-a-move-beside-a-handover.md). A second script shows the `UNCERTAIN` of a planned restart, by holding the controller up in place of the owner's messages.
 - [1762 Four ways for one test to fail](1762-four-ways-for-one-test-to-fail.md). The test of a nearly full cluster beside a paused parity node failed for reasons of its own set-up, and three of four are mended.
 - [1763 A verdict on thirty looser tests](1763-a-verdict-on-thirty-looser-tests.md). Of thirty places where a test or a checker became less strict between 0.1.0 and 0.2.0, this says which are strict again, and why the others stay.
+- [1930 A seed had lost the setting of events](1930-a-seed-had-lost-the-setting-of-events.md). The simulator waited for an event that its cluster had rightly forgotten to announce, and now turns events on again.
+- [1960 The oracle missed a return within one version](1960-the-oracle-missed-a-return-within-one-version.md). Seed 99003702 lost no protection: the layer that it dropped was that of an heir which had provably saved nothing.
+- [1967 Torture asked the nodes that it had cut off](1967-torture-asked-the-nodes-that-it-had-cut-off.md). Torture's check of lost slots now takes its routes only from nodes that can hear of the new map.
+- [2022 Writes that outlasted a slow rebuild](2022-writes-that-outlasted-a-slow-rebuild.md). The tests of a nearly full cluster beside a returning parity node raced their own writes against a rebuild, and now hold that rebuild once it is half done.
+- [2051 A damaged change added a stripe with no slots](2051-a-damaged-change-added-a-stripe-with-no-slots.md). A change of the map that adds a serving stripe, and moves no slot, is now rejected as malformed.
 
 ## Runs on separate machines
 
