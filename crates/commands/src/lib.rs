@@ -112,6 +112,7 @@ pub use relayed_reads::{ReaderPlace, RelayedRead};
 pub use resends::{AbandonedWrites, AppliedWrites, MIN_PATIENCE};
 pub use route::{Route, route};
 pub use screening::ScreeningResult;
+pub use script_source::MAX_SCRIPT_BYTES;
 pub use settings::{CommandSettings, MAX_REQUEST_BYTES, REDIS_VERSION, RequestLimits};
 pub use slot::{slot_of, tag_of};
 pub use tracking::{InvalidationTracker, NULL_INVALIDATION};

@@ -5,7 +5,7 @@ use crate::failure::{CommandResult, exceed, fail};
 use crate::meter::RequestMeter;
 
 /// A script of this length compiles within a request's time, and fits in the cache.
-const MAX_SCRIPT_BYTES: usize = 64 << 10;
+pub const MAX_SCRIPT_BYTES: usize = 64 << 10;
 pub const NO_SCRIPT: &str = "NOSCRIPT No matching script. Please use EVAL.";
 const DIGEST_NS_PER_BYTE: usize = 4;
 

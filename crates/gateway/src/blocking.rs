@@ -99,7 +99,7 @@ async fn poll(caller: &mut Caller, args: RequestArgs<'_>) -> Bytes {
                 ..Part::new(Some(slot_of(key)), request, false)
             };
             let reply = caller.call(pop, Via::Shared).await;
-            if reply == frames::error(ABANDONED) {
+            if reply.is_empty() || reply == frames::error(ABANDONED) {
                 return caller.abandon_wait();
             }
             // To the node each poll is a new request, but the client has been waiting since the first.

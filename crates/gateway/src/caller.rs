@@ -228,7 +228,9 @@ impl Caller {
         let mut sent = sent.into_iter();
         while let Some((shipment, link, pending)) = sent.next() {
             let replies = if may_wait {
-                self.await_blocked(&link, pending).await
+                // A node of 0.2.0 would close a sound poll's link too.
+                let grace = if via == Via::Blocking { Duration::ZERO } else { WRITE_PATIENCE };
+                self.await_blocked(&link, pending, grace).await
             } else {
                 let later = sent.as_slice().iter().map(|it| &it.2);
                 self.await_replies(pending, later, WRITE_PATIENCE).await
@@ -275,8 +277,13 @@ impl Caller {
     }
 
     /// Only the node knows whether it has popped an element. So a wait is ended by passing the hangup on, and
-    /// whatever the node then answers goes to the client.
-    async fn await_blocked(&self, link: &Link, mut pending: PendingReplies) -> Replies {
+    /// whatever the node then answers goes to the client. The request first gets `grace` to be answered.
+    async fn await_blocked(
+        &self,
+        link: &Link,
+        mut pending: PendingReplies,
+        grace: Duration,
+    ) -> Replies {
         let mut stop = pin!(self.nodes.stop.wait());
         let while_waiting = poll_fn(|context| {
             if self.may_not_wait() || stop.as_mut().poll(context).is_ready() {
@@ -285,6 +292,13 @@ impl Caller {
             pending.poll_receive(context).map(Some)
         });
         if let Some(replies) = while_waiting.await {
+            return replies;
+        }
+        let held_at = pending.sent_at() + grace;
+        if !grace.is_zero()
+            && let Ok(replies) =
+                timeout_at(held_at, poll_fn(|context| pending.poll_receive(context))).await
+        {
             return replies;
         }
         link.shut_down();

@@ -125,7 +125,7 @@ pub enum NextTry {
 /// What a part's replies tell beyond its own fate.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Lesson {
-    /// The node has compiled the script of this `EVAL`.
+    /// The node has compiled the script of this `EVAL`, or may have.
     ScriptAccepted,
     /// The node has named another for a slot, for good if `is_move`.
     Redirected {
@@ -262,7 +262,11 @@ impl Part {
     /// A try has no reply, or not all of them.
     pub fn handle_failure(&mut self, failure: LinkFailure) -> Option<Lesson> {
         match failure {
-            LinkFailure::Lost if !self.is_repeatable => self.end(UNCERTAIN, NextTry::None),
+            LinkFailure::Lost if !self.is_repeatable => {
+                self.end(UNCERTAIN, NextTry::None);
+                // The client's connection lasts, so its library takes the script for loaded.
+                return (self.kind == PartKind::Eval).then_some(Lesson::ScriptAccepted);
+            }
             LinkFailure::LoginRefused(error) if is_about_login(&error) => {
                 self.reply = error;
                 self.next = NextTry::GivenUp;

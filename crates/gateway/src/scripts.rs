@@ -1,4 +1,4 @@
-//! The bodies of the scripts that the nodes have accepted. A client of one server expects `EVALSHA` to work
+//! The bodies of the scripts that the nodes may have accepted. A client of one server expects `EVALSHA` to work
 //! for any key from then on, so the gateway sends the body to a node that lacks it.
 
 use std::collections::{HashMap, VecDeque};
@@ -50,6 +50,9 @@ impl ScriptBodies {
     }
 
     pub fn remember(&self, body: &[u8]) {
+        if body.len() > commands::MAX_SCRIPT_BYTES {
+            return;
+        }
         let digest = sha1_smol::Sha1::from(body).digest().to_string().into_bytes();
         let mut table = self.table();
         if table.by_digest.contains_key(&digest) {

@@ -39,7 +39,7 @@ const MAX_WAVE_REQUESTS: usize = 1024;
 /// a pipeline again that was cut, or a transaction without its watch.
 const STOP_GRACE: Duration = Duration::from_secs(1);
 /// It waits this long for the next piece of a pipeline. A library that timed out in that time would repeat it all.
-const NEXT_PIECE_TIME: Duration = Duration::from_millis(100);
+const NEXT_PIECE_TIME: Duration = Duration::from_millis(50);
 
 const NO_CLUSTER: &str = "ERR This instance has cluster support disabled";
 const NOT_IN_TRANSACTION: &str = "ERR Command not allowed inside a transaction";
@@ -56,6 +56,8 @@ pub struct Session {
     wave: Wave,
     /// How many requests have been taken since the session last waited for one.
     pipeline_requests: usize,
+    /// Whether more than one had been taken before that wait.
+    was_pipelining: bool,
     is_closing: bool,
 }
 
@@ -99,6 +101,7 @@ impl Session {
             ),
             nodes,
             pipeline_requests: 0,
+            was_pipelining: false,
             parser: RequestParser::default(),
             progress: ParseProgress::default(),
             account,
@@ -187,7 +190,11 @@ impl Session {
                     outcome = self.await_event(reading) => outcome?,
                 },
                 // The last replies are kept back meanwhile, so that the client begins no further pipeline.
-                Some(_) if is_idle && self.commands.connection.forwarded.may_continue() => {
+                Some(_)
+                    if is_idle
+                        && self.was_pipelining
+                        && self.commands.connection.forwarded.may_continue() =>
+                {
                     self.is_closing = !self.io.read_within(NEXT_PIECE_TIME).await?;
                 }
                 Some(_) if is_idle => break,
@@ -226,6 +233,9 @@ impl Session {
             NextStep::Read if self.io.has_hung_up() => self.is_closing = true,
             NextStep::Read => {
                 if self.io.input().is_empty() {
+                    if self.pipeline_requests > 0 {
+                        self.was_pipelining = self.pipeline_requests > 1;
+                    }
                     self.pipeline_requests = 0;
                     self.io.handle_pipeline_end();
                     self.commands.connection.forwarded.handle_pipeline_end();

@@ -356,13 +356,17 @@ impl Queue {
         frames::array(&Vec::from_iter(replies))
     }
 
-    /// Remembers the script of each `EVAL` that has run, by the `reply` to the transaction.
+    /// Remembers the script of each `EVAL` that has run or may have, by the `reply` to the transaction.
     fn remember_scripts(&self, caller: &Caller, reply: &Bytes) {
         if !self.parts.iter().any(|part| part.kind == PartKind::Eval) {
             return;
         }
-        for ((_, range), item) in self.commands.iter().zip(frames::items(reply).unwrap_or_default())
-        {
+        let items = if reply.starts_with(b"-UNCERTAIN") {
+            vec![reply.clone(); self.commands.len()]
+        } else {
+            frames::items(reply).unwrap_or_default()
+        };
+        for ((_, range), item) in self.commands.iter().zip(items) {
             let part = &self.parts[range.start];
             // Any other error comes from a script that its node has kept.
             if part.kind == PartKind::Eval && !item.starts_with(b"-ERR Error compiling script") {

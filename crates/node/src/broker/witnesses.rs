@@ -19,7 +19,9 @@ const WITNESS_COUNT: usize = 3;
 
 /// On how many hosts besides the sender's there must be witnesses. A code with one parity may have too few for two.
 pub fn needed_hosts(map: &ClusterMap) -> usize {
-    map.stripes.iter().map(|stripe| usize::from(stripe.code.m)).fold(WITNESS_COUNT - 1, usize::min)
+    map.stripes_with_ids()
+        .map(|(_, stripe)| usize::from(stripe.code.m))
+        .fold(WITNESS_COUNT - 1, usize::min)
 }
 
 /// The sender's part: those who have been told of its backlog for one node.

@@ -42,3 +42,23 @@ fn a_subscriber_is_closed_while_its_node_cannot_reach_a_home_that_goes_on() {
     world.wait(5000);
     assert_has_message_or_is_closed(subscriber, &mut world, "missed");
 }
+
+#[test]
+fn a_later_subscriber_is_closed_if_a_sender_that_was_called_silent_goes_dark() {
+    let mut world = quiet_cluster();
+    let (channel, spares) = (world.key_at(0), world.spares());
+    let publisher = DirectClient::connect_to(&mut world, spares[0]);
+    world.cut(&spares[..1], &[&CONTROLLERS, &spares[1..2]].concat(), 60_000);
+    let [first, second] = ["first", "second"].map(|payload| {
+        let subscriber = DirectClient::connect_to(&mut world, spares[1]);
+        assert!(subscriber.ask(&mut world, &["SUBSCRIBE", &channel]).contains("subscribe"));
+        let reply = publisher.ask(&mut world, &["PUBLISH", &channel, payload]);
+        assert_eq!(reply, ":0\r\n");
+        world.wait(6000);
+        subscriber
+    });
+    assert_has_message_or_is_closed(first, &mut world, "first");
+    world.end_all(&spares[..1], MachineState::PoweredOff);
+    world.wait(6000);
+    assert_has_message_or_is_closed(second, &mut world, "second");
+}

@@ -321,3 +321,17 @@ fn a_subscriber_to_events_is_closed_if_an_owner_ends_while_no_controller_runs() 
         assert_has_message_or_is_closed(subscriber, &mut world, "incrby");
     }
 }
+
+#[test]
+fn one_host_s_end_closes_no_subscriber_after_a_reshape() {
+    let mut world = quiet_cluster();
+    world.begin_reshape("4+2", 1);
+    world.wait(5000);
+    assert!(world.map().stripes.iter().any(|stripe| stripe.is_retired()));
+    let nodes = world.nodes_except(&[]);
+    let subscriber = DirectClient::connect_to(&mut world, nodes[0]);
+    assert!(subscriber.ask(&mut world, &["SUBSCRIBE", "news"]).contains("subscribe"));
+    world.end_all(&nodes[1..2], MachineState::Stopped);
+    world.wait(8000);
+    assert!(subscriber.take_replies_if_open(&mut world).is_some());
+}

@@ -82,3 +82,28 @@ fn a_gateway_keeps_a_script_whose_first_run_fails_inside_a_transaction() -> Resu
     }
     Ok(())
 }
+
+#[test]
+fn a_gateway_keeps_a_script_whose_first_run_is_uncertain() -> Result<()> {
+    // This node fails at every script.
+    let (gateway, _dir) = TestGateway::to_scripted_node(1, |socket| {
+        let (slots, mut link) =
+            (all_slots_at(socket.local_addr()?.port()), RawClient::over(socket));
+        let mut reply = "";
+        loop {
+            let request = String::from_utf8(link.exchange(reply.as_bytes())?)?;
+            ensure!(!request.contains("EVAL"));
+            reply = if request.contains("CLUSTER") { &slots } else { "+OK\r\n" };
+        }
+    })?;
+    for (requests, digest) in [
+        ("EVAL 'return 1' 1 key", "e0e1f9fabfc9d4800c877a703b823ac0578ff8db"),
+        ("MULTI, EVAL 'return 2' 1 key, EXEC", "7f923f79fe76194c868d7e1d0820de36700eb649"),
+    ] {
+        let replies =
+            pipeline(&mut gateway.client()?, &format!("{requests}, SCRIPT EXISTS {digest}"))?;
+        let [.., run, exists] = &replies[..] else { unreachable!("each request has a reply") };
+        ensure!(run.contains("-UNCERTAIN") && exists.ends_with(r":1\r\n"), "{replies:?}");
+    }
+    Ok(())
+}
