@@ -15,3 +15,8 @@ A blocking pop of a client that has hung up runs only if that client has acknowl
 **Tests.** `a_gateway_pops_nothing_for_a_client_that_is_gone_by_the_reply_before`, `a_gateway_pops_nothing_behind_a_held_write_whose_client_has_hung_up` and `a_held_poll_pops_nothing_for_a_client_that_has_hung_up`.
 
 **Cost.** A half-closed client's pop waits for an acknowledgement, and gets an error behind a slow request.
+
+## What a tester found
+
+A tester of this change (a model) found, as tried-gateway-4, that a half-closed client lost its requests behind a pop on several slots. A node had closed the link of the first, empty poll, as 0.2.0 does for any waiter that hangs up. With this release's nodes it did not repeat here.
+A poll's link is now shut down only once it has been unanswered for 0.1 s. The test is `a_gateway_does_not_pass_a_half_close_on_behind_a_poll_that_is_answered_soon`.

@@ -13,3 +13,7 @@ A gateway keeps each script of a transaction that has compiled, whatever it has 
 **Test.** `a_gateway_keeps_a_script_whose_first_run_fails_inside_a_transaction`.
 
 **Cost.** None.
+
+## What a tester found
+
+The same tester showed it for a first run that got `UNCERTAIN` in a failover: 30 of 30 later transactions ran by half. The client's connection lasts, so its library never sends the body again. Such a body is now kept too, if it is within a node's limit of 64 KiB. The test is `a_gateway_keeps_a_script_whose_first_run_is_uncertain`.

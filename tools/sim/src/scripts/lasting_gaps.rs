@@ -47,8 +47,12 @@ fn a_subscriber_is_closed_while_its_node_cannot_reach_a_home_that_goes_on() {
 fn a_later_subscriber_is_closed_if_a_sender_that_was_called_silent_goes_dark() {
     let mut world = quiet_cluster();
     let (channel, spares) = (world.key_at(0), world.spares());
-    let publisher = DirectClient::connect_to(&mut world, spares[0]);
-    world.cut(&spares[..1], &[&CONTROLLERS, &spares[1..2]].concat(), 60_000);
+    let (sender, senders_channel) = (world.holder(1), world.key_at(1));
+    let publisher = DirectClient::connect_to(&mut world, sender);
+    world.cut(&[sender], &[&CONTROLLERS, &spares[1..2]].concat(), 60_000);
+    // The subscribers' node reports the silence only if it has something to send.
+    DirectClient::connect_to(&mut world, spares[1])
+        .ask(&mut world, &["PUBLISH", &senders_channel, ""]);
     let [first, second] = ["first", "second"].map(|payload| {
         let subscriber = DirectClient::connect_to(&mut world, spares[1]);
         assert!(subscriber.ask(&mut world, &["SUBSCRIBE", &channel]).contains("subscribe"));
@@ -58,7 +62,7 @@ fn a_later_subscriber_is_closed_if_a_sender_that_was_called_silent_goes_dark() {
         subscriber
     });
     assert_has_message_or_is_closed(first, &mut world, "first");
-    world.end_all(&spares[..1], MachineState::PoweredOff);
+    world.end_all(&[sender], MachineState::PoweredOff);
     world.wait(6000);
     assert_has_message_or_is_closed(second, &mut world, "second");
 }
