@@ -106,6 +106,36 @@ fn the_checkpoints_of_another_timeline_are_outranked_unasked() {
     world.assert_owners_rank_highest();
 }
 
+/// The old owner and its parities renew its lease, and it finds the new owners' checkpoints above its own.
+#[test]
+fn an_owner_that_has_missed_a_switch_does_not_outrank_the_new_owners() {
+    let mut world = backed_up_cluster_of(30, 6);
+    let island = world.holders([0, 6, 7]);
+    world.hide_a_switch_from(&island, "4+2");
+    world.wait(1500);
+    for _ in 0..100 {
+        world.wait(50);
+        let (map, chosen) = (world.map(), world.catalog().choose(None));
+        let writer = chosen[0].checkpoint.unwrap().0.log.node;
+        assert_eq!(writer, map.owner(map.slots[0].lane).node, "a restore would take old keys");
+    }
+}
+
+#[test]
+fn a_new_lane_outranks_the_checkpoints_of_its_own_nodes_former_lane() {
+    let mut world = backed_up_cluster(6);
+    world.add_rival_checkpoints();
+    world.finish_backup_round().unwrap();
+    world.begin_reshape("4+2", 6);
+    world.wait(3000);
+    assert_eq!(world.map().settings.reshape, None);
+    let map = world.map();
+    for (name, _) in world.catalog().choose(None).iter().flat_map(|it| it.checkpoint) {
+        let owner = map.owner(map.lane_of(cluster::HashSlot(name.slots.first)));
+        assert_eq!(name.rank.version, owner.incarnation, "a restore would take old keys");
+    }
+}
+
 #[test]
 fn a_node_that_writes_to_a_store_of_its_own_is_not_counted_as_backed_up() {
     let mut world = backed_up_cluster(5);

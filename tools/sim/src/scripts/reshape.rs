@@ -29,13 +29,21 @@ const STEPS: [fn(&ClusterMap) -> bool; 3] = [
 ];
 
 impl World {
-    pub(super) fn begin_reshape(&mut self, code: &str, stripes: u16) {
+    pub fn begin_reshape(&mut self, code: &str, stripes: u16) {
         let (code, stripes) = (code.parse().ok(), Some(StripeCount::About(stripes)));
         let keeps_code = Some(self.map().code) == code;
         self.inject(Fault::AdminRequest(AdminRequest::Reshape { code, stripes }));
         self.wait_until(|it| {
             Some(it.map().code) == code && (!keeps_code || it.map().settings.reshape.is_some())
         });
+    }
+
+    /// Changes the code, and cuts some nodes off for 10 s just as the slots switch.
+    pub fn hide_a_switch_from(&mut self, island: &[ActorId], code: &str) {
+        self.begin_reshape(code, 1);
+        self.wait_until(|it| STEPS[2](&it.map()));
+        let others = [self.nodes_except(island), CONTROLLERS.to_vec()].concat();
+        self.cut(island, &others, 10_000);
     }
 
     #[track_caller]
@@ -189,10 +197,7 @@ fn a_cache_does_not_outlast_a_switch_that_its_node_has_missed() {
     for request in [&["HELLO", "3"][..], &["CLIENT", "TRACKING", "ON"], &["GET", &key]] {
         reader.ask(&mut world, request);
     }
-    world.begin_reshape("4+2", 1);
-    world.wait_until(|it| STEPS[2](&it.map()));
-    let others = [world.nodes_except(&island), CONTROLLERS.to_vec()].concat();
-    world.cut(&island, &others, 10_000);
+    world.hide_a_switch_from(&island, "4+2");
     world.wait(2000);
     let writer = DirectClient::connect(&mut world, &key);
     assert_eq!(writer.ask(&mut world, &["SET", &key, "new"]), "+OK\r\n");

@@ -76,7 +76,8 @@ impl LogWriter {
         if self.poll_leases_at.is_some_and(|at| at <= now) {
             let (mut is_any_late, mut has_any_risen) = (false, false);
             context.table.for_each_lease(|data, covers| {
-                if data.owner().is_serving() && !data.is_closed() && data.has_clients() {
+                // No lease ends when a closed lane's slots switch, so it proves nothing (`journal/1968`).
+                if data.owner().is_serving() && !data.is_closed() && data.keeps_its_slots() {
                     let (backup, _) = data.backup_mut();
                     has_any_risen |= backup.renew(moment, |since| {
                         covers(since) || !follows_rule(Rule::BackupUnderLease)

@@ -335,7 +335,11 @@ impl StoreSurveyor {
             }
             let own = (data.backup().generation(incarnation), incarnation);
             let latest = catalog.latest(data.superblock().slots().into());
-            let others = latest.filter(|it| it.log != context.target.log).map(|it| it.rank);
+            // This node may have had the slots before, in a lane whose generation had been raised.
+            let is_own = |it: &CheckpointName| {
+                it.log == context.target.log && it.rank.version == incarnation
+            };
+            let others = latest.filter(|it| !is_own(it)).map(|it| it.rank);
             let Some(rival) = others.max().filter(|it| (it.generation, it.version) >= own) else {
                 data.backup_mut().0.standing = RankStanding::Highest;
                 continue;
