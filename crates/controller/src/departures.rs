@@ -16,7 +16,8 @@ use crate::plan::{self, PlanInput};
 const RETENTION_S: u64 = 7 * 24 * 3600;
 
 /// Updates the departures of `next`, the map that is to follow `old`. A node that has been drained is
-/// expected to stop. A newcomer replaces the node that had its address or its lanes, or else one that its
+/// expected to stop, and replaces nobody when it is back.
+/// A newcomer replaces the node that had its address or its lanes, or else one that its
 /// host or its pod has lost.
 pub(crate) fn record_departures(
     old: &ClusterMap,
@@ -40,8 +41,8 @@ pub(crate) fn record_departures(
         }
     }
     let newcomers = next.members.iter().filter(|(node, _)| !old.members.contains_key(node));
-    let elsewhere =
-        newcomers.filter(|(_, it)| !departures.contains_key(&it.profile.client_address));
+    let elsewhere = newcomers
+        .filter(|(_, it)| !it.draining && !departures.contains_key(&it.profile.client_address));
     let elsewhere: Vec<_> = elsewhere.map(|(&node, _)| node).collect();
 
     let present = next.members.values().filter(|member| is_up(member) || member.draining);

@@ -363,16 +363,27 @@ fn a_small_host_counts_again_when_its_drain_is_cancelled() {
     assert!(gain < 1.05, "the limit has risen {gain:.2} times");
 }
 
-#[test]
-fn a_cancelled_drain_of_a_large_host_does_not_make_a_small_one_count() {
+/// Seven large hosts have too much data for an eighth, small one to count.
+fn check_room_after_a_cancelled_drain(node: usize) {
     let mut cluster = formed(FOUR_TWO, &hosts(7, 1, 2));
     fill_to(&mut cluster, 52);
     join(&mut cluster, &hosts(1, 1, 1));
     let before = data_bytes(&cluster);
-    assert!(drain(&mut cluster, 0));
-    cancel_drain(&mut cluster, 0);
+    assert!(drain(&mut cluster, node));
+    cancel_drain(&mut cluster, node);
     let left = data_bytes(&cluster) / before;
     assert!(left > 0.95, "the pod keeps {left:.2} of its room");
+}
+
+#[test]
+fn a_cancelled_drain_of_a_large_host_does_not_make_a_small_one_count() {
+    check_room_after_a_cancelled_drain(0);
+}
+
+#[test]
+#[should_panic(expected = "of its room")]
+fn known_bug_a_small_host_begins_to_count_when_its_own_drain_is_cancelled() {
+    check_room_after_a_cancelled_drain(7);
 }
 
 #[test]
@@ -403,6 +414,33 @@ fn smaller_hosts_replace_a_dead_one_only_as_far_as_the_data_allows() {
         }
         assert_eq!(cluster.map().settings.departures.len(), 0);
     }
+}
+
+#[test]
+fn a_drained_node_that_is_rebooted_replaces_no_dead_one() {
+    let mut cluster = formed(FOUR_TWO, &hosts(10, 1, 1));
+    kill_hosts(&mut cluster, &[0]);
+    cluster.settle();
+    assert!(drain(&mut cluster, 1));
+    kill_hosts(&mut cluster, &[1]);
+    cluster.settle();
+    cluster.start(cluster.nodes[1].profile.clone());
+    cluster.settle();
+    assert_eq!(cluster.status().departed.len(), 1);
+}
+
+#[test]
+#[should_panic(expected = "a join has made the pod")]
+fn known_bug_a_smaller_node_at_a_dead_ones_address_can_make_a_pod_full() {
+    let mut cluster = formed(FOUR_TWO, &hosts(8, 1, 2));
+    let before = data_bytes(&cluster);
+    fill_to(&mut cluster, 92);
+    kill_hosts(&mut cluster, &[7]);
+    cluster.settle();
+    cluster.start(NodeProfile { memory_bytes: Some(GIB), ..cluster.nodes[7].profile.clone() });
+    cluster.settle();
+    let fullness = 92.0 * before / data_bytes(&cluster);
+    assert!(fullness < 97.0, "a join has made the pod {fullness:.0}% full");
 }
 
 #[test]
