@@ -13,8 +13,9 @@ use std::time::Duration;
 
 use auth::ClientStream;
 use bytes::{Buf, Bytes, BytesMut};
-use cluster::timeouts::{ACKNOWLEDGE_DELAY, ACKNOWLEDGE_SLACK, MAX_PROBE_TIME};
-use runtime::client_path::{self, FIRST_LOOK_DELAY};
+use cluster::timeouts::{ACKNOWLEDGE_DELAY, ACKNOWLEDGE_SLACK, MAX_PROBE_TIME, MAX_RESEND_WAIT};
+use runtime::client_path::{self, FIRST_LOOK_DELAY, PacketCounts};
+use runtime::loss_filter::LossFilter;
 use runtime::send_queue::unacknowledged_bytes;
 use runtime::tcp_info::{shortest_round_trip, tcp_info};
 use socket2::SockRef;
@@ -63,9 +64,11 @@ pub struct ClientIo {
     account: Rc<Account>,
     presence: Rc<Cell<Presence>>,
     hangup: Hangup,
+    loss_filter: LossFilter,
     /// When to look at the path to the client, and whether that has been done before.
     next_look: Pin<Box<Sleep>>,
     has_looked: bool,
+    packets: PacketCounts,
     /// When input last arrived, if nothing has been written since.
     unanswered_since: Option<Instant>,
     has_input_ended: bool,
@@ -113,8 +116,10 @@ impl ClientIo {
             account,
             presence,
             hangup: Hangup::new(Instant::now()),
+            loss_filter: LossFilter::default(),
             next_look: Box::pin(sleep(FIRST_LOOK_DELAY)),
             has_looked: false,
+            packets: PacketCounts::default(),
             unanswered_since: None,
             has_input_ended: false,
             has_left_a_wait: false,
@@ -267,17 +272,38 @@ impl ClientIo {
         self.hangup.take_silence()
     }
 
+    /// Reads the rest of a large packet, which a test would otherwise take for further input.
+    pub async fn read_whole_packet(&mut self) -> io::Result<()> {
+        while (READ_BYTES..=commands::MAX_PACKET_BYTES).contains(&self.input.len()) {
+            let outcome =
+                poll_fn(|context| Poll::Ready(self.poll_transfer(context, Reading::InDoubt)));
+            if outcome.await?.is_pending() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
     /// Leaves the input unacknowledged for a moment, and then sees whether the client's kernel has been waiting for that.
     pub async fn test_for_loss(&mut self) -> io::Result<()> {
         if self.await_arrival(Instant::now() + ACKNOWLEDGE_DELAY).await? {
             return Ok(());
         }
-        let socket = self.stream.socket().as_fd();
-        let window = client_path::acknowledge_lone_packet(socket, self.input.len())?;
-        if !window.is_empty() {
-            let now = Instant::now();
-            self.hangup.handle_acknowledged(now + window.start..now + window.end);
-            self.await_arrival(now + window.end).await?;
+        let (socket, bytes) = (self.stream.socket().as_fd(), self.input.len());
+        let wait = client_path::acknowledge_lone_packet(
+            socket,
+            bytes,
+            self.packets,
+            &mut self.loss_filter,
+        );
+        let has_passed = match wait.unwrap_or_default() {
+            Duration::ZERO => false,
+            wait => self.await_arrival(Instant::now() + wait).await?,
+        };
+        if self.loss_filter.turn_off(self.stream.socket().as_fd())? && !has_passed {
+            let until = Instant::now() + MAX_RESEND_WAIT;
+            self.hangup.handle_kept_back(until);
+            self.await_arrival(until).await?;
         }
         Ok(())
     }
@@ -330,6 +356,7 @@ impl ClientIo {
             let is_first = !std::mem::replace(&mut self.has_looked, true);
             let report = client_path::look(self.stream.socket().as_fd(), is_first)?;
             let now = Instant::now();
+            self.packets = report.packets;
             self.hangup.handle_broken_path(now + report.suspect_for.unwrap_or_default());
             self.next_look.as_mut().reset(now + report.next_look_in);
         }
@@ -388,7 +415,10 @@ impl ClientIo {
         let now = Instant::now();
         let follows_pause = self.pauses.aftermath(now).is_some();
         if self.presence.get() == Presence::Present {
-            self.presence.set(self.hangup.judge(now, follows_pause));
+            let socket = self.stream.socket().as_fd();
+            let was_held_up =
+                tcp_info(&socket).is_ok_and(|it| self.packets.has_repeated_input(socket, &it));
+            self.presence.set(self.hangup.judge(now, follows_pause || was_held_up));
         }
         if self.presence.get() >= Presence::HungUpLate {
             if unacknowledged_bytes(self.stream.socket().as_fd()).is_ok_and(|bytes| bytes > 0) {
