@@ -116,9 +116,10 @@ fn a_small_node_restores_a_set_that_fits_and_names_the_limit_for_one_that_does_n
         ask(&mut client, &[b"RESTORE", key.as_bytes(), b"0", &rdb::dump(&set), b"REPLACE"])
     };
     assert_eq!(restore(80_000)?, "OK");
-    let refusal = restore(300_000)?;
-    ensure!(refusal.starts_with("-ERR") && refusal.contains("memory"), "RESTORE gave {refusal}");
-    assert_eq!(ask(&mut client, &["SCARD", &key])?, "80000");
+    assert_eq!(restore(300_000)?, "OK");
+    let refusal = restore(900_000)?;
+    ensure!(refusal.starts_with("-OOM") && refusal.contains("memory"), "RESTORE gave {refusal}");
+    assert_eq!(ask(&mut client, &["SCARD", &key])?, "300000");
     Ok(())
 }
 
