@@ -285,7 +285,9 @@ fn grow_through_a_return(
             is_held = is_held || hold_a_rebuild_that_is_half_done(cluster)?;
         }
         come_back(cluster, ProcessId::Node(node))?;
-        slow_repair_down(cluster)?;
+        if is_held {
+            slow_repair_down(cluster)?;
+        }
         write_share(client, capacity, 80..90)
     })?;
     await_rest(cluster)?;
