@@ -357,6 +357,19 @@ fn a_stripe_with_no_slack_does_not_yield_to_such_a_delay() {
     }
 }
 
+/// An earlier window kept 97% here (`journal/1763`).
+#[test]
+#[should_panic(expected = "of its link in second")]
+fn known_bug_a_stripe_with_no_slack_yields_briefly_to_a_delay_of_8_ms() {
+    let mut link = SharedLink { is_urgent: true, ..SharedLink::new(100.0, MS, 2) };
+    link.run(1000 * MS);
+    link.delay = 8 * MS;
+    for second in 1..=3 {
+        let (used, _) = link.run(1000 * MS);
+        assert!(used > 0.95, "the repair uses {used:.2} of its link in second {second}");
+    }
+}
+
 #[test]
 fn a_window_stays_modest_while_its_requests_wait_for_the_rate_limit() {
     let mut window = BackgroundWindow::new(&Geometry::REAL);
