@@ -19,13 +19,19 @@ struct Measured {
     empty_bytes: Vec<u64>,
 }
 
+/// A node's heap and lanes. Its program's pages are a fixed cost, which an empty node has only begun to fault in.
+/// So a difference of two readings of those says nothing about the data (journal/2050).
+fn anonymous_bytes(cluster: &TestCluster, node: usize) -> Result<u64> {
+    cluster.supervised(ProcessId::Node(node)).process().status_bytes("RssAnon:")
+}
+
 impl Measured {
     fn start() -> Result<Self> {
         let controller_flags = ["--stripes=5", "--compress=none"].map(String::from).into();
         let plan = ClusterPlan { nodes: 10, k: 6, controller_flags, ..ClusterPlan::new(BINARY) };
         let cluster = TestCluster::start(plan)?;
         let empty_bytes =
-            cluster.nodes().map(|it| cluster.resident_bytes(it)).collect::<Result<_>>()?;
+            cluster.nodes().map(|it| anonymous_bytes(&cluster, it)).collect::<Result<_>>()?;
         Ok(Self { cluster, empty_bytes })
     }
 
@@ -51,7 +57,7 @@ impl Measured {
     fn await_promised_ratio(&self, written_bytes: usize) -> Result<()> {
         wait_for("memory to be under 1.7x", TEST_TIMEOUT, || {
             let taken = |node| {
-                Ok(self.cluster.resident_bytes(node)?.saturating_sub(self.empty_bytes[node]))
+                Ok(anonymous_bytes(&self.cluster, node)?.saturating_sub(self.empty_bytes[node]))
             };
             let bytes = self.cluster.running_nodes().into_iter().map(taken).sum::<Result<u64>>()?;
             let ratio = bytes as f64 / written_bytes as f64;
