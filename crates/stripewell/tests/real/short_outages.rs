@@ -138,7 +138,7 @@ fn a_write_that_was_lost_in_a_short_outage_undoes_nothing_whatever_its_library()
 #[test]
 fn a_late_write_in_a_jumbo_frame_undoes_nothing() -> Result<()> {
     at_a_node_and_a_gateway(|address, key| {
-        let requests = [5000, 8000].map(|bytes| format!("SET {key} {}\r\n", "x".repeat(bytes)));
+        let requests = [5000, 8800].map(|bytes| format!("SET {key} {}\r\n", "x".repeat(bytes)));
         assert_nothing_is_undone(
             (address, address),
             key,
