@@ -79,8 +79,6 @@ struct Doubt {
     /// Whether the client always waits for the reply to its `WATCH`, and follows no `ASK` on that connection
     /// even after `EXEC`.
     waits_for_watch: bool,
-    /// Whether the client may follow no `ASK` in a transaction.
-    may_be_dedicated: bool,
     /// Whether the open transaction was judged as it was queued, so that it has its place in its slot's order.
     is_transaction_admitted: bool,
     unanswered: Option<Unanswered>,
@@ -150,7 +148,6 @@ impl Recency {
         let doubt = self.doubt.get_or_insert_default();
         // Jedis's pipelines hand `ASK` to the application, which can only send the request again.
         doubt.repeats_without_asking = library.starts_with("jedis");
-        doubt.may_be_dedicated = matches!(library, "valkey" | "rueidis");
         doubt.waits_for_watch = library.starts_with("go-redis");
         doubt.always_answers =
             ["redis-py", "valkey-py", "go-redis"].iter().any(|it| library.starts_with(it));
@@ -180,14 +177,6 @@ impl Recency {
         if let Some(doubt) = &mut self.doubt {
             doubt.watch.take_if(|(_, reply)| at.start < reply.received);
             doubt.is_transaction_admitted = false;
-            // A transaction that arrives after a refusal was sent is taken to have waited for it.
-            if doubt.may_be_dedicated
-                && (at.drained >= doubt.refused_input)
-                && let Some(unanswered) = doubt.unanswered.take()
-            {
-                self.stamp = self.stamp.max(unanswered.since);
-                doubt.blocked_slots.clear();
-            }
         }
     }
 
