@@ -2,7 +2,7 @@
 
 Subject: clients. State: current.
 
-A close that follows the server's acknowledgement counts as late only if its IP header shows that the connection has lost packets.
+A close that follows the server's acknowledgement does not count as late if its IP header shows that the connection has never lost packets.
 
 **Found** by the project itself, as what [1640](1640-a-late-close-waits-for-its-acknowledgement.md) had left.
 
@@ -36,7 +36,7 @@ At round trips of 1 and 20 ms, the old rule dropped 58 and 134 of 300. No real n
 ## What is left
 
 - The header says that packets were lost, and not when. A connection that has ever lost two is judged by time, as before, and its window is now up to a millisecond and three quarters of a round trip longer. So is one whose packets are merged or numbered in another way. It is a known issue.
-- A client whose packets have no numbers is never tested, so its late write runs after a short outage. So does one that was held in its own host's queue, where nothing is lost. The old rule could catch both. That is by reasoning: only Linux was tried.
+- A late write runs if it was held in its own host's queue, where nothing is lost. The old rule could catch that. This is by reasoning. Only Linux was tried.
 
 **Cost.** The kernel keeps about 100 B more for each connection. A test makes five more system calls. If it drops a living client's packet, that client's write takes about 0.2 s longer.
 
@@ -46,3 +46,10 @@ At round trips of 1 and 20 ms, the old rule dropped 58 and 134 of 300. No real n
 
 A tester of connectors (a model) found that a late write of over 4 KiB in one packet ran at a gateway, as connectors-7. The gateway took two reads for it, and the second ended the test. It now reads the whole packet first: `a_late_write_in_a_jumbo_frame_undoes_nothing`.
 Packets of 12 KB and more, which only loopback has, still pass, at a node too. A script showed that the kernel acknowledges such a packet within the `read`, and one of 9 KB not. The close then comes at once, as a healthy one does. Release 0.2.0's nodes dropped these.
+
+## What a tester found
+
+A tester of this fix (a model) found two regressions. The figures above are from before they were mended.
+
+- **tried-clients-4.** The first build took a gap of over 4,096, or a connection with no saved first packet, for one that could show nothing. So late writes ran on connections that had lost that many, or had come by a SYN cookie. Now only a header that shows no loss clears a close: `a_close_passes_only_if_its_header_shows_that_nothing_was_lost`.
+- **tried-clients-5.** After one old loss, the filter dropped each request that Nagle's algorithm had kept back, which took 0.21 s. It now drops data only behind a packet of 1,100 B or more, where that stall remains: `a_request_that_nagle_keeps_back_is_not_dropped_after_an_old_loss`. So a short late packet passes if more data follows it apart from the close.

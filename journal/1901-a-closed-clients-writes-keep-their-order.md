@@ -21,8 +21,16 @@ Reservations go in their order, and a request that waits for one gives up its cl
 |Reserve from when the request begins to wait.|One `KEYS` on a shared connection would hold up other clients' writes.|
 |Drop the write only if its key has been written since it arrived.|A healthy client would lose its increment of a shared counter.|
 
-**Cost.** A reserved key cannot be read until the long request ends, as in Valkey. A write that has timed out behind a lock now takes effect, so the repeat of redis-py, go-redis or Jedis gets `UNCERTAIN`, and that of another library counts twice, as in Valkey. So can such a write overtake one that its client makes *before* it closes. Every request pays one more branch, which was not measured.
+**Cost.** A reserved key cannot be read until the long request ends, as in Valkey. A write that has timed out behind a lock now takes effect, so the repeat of redis-py, go-redis or Jedis gets `UNCERTAIN`, and each try of a client that names no library counts. Every request pays one more branch, which was not measured.
 
-**What is left.** A pipeline of over 65,536 words is not parsed, and a gateway drops what it has yet to send. Both are known issues.
+**Three regressions** were found by a tester of this fix (a model).
+
+|find|how it showed|now|
+|---|---|---|
+|tried-clients-1|ioredis with a socket timeout counted one write 4 to 6 times.|After a wait of 0.2 s, nothing is reserved for a named library whose repeats the node does not refuse, nor for a gateway, whose clients it cannot see.|
+|tried-clients-2|A close that was 0.2 s late let the write undo the next, 24 times of 24.|Nor is anything reserved then if a key may have been written during the wait. So the last option above is in force after all, with its cost.|
+|tried-clients-3|A script with no keys neither reserved nor waited.|It counts as a flush does.|
+
+**What is left.** Where nothing is reserved, a healthy client's write is dropped as before. That includes a pipeline of over 65,536 words. It is a known issue.
 
 **Tests.** Those of `last_writes.rs`, and `a_write_behind_a_long_request_undoes_nothing_if_its_client_has_closed_at_once`.

@@ -124,6 +124,10 @@ impl KeyLocks {
         }
     }
 
+    pub fn is_locked(&self, key: u64) -> bool {
+        self.by_key.contains_key(&key)
+    }
+
     #[inline]
     pub fn has_claims(&self) -> bool {
         !self.claimants.is_empty()

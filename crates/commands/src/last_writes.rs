@@ -4,13 +4,16 @@
 use cluster::MonoTime;
 use resp::{ParsedRequest, RequestArgs};
 
+use crate::category::Category;
 use crate::engine::CommandEngine;
 use crate::failure::{CommandResult, fail};
 use crate::gateway_link::LONG_REQUEST;
 use crate::groups::COMMAND_TABLE;
+use crate::host::ResendingLibrary;
 use crate::key_reservations::KeyScope;
 use crate::long_request;
 use crate::lookahead::AUTHENTICATED_LIMITS;
+use crate::observers::TxnObservers;
 use crate::request::{ClientId, CommandFlag, CommandSpec, KeySpec, RequestContext, missing_right};
 use crate::slot::slot_of;
 use crate::watch::WatchTable;
@@ -21,6 +24,7 @@ const MAX_RESERVED_KEYS: usize = 1 << 15;
 
 impl CommandEngine {
     /// Reserves the keys that `input` may write, which begins at byte `start` of its connection, or renews that.
+    /// `timed_out_at` is the earliest that the client can have given up, if it may have.
     /// Returns false if that cannot be done, and then none is reserved.
     #[cold]
     pub fn reserve_keys(
@@ -28,9 +32,11 @@ impl CommandEngine {
         client: ClientId,
         input: &[u8],
         start: u64,
+        timed_out_at: Option<MonoTime>,
         now: MonoTime,
     ) -> bool {
-        let is_reserved = self.try_to_reserve_keys(client, input, start, now).is_some();
+        let is_reserved =
+            self.try_to_reserve_keys(client, input, start, timed_out_at, now).is_some();
         if !is_reserved {
             self.release_keys(client);
         }
@@ -62,12 +68,30 @@ impl CommandEngine {
         client: ClientId,
         input: &[u8],
         start: u64,
+        timed_out_at: Option<MonoTime>,
         now: MonoTime,
     ) -> Option<()> {
         let Self { parser, meter, shared, .. } = self;
         let mut parsed = shared.reservations.renew(client, now)?;
         let session = &shared.sessions[&client];
         let user = session.user.as_ref()?;
+        // Each try of a library that sends a write again would run, unless this node refuses its repeats.
+        let has_unguarded_repeats = session.gateway_link.is_some()
+            || (!session.library.is_empty() && ResendingLibrary::named(&session.library).is_none());
+        if timed_out_at.is_some() && has_unguarded_repeats {
+            return None;
+        }
+        // The client's next write may have overtaken its close.
+        let may_be_overtaken = |command: &CommandSpec, args: RequestArgs<'_>, since| {
+            let TxnObservers { recent_writes, long, watches, .. } = &shared.observers;
+            let is_written = |key: &[u8]| {
+                recent_writes.may_be_written(key, since)
+                    && !long.locks.is_locked(watches.hash_of(key))
+            };
+            may_use_any_key(command, args)
+                || command.keys_in(args).any(is_written)
+                || (is_script(command) && args.skip(3).iter().any(is_written))
+        };
         meter.start(0);
         meter.start_clock();
         let mut scopes = Vec::new();
@@ -77,6 +101,9 @@ impl CommandEngine {
                 && (user.is_unrestricted
                     || missing_right(user, command, args, meter).ok()?.is_none())
             {
+                if timed_out_at.is_some_and(|since| may_be_overtaken(command, args, since)) {
+                    return None;
+                }
                 let more = scopes_of(command, args, &shared.observers.watches);
                 scopes.extend(more.take(MAX_RESERVED_KEYS));
             }
@@ -114,11 +141,23 @@ fn scopes_of<'a>(
     args: RequestArgs<'a>,
     watches: &'a WatchTable,
 ) -> impl Iterator<Item = KeyScope> {
-    let keys = command.keys_in(args).map(|key| match command.keys {
-        KeySpec::SCRIPT if !command.has_flag(CommandFlag::Write) => KeyScope::Slot(slot_of(key)),
-        _ => KeyScope::Key(slot_of(key), watches.hash_of(key)),
+    let keys = command.keys_in(args).map(|key| {
+        if is_script(command) {
+            KeyScope::Slot(slot_of(key))
+        } else {
+            KeyScope::Key(slot_of(key), watches.hash_of(key))
+        }
     });
-    keys.chain(matches!(command.name, "flushall" | "flushdb").then_some(KeyScope::All))
+    keys.chain(may_use_any_key(command, args).then_some(KeyScope::All))
+}
+
+fn is_script(command: &CommandSpec) -> bool {
+    (command.keys == KeySpec::SCRIPT) && command.categories.contains(Category::Scripting)
+}
+
+fn may_use_any_key(command: &CommandSpec, args: RequestArgs<'_>) -> bool {
+    matches!(command.name, "flushall" | "flushdb")
+        || (is_script(command) && command.keys_in(args).next().is_none())
 }
 
 /// Has a request wait, if it may use a key that another client has reserved.

@@ -125,9 +125,10 @@ pub fn acknowledge_lone_packet(
     if packets.has_repeated_input(socket, &before) {
         return Ok(wait);
     }
-    if !is_alone || !filter.turn_on(socket, &before)? {
+    if !is_alone {
         return Ok(Duration::ZERO);
     }
+    filter.turn_on(socket, &before, bytes)?;
     SockRef::from(&socket).set_tcp_quickack(true)?;
     let was_acknowledged = tcp_info(&socket)?.tcpi_segs_out == before.tcpi_segs_out;
     // Within one machine, any answer has arrived during the call.

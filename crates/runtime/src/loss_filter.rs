@@ -15,21 +15,22 @@ use socket2::{SockFilter, SockRef};
 /// A kernel keeps a close back only once the request has been lost twice. A gap of one can be an answer to a keepalive
 /// that is on its way.
 const MIN_LOST_PACKETS: u32 = 2;
-/// A wider gap means that the client numbers its packets in some other way.
-const MAX_LOST_PACKETS: u32 = 4096;
 const FLOW_LABEL_MASK: u32 = 0xf_ffff;
+/// A shorter packet is not full, so what follows it is no rest of its request. It may be a healthy client's next, which
+/// Nagle's algorithm has kept back, and to drop that would stall the client.
+const MIN_FULL_PACKET_BYTES: usize = 1100;
 const TCP_FLAG_FIN: u32 = 1;
 
 /// Has the kernel keep the headers of the first packet of each connection to `listener`.
 pub fn keep_first_packets(listener: impl AsFd) {
-    // If the kernel refuses, no filter is ever set, and only keepalives show an outage.
+    // If the kernel refuses, every connection counts as one that has lost packets.
     _ = crate::tcp_info::set_tcp_option(&listener.as_fd(), libc::TCP_SAVE_SYN, 1);
 }
 
 /// One connection's filter, which is nearly always off.
 #[derive(Default)]
 pub struct LossFilter {
-    /// The kernel gives this only once.
+    /// The kernel gives this only once, and not at all after a SYN cookie.
     first_packet: Option<FirstPacket>,
     /// While the filter is on, how many packets the socket had dropped before.
     earlier_drops: Option<u32>,
@@ -48,18 +49,23 @@ enum PacketMark {
 }
 
 impl LossFilter {
-    /// Has the socket drop its next input or close, if that shows a loss. Returns false if this client's packets cannot.
-    pub fn turn_on(&mut self, socket: BorrowedFd<'_>, info: &libc::tcp_info) -> io::Result<bool> {
+    /// Has the socket drop what follows its last `bytes` of input, unless the headers of that show that nothing was lost.
+    pub fn turn_on(
+        &mut self,
+        socket: BorrowedFd<'_>,
+        info: &libc::tcp_info,
+        bytes: usize,
+    ) -> io::Result<()> {
         if self.first_packet.is_none() {
             let mut headers = [0; 256];
             let length = read_option(socket, libc::IPPROTO_TCP, libc::TCP_SAVED_SYN, &mut headers)?;
             self.first_packet = FirstPacket::parse(&headers[..length]);
         }
-        let Some(first_packet) = self.first_packet else { return Ok(false) };
         let earlier_drops = dropped_packets(socket)?;
-        SockRef::from(&socket).attach_filter(&first_packet.filter(info))?;
+        SockRef::from(&socket)
+            .attach_filter(&self.program(info, bytes >= MIN_FULL_PACKET_BYTES))?;
         self.earlier_drops = Some(earlier_drops);
-        Ok(true)
+        Ok(())
     }
 
     /// Returns whether the filter has dropped anything.
@@ -84,9 +90,11 @@ impl FirstPacket {
         let is_marked = !matches!(mark, PacketMark::Number(0) | PacketMark::FlowLabel(0));
         is_marked.then_some(Self { sequence: word(tcp_start + 4)?, mark })
     }
+}
 
+impl LossFilter {
     /// A program in classic BPF. It sees each packet from TCP's header on, and returns how much of it to keep.
-    fn filter(self, info: &libc::tcp_info) -> Vec<SockFilter> {
+    fn program(&self, info: &libc::tcp_info, drops_data: bool) -> Vec<SockFilter> {
         use libc::{
             BPF_ABS, BPF_ALU, BPF_AND, BPF_B, BPF_H, BPF_JEQ, BPF_JGT, BPF_JMP, BPF_JSET, BPF_LD,
             BPF_LEN, BPF_MISC, BPF_RET, BPF_RSH, BPF_SUB, BPF_W, BPF_X,
@@ -96,13 +104,8 @@ impl FirstPacket {
             SockFilter::new((BPF_JMP | test) as u16, if_true, if_false, operand)
         };
         let (keep, ip_header) = (|| step(BPF_RET, u32::MAX), libc::SKF_NET_OFF as u32);
-        let next_byte = self.sequence.wrapping_add(1).wrapping_add(info.tcpi_bytes_received as u32);
 
         let mut program = vec![
-            // Only the very next packet has a number that is known in advance.
-            step(BPF_LD | BPF_W | BPF_ABS, 4),
-            skip(BPF_JEQ, next_byte, 1, 0),
-            keep(),
             // It must be a close, or be longer than its header, whose length in words is the upper half of byte 12.
             step(BPF_LD | BPF_B | BPF_ABS, 13),
             skip(BPF_JSET, TCP_FLAG_FIN, 6, 0),
@@ -110,18 +113,28 @@ impl FirstPacket {
             step(BPF_ALU | BPF_RSH, 2),
             step(BPF_MISC, 0),
             step(BPF_LD | BPF_LEN, 0),
-            skip(BPF_JGT | BPF_X, 0, 1, 0),
+            skip(BPF_JGT | BPF_X, 0, drops_data.into(), 0),
             keep(),
         ];
-        match self.mark {
-            PacketMark::Number(first) => program.extend([
+        if let Some(FirstPacket { sequence, .. }) = self.first_packet {
+            // Only the very next packet has a number that is known in advance.
+            let next_byte = sequence.wrapping_add(1).wrapping_add(info.tcpi_bytes_received as u32);
+            program.extend([
+                step(BPF_LD | BPF_W | BPF_ABS, 4),
+                skip(BPF_JEQ, next_byte, 1, 0),
+                keep(),
+            ]);
+        }
+        match self.first_packet.map(|it| it.mark) {
+            None => program.push(step(BPF_RET, 0)),
+            Some(PacketMark::Number(first)) => program.extend([
                 step(BPF_LD | BPF_H | BPF_ABS, ip_header + 4),
-                step(BPF_ALU | BPF_SUB, u32::from(first) + MIN_LOST_PACKETS),
+                step(BPF_ALU | BPF_SUB, first.into()),
                 step(BPF_ALU | BPF_SUB, info.tcpi_segs_in),
                 step(BPF_ALU | BPF_AND, u16::MAX.into()),
-                skip(BPF_JGT, MAX_LOST_PACKETS - MIN_LOST_PACKETS, 0, 1),
+                skip(BPF_JGT, MIN_LOST_PACKETS - 1, 1, 0),
             ]),
-            PacketMark::FlowLabel(first) => program.extend([
+            Some(PacketMark::FlowLabel(first)) => program.extend([
                 step(BPF_LD | BPF_W | BPF_ABS, ip_header),
                 step(BPF_ALU | BPF_AND, FLOW_LABEL_MASK),
                 skip(BPF_JEQ, first, 0, 1),
@@ -153,5 +166,36 @@ fn read_option(
     match unsafe { libc::getsockopt(socket.as_raw_fd(), level, name, start, &raw mut bytes) } {
         0 => Ok(bytes as usize),
         _ => Err(io::Error::last_os_error()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+    use crate::tcp_info::tcp_info;
+
+    #[test]
+    fn a_close_passes_only_if_its_header_shows_that_nothing_was_lost() -> io::Result<()> {
+        for (has_first_packet, lost_packets) in [(true, 0), (true, 2), (true, 5000), (false, 0)] {
+            let listener = TcpListener::bind("127.0.0.1:0")?;
+            if has_first_packet {
+                keep_first_packets(&listener);
+            }
+            let client = TcpStream::connect(listener.local_addr()?)?;
+            let (server, mut filter) = (listener.accept()?.0, LossFilter::default());
+            let mut info = tcp_info(&server)?;
+            info.tcpi_segs_in = info.tcpi_segs_in.wrapping_sub(lost_packets);
+            filter.turn_on(server.as_fd(), &info, 1)?;
+            drop(client);
+            while (dropped_packets(server.as_fd())? == 0)
+                && (tcp_info(&server)?.tcpi_state == info.tcpi_state)
+            {
+                std::thread::yield_now();
+            }
+            assert_eq!(filter.turn_off(server.as_fd())?, !has_first_packet || (lost_packets > 0));
+        }
+        Ok(())
     }
 }

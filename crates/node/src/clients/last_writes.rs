@@ -52,7 +52,8 @@ impl ClientConn {
         } else if self.input_closed && self.input().is_empty() {
             engine.handle_last_request(client);
         } else if is_behind {
-            self.may_reserve_keys = engine.reserve_keys(client, self.input(), start, now);
+            self.may_reserve_keys =
+                engine.reserve_keys(client, self.input(), start, self.pipeline.timed_out_at, now);
         }
     }
 }

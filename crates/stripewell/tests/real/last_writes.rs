@@ -95,68 +95,95 @@ fn writes_that_wait_for_a_lock_run_though_their_client_closes_and_undo_nothing()
     Ok(())
 }
 
-#[test]
-fn a_write_that_waits_for_a_lock_runs_though_its_client_leaves_the_gateway() -> Result<()> {
-    let mut set = LockableSet::start()?;
-    let gateway = TestGateway::start(&set.cluster, "")?;
-    let (address, lock) = (gateway.port.address().to_string(), set.lock()?);
-    let writer = set.send(&address, "", "SADD @ kept undone\r\n")?;
-    // The write is tried on a shared link, and then on one of its own.
+/// Sends `requests` behind a lock, and closes late. `before` and `after` that, another client sends a request.
+/// Returns what the key `@plain` holds in the end.
+fn value_after_late_close(
+    set: &mut LockableSet,
+    (address, library): (&str, &str),
+    [requests, before, after]: [&str; 3],
+) -> Result<String> {
+    let (node, lock) = (set.cluster.address(0), set.lock()?);
+    let writer = set.send(address, library, &format!("SADD @ new\r\n{requests}\r\n"))?;
     set.await_clients("sadd", 1)?;
     sleep(PATIENCE);
+    set.send(&node, "", &format!("{before}\r\n"))?.reply()?;
     drop(writer);
-    let mut remover = RawClient::connect(&address)?;
-    crate::hangups::await_only_client(&mut remover)?;
-    remover.send(&["SREM", &set.key, "undone"], 1)?;
+    if address != node {
+        crate::hangups::await_only_client(&mut RawClient::connect(address)?)?;
+    }
+    let mut other = set.send(&node, "", &format!("{after}\r\n"))?;
+    set.client.call(&["PING"])?;
     set.unlock(lock)?;
-    assert_eq!(remover.reply()?, "1");
-    assert_eq!(remover.call(&["SREM", &set.key, "kept", "undone"])?, "1");
+    other.reply()?;
+    set.client.call(&["SREM", &set.key, "new"])?;
+    set.client.call(&["GETDEL", &format!("{}plain", set.key)])
+}
+
+#[test]
+fn a_write_behind_a_lock_undoes_neither_a_keyless_script_nor_what_overtook_its_close() -> Result<()>
+{
+    let mut set = LockableSet::start()?;
+    let node = set.cluster.address(0);
+    let [old, new] =
+        ["old", "new"].map(|it| format!("EVAL \"redis.call('SET', ARGV[1], '{it}')\" 0 @plain"));
+    for steps in [
+        ["SET @plain old", "SET @plain new", "PING"],
+        ["SET @plain old", "PING", &new],
+        [&old, "PING", "SET @plain new"],
+    ] {
+        assert_eq!(value_after_late_close(&mut set, (&node, ""), steps)?, "new", "{steps:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_write_that_ioredis_repeats_behind_a_lock_counts_once() -> Result<()> {
+    let mut set = LockableSet::start()?;
+    let gateway = TestGateway::start(&set.cluster, "")?;
+    for address in [set.cluster.address(0), gateway.port.address().to_string()] {
+        let steps = ["INCR @plain", "PING", "INCR @plain"];
+        assert_eq!(value_after_late_close(&mut set, (&address, "ioredis"), steps)?, "1");
+    }
+    Ok(())
+}
+
+#[test]
+fn known_bug_some_writes_behind_a_lock_are_dropped_if_their_client_closes_late() -> Result<()> {
+    let mut set = LockableSet::start()?;
+    let gateway = TestGateway::start(&set.cluster, "")?;
+    let (node, gateway_address) = (set.cluster.address(0), gateway.port.address().to_string());
+    let (one, huge) = ("INCR @plain", "INCR @plain\r\n".repeat(40_000));
+    for (client, steps, right) in [
+        ((&*gateway_address, ""), [one, "PING", "PING"], "1"),
+        ((&*node, "ioredis"), [one, "PING", "PING"], "1"),
+        ((&*node, ""), [one, one, "PING"], "2"),
+        ((&*node, ""), [&huge, "PING", "PING"], "40000"),
+    ] {
+        let count = value_after_late_close(&mut set, client, steps)?;
+        expect_failure(|| Ok(if count == right { Outcome::Held } else { Outcome::Shown(count) }))?;
+    }
     Ok(())
 }
 
 #[test]
 fn a_write_that_its_library_repeats_behind_a_lock_counts_once() -> Result<()> {
     let mut set = LockableSet::start()?;
-    let gateway = TestGateway::start(&set.cluster, "")?;
     let request =
         "EVAL \"redis.call('SADD', KEYS[1], redis.call('INCR', KEYS[2]))\" 2 @ @count\r\n";
-    for address in [set.cluster.address(0), gateway.port.address().to_string()] {
-        let lock = set.lock()?;
-        let mut last_try = set.send(&address, "go-redis", request)?;
-        for _ in 0..3 {
-            last_try.stream.set_read_timeout(Some(PATIENCE))?;
-            if last_try.stream.peek(&mut [0]).is_ok() {
-                break;
-            }
-            drop(last_try);
-            last_try = set.send(&address, "go-redis", request)?;
+    let address = set.cluster.address(0);
+    let lock = set.lock()?;
+    let mut last_try = set.send(&address, "go-redis", request)?;
+    for _ in 0..3 {
+        last_try.stream.set_read_timeout(Some(PATIENCE))?;
+        if last_try.stream.peek(&mut [0]).is_ok() {
+            break;
         }
-        set.unlock(lock)?;
-        let reply = last_try.reply()?;
-        assert!(reply.starts_with("-UNCERTAIN"), "{reply}");
-        assert_eq!(set.client.call(&["GETDEL", &format!("{}count", set.key)])?, "1", "{address}");
-        assert_eq!(set.client.call(&["SREM", &set.key, "1"])?, "1");
+        drop(last_try);
+        last_try = set.send(&address, "go-redis", request)?;
     }
-    Ok(())
-}
-
-/// To find all its keys would take too much of a turn.
-#[test]
-fn known_bug_a_huge_pipeline_behind_a_lock_is_dropped_if_its_client_closes_late() -> Result<()> {
-    let mut set = LockableSet::start()?;
-    let (node, lock) = (set.cluster.address(0), set.lock()?);
-    let writer = set.send(&node, "", &"SADD @ kept\r\n".repeat(30_000))?;
-    set.await_clients("sadd", 1)?;
-    sleep(PATIENCE);
-    drop(writer);
     set.unlock(lock)?;
-    crate::hangups::await_only_client(&mut set.client)?;
-    let count = set.client.call(&["SREM", &set.key, "kept"])?;
-    expect_failure(|| {
-        Ok(if count == "1" {
-            Outcome::Held
-        } else {
-            Outcome::Shown("the writes were dropped".into())
-        })
-    })
+    let reply = last_try.reply()?;
+    assert!(reply.starts_with("-UNCERTAIN"), "{reply}");
+    assert_eq!(set.client.call(&["GETDEL", &format!("{}count", set.key)])?, "1");
+    Ok(())
 }

@@ -292,16 +292,37 @@ fn a_client_may_close_just_as_its_write_is_acknowledged() -> Result<()> {
     })
 }
 
+/// Has a connection lose a few packets, and recover.
+fn lose_packets(mut socket: &TcpStream) -> Result<()> {
+    set_output_lost(socket, true)?;
+    (0..3).try_for_each(|_| socket.write_all(b"\r\n"))?;
+    set_output_lost(socket, false)?;
+    (0..20).try_for_each(|_| RawClient::over(socket).call(&["PING"]).map(drop))
+}
+
+#[test]
+fn a_request_that_nagle_keeps_back_is_not_dropped_after_an_old_loss() -> Result<()> {
+    at_a_node_and_a_gateway(|address, key| {
+        let mut writer = RawClient::over(used_connection(address, "")?);
+        lose_packets(&writer.stream)?;
+        writer.stream.set_nodelay(false)?;
+        sleep(SILENCES[0]);
+        assert_eq!(RawClient::connect(address)?.call(&["SET", key, "0"])?, "OK");
+        let resent = |socket: &TcpStream| {
+            runtime::tcp_info::tcp_info(socket).map(|it| it.tcpi_total_retrans)
+        };
+        let before = resent(&writer.stream)?;
+        (0..2).try_for_each(|_| writer.stream.write_all(format!("INCR {key}\r\n").as_bytes()))?;
+        assert_eq!([writer.reply()?, writer.reply()?], ["1", "2"]);
+        assert_eq!(resent(&writer.stream)?, before);
+        Ok(())
+    })
+}
+
 /// Its packets show that some were lost, and not when.
 #[test]
 fn known_bug_a_close_is_taken_for_late_at_one_moment_if_its_connection_has_ever_lost_packets()
 -> Result<()> {
-    let lose_packets = |mut socket: &TcpStream| {
-        set_output_lost(socket, true)?;
-        (0..3).try_for_each(|_| socket.write_all(b"\r\n"))?;
-        set_output_lost(socket, false)?;
-        (0..20).try_for_each(|_| RawClient::over(socket).call(&["PING"]).map(drop))
-    };
     at_a_node_and_a_gateway(|address, tag| {
         let (mut client, keys) =
             write_after_others(address, tag, lose_packets, close_on_acknowledgement)?;
