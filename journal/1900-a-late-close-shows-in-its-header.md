@@ -1,8 +1,10 @@
 # 1900 A late close shows in its header
 
-Subject: clients. State: current.
+Subject: clients. State: open.
 
-A close that follows the server's acknowledgement does not count as late if its IP header shows that the connection has never lost packets.
+Reading a close's IP header spared healthy clients, but let other late writes through, and was taken out.
+
+The code and tests that follow are in 4e396373, and no longer in the tree.
 
 **Found** by the project itself, as what [1640](1640-a-late-close-waits-for-its-acknowledgement.md) had left.
 
@@ -53,3 +55,7 @@ A tester of this fix (a model) found two regressions. The figures above are from
 
 - **tried-clients-4.** The first build took a gap of over 4,096, or a connection with no saved first packet, for one that could show nothing. So late writes ran on connections that had lost that many, or had come by a SYN cookie. Now only a header that shows no loss clears a close: `a_close_passes_only_if_its_header_shows_that_nothing_was_lost`.
 - **tried-clients-5.** After one old loss, the filter dropped each request that Nagle's algorithm had kept back, which took 0.21 s. It now drops data only behind a packet of 1,100 B or more, where that stall remains: `a_request_that_nagle_keeps_back_is_not_dropped_after_an_old_loss`. So a short late packet passes if more data follows it apart from the close.
+
+## Why it was taken out
+
+Both were mended. The tester's scripts then passed for many losses and for Nagle's algorithm, and only a unit test covered the SYN cookie. No tester had seen those mends, and the first of them had itself been wrong. A confirmed write that is undone is worse than an unread one that is dropped, so the known issue stays.

@@ -1,8 +1,10 @@
 # 1901 A closed client's writes keep their order
 
-Subject: clients. State: current.
+Subject: clients. State: open.
 
-If a client closes while a long request holds its writes up, they run, and later requests for their keys wait for them.
+Reserving a closed client's keys let its writes run in their order, but doubled and lost others, and was taken out.
+
+The code and tests that follow are in 4e396373, and no longer in the tree.
 
 **Found** by the project itself, as what [1651](1651-a-wait-for-a-lock-had-no-age.md) had left, and by a tester of large values (a model), as values-1.
 
@@ -34,3 +36,7 @@ Reservations go in their order, and a request that waits for one gives up its cl
 **What is left.** Where nothing is reserved, a healthy client's write is dropped as before. That includes a pipeline of over 65,536 words. It is a known issue.
 
 **Tests.** Those of `last_writes.rs`, and `a_write_behind_a_long_request_undoes_nothing_if_its_client_has_closed_at_once`.
+
+## Why it was taken out
+
+With those mends the tester's three scripts passed. But they gave back much of the gain, one went by a library's name, and no tester had seen them. At a gateway, a client that closed within 0.2 s still undid its next write (tried-clients-6). Both known issues stay.

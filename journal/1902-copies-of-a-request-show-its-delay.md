@@ -19,7 +19,7 @@ With the rig of [1900](1900-a-late-close-shows-in-its-header.md), in one run:
 |0.6 s|36 of 60|7 of 60|
 |1 s|11 of 60|7 of 60|
 
-None of 300 healthy writes was dropped. By reasoning, the rest had other input since the last look, or a keepalive's answer among their packets.
+That build also had 1900's filter, and dropped none of 300 healthy writes. With the filter alone, 30 and 17 late writes ran. By reasoning, the rest had other input since the last look, or a keepalive's answer among their packets.
 
 **Cost.** One more `getsockopt` for each client in a second.
 

@@ -1,8 +1,10 @@
 # 1903 A dead master stays in a round
 
-Subject: clients. State: current.
+Subject: clients. State: open.
 
-A redis-py that has lately swept is still shown a master that has died since, so its round fails and misses no key.
+Showing redis-py a master that had died since its sweep made its round fail, but stalled other clients, and was taken out.
+
+The code and tests that follow are in 4e396373, and no longer in the tree.
 
 **Found** by the project itself, as what [475](475-redis-py-hid-the-warning-of-a-move.md) had left.
 
@@ -19,3 +21,7 @@ A redis-py that has lately swept is still shown a master that has died since, so
 **What is left.** A round whose retries outlast the 30 s, or whose twin completes a sweep meanwhile, misses keys as before. [215](215-a-flush-or-a-scan-missed-a-lane-that-moved.md) shows that no node can close the other two cases.
 
 **Test.** `redis_py_misses_no_key_of_the_last_master_if_that_dies_during_its_round`.
+
+## Why it was taken out
+
+A tester of this fix (a model) found an outage, as tried-clients-8. One client finished a scan, and a node froze 2 s later. Other clients of that host then stalled for 14 to 16 s on their first lock or script, and got `TimeoutError`, against 1 s and no error before. No node can tell that a round has ended, or which client of a host had made it. The known issue stays.

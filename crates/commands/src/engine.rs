@@ -115,7 +115,6 @@ impl CommandEngine {
         observers.long.forget_request(client);
         observers.long.suspended.remove(&client);
         self.shared.observers.tracker.disable(client);
-        self.shared.reservations.release(client);
         self.shared.end_wait(client);
         self.shared.observers.pubsub.subscriptions.remove_client(client);
         self.shared.sweeps.handle_close(session.fingerprint(), session.sweep_warnings);
@@ -225,11 +224,6 @@ impl CommandEngine {
     ) -> (Option<GatewayLinkId>, Option<PublisherStamp>) {
         let link = self.shared.sessions.get(&client).and_then(|it| it.gateway_link.as_ref());
         (link.map(|link| link.id), link.and_then(|link| link.stamp))
-    }
-
-    /// The node has a new map.
-    pub fn handle_map(&mut self, map: &cluster::ClusterMap, now: cluster::MonoTime) {
-        self.shared.rounds.handle_map(map, now);
     }
 
     /// Whether a client is between `MULTI` and `EXEC`.

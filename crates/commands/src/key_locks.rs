@@ -16,7 +16,7 @@ use crate::watch::WatchTable;
 /// How often a request that waits for a lock looks whether that is free.
 pub const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(4);
 /// A request that has not run for this long, as when its client has stopped reading, loses its locks and claims.
-pub const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
+const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Requests are numbered as they begin to wait.
 type Ticket = u64;
@@ -122,10 +122,6 @@ impl KeyLocks {
         if self.claims.insert((key, claimant.ticket), client).is_none() {
             claimant.keys.push(key);
         }
-    }
-
-    pub fn is_locked(&self, key: u64) -> bool {
-        self.by_key.contains_key(&key)
     }
 
     #[inline]

@@ -7,14 +7,14 @@
 //! The modules form layers. Each uses only those that come later in this list:
 //!
 //! 1. `screening`, `route`, `unblocking`, `late_write`, `dry_run`, `lone_read`, `dispatch`,
-//!    `last_writes`, `dropped_request`, `engine`, `acl_file`, `lookahead` and `manual`: the entry
+//!    `dropped_request`, `engine`, `acl_file`, `lookahead` and `manual`: the entry
 //!    points.
 //! 2. `groups`: the commands themselves, and the table of them all.
 //! 3. `script_runner` compiles and runs a script within a transaction, and `long_request` runs a command in slices.
 //! 4. `request`: what a command is, and what it is given to work on.
 //! 5. `acl`, `entry_reply`, `list_search`,
-//!    `typed_keyspace`, `observers`, `long_plan`, `key_reservations`, `key_locks`, `tracking`, `change_log`, `pubsub`, `statistics`,
-//!    `script_cache`, `script_source`, `open_rounds`,
+//!    `typed_keyspace`, `observers`, `long_plan`, `key_locks`, `tracking`, `change_log`, `pubsub`, `statistics`,
+//!    `script_cache`, `script_source`,
 //!    `sweep_guard`, `scan_progress`, `cluster_cursor`, `blocked`, `relayed_reads`, `watch`, `lost_watches`, `slowlog`, `cost`, `topology`, `glob`,
 //!    `resends`, `recent_writes`, `hot_keys`, `slot_traffic`, `score` and `long_double`: state and algorithms that know of no command.
 //! 6. `meter`: the time and memory of the running request.
@@ -42,8 +42,6 @@ mod groups;
 mod host;
 mod hot_keys;
 mod key_locks;
-mod key_reservations;
-mod last_writes;
 mod late_write;
 mod list_search;
 mod lone_read;
@@ -55,7 +53,6 @@ mod lost_watches;
 mod manual;
 mod meter;
 mod observers;
-mod open_rounds;
 mod pubsub;
 mod random;
 mod recent_writes;

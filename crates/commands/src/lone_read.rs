@@ -54,9 +54,7 @@ impl CommandEngine {
         let is_observed = observers.tracker.is_active()
             || observers.pubsub.key_event_flags().is_some()
             || observers.stats.of(command.id).is_sample_due();
-        let may_be_held = shared.pause.is_some()
-            || !shared.reservations.is_empty()
-            || length > MAX_QUICK_REQUEST_BYTES;
+        let may_be_held = shared.pause.is_some() || length > MAX_QUICK_REQUEST_BYTES;
         if !is_plain_client || is_observed || may_be_held || !session.user.as_ref()?.is_unrestricted
         {
             return None;

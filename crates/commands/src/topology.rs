@@ -53,7 +53,7 @@ impl TopologyCache {
         let valid_for = (map.cluster, map.version());
         if self.addresses_valid_for.replace(valid_for) != Some(valid_for) {
             let serving = masters(map).into_iter().filter(|master| !master.ranges.is_empty());
-            let addresses = serving.map(|it| hash_of_address((it.host, it.port))).collect();
+            let addresses = serving.map(|it| FxBuildHasher.hash_one((it.host, it.port))).collect();
             if addresses != *self.addresses {
                 self.addresses = Arc::new(addresses);
             }
@@ -103,14 +103,10 @@ pub fn node_name(node: NodeId) -> String {
 /// Many clients refuse to start unless they can reach a master for every slot. So lost slots are
 /// shown at a living node, which refuses their keys and lets the client use the rest.
 pub fn masters(map: &ClusterMap) -> Vec<MasterNode<'_>> {
-    masters_with(&[], map)
-}
-
-fn masters_with<'a>(others: &[NodeId], map: &'a ClusterMap) -> Vec<MasterNode<'a>> {
     let living = || map.members.iter().filter(|(_, member)| member.state == MemberState::Up);
     let fallback = map.host_of_lost_slots();
     let mut ranges: BTreeMap<_, Vec<(HashSlot, HashSlot)>> =
-        living().map(|(node, _)| node).chain(others).map(|node| (*node, vec![])).collect();
+        living().map(|(node, _)| (*node, vec![])).collect();
     for range in &map.slots {
         let node = match map.route(range.lane) {
             LaneRoute::Owner(node) => node,
@@ -136,15 +132,6 @@ fn masters_with<'a>(others: &[NodeId], map: &'a ClusterMap) -> Vec<MasterNode<'a
         }
     };
     ranges.into_iter().map(master).collect()
-}
-
-pub fn hash_of_address(host_and_port: (&str, u16)) -> u64 {
-    FxBuildHasher.hash_one(host_and_port)
-}
-
-/// `CLUSTER SLOTS` with some `failed` nodes too, each with an empty range.
-pub fn write_slots_with(failed: &[NodeId], map: &ClusterMap, reply: &mut ReplyWriter<'_>) {
-    write_slots(&masters_with(failed, map), |it| failed.contains(&it.node), reply);
 }
 
 pub fn split_address(address: &str) -> (&str, u16) {

@@ -13,9 +13,8 @@ use std::time::Duration;
 
 use auth::ClientStream;
 use bytes::{Buf, Bytes, BytesMut};
-use cluster::timeouts::{ACKNOWLEDGE_DELAY, ACKNOWLEDGE_SLACK, MAX_PROBE_TIME, MAX_RESEND_WAIT};
+use cluster::timeouts::{ACKNOWLEDGE_DELAY, ACKNOWLEDGE_SLACK, MAX_PROBE_TIME};
 use runtime::client_path::{self, FIRST_LOOK_DELAY, PacketCounts};
-use runtime::loss_filter::LossFilter;
 use runtime::send_queue::unacknowledged_bytes;
 use runtime::tcp_info::{shortest_round_trip, tcp_info};
 use socket2::SockRef;
@@ -64,7 +63,6 @@ pub struct ClientIo {
     account: Rc<Account>,
     presence: Rc<Cell<Presence>>,
     hangup: Hangup,
-    loss_filter: LossFilter,
     /// When to look at the path to the client, and whether that has been done before.
     next_look: Pin<Box<Sleep>>,
     has_looked: bool,
@@ -116,7 +114,6 @@ impl ClientIo {
             account,
             presence,
             hangup: Hangup::new(Instant::now()),
-            loss_filter: LossFilter::default(),
             next_look: Box::pin(sleep(FIRST_LOOK_DELAY)),
             has_looked: false,
             packets: PacketCounts::default(),
@@ -289,21 +286,12 @@ impl ClientIo {
         if self.await_arrival(Instant::now() + ACKNOWLEDGE_DELAY).await? {
             return Ok(());
         }
-        let (socket, bytes) = (self.stream.socket().as_fd(), self.input.len());
-        let wait = client_path::acknowledge_lone_packet(
-            socket,
-            bytes,
-            self.packets,
-            &mut self.loss_filter,
-        );
-        let has_passed = match wait.unwrap_or_default() {
-            Duration::ZERO => false,
-            wait => self.await_arrival(Instant::now() + wait).await?,
-        };
-        if self.loss_filter.turn_off(self.stream.socket().as_fd())? && !has_passed {
-            let until = Instant::now() + MAX_RESEND_WAIT;
-            self.hangup.handle_kept_back(until);
-            self.await_arrival(until).await?;
+        let socket = self.stream.socket().as_fd();
+        let window = client_path::acknowledge_lone_packet(socket, self.input.len(), self.packets)?;
+        if !window.is_empty() {
+            let now = Instant::now();
+            self.hangup.handle_acknowledged(now + window.start..now + window.end);
+            self.await_arrival(now + window.end).await?;
         }
         Ok(())
     }

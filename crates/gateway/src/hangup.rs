@@ -14,6 +14,7 @@
 //! A node also sends a byte of urgent data, to spare a half-closed client. That does not work through a load balancer
 //! (journal/1336).
 
+use std::ops::Range;
 use std::time::Duration;
 
 use cluster::timeouts::{MIN_SILENCE_OF_LOSS, PAUSE_THRESHOLD};
@@ -42,8 +43,8 @@ pub struct Hangup {
     broken_until: Instant,
     /// When the silence began that the latest input has ended, if that may have hidden a loss.
     silent_since: Option<Instant>,
-    /// What arrives first before then has waited for an acknowledgement.
-    kept_back_until: Instant,
+    /// What arrives first within these times has waited for an acknowledgement.
+    kept_back: Range<Instant>,
     /// Whether input has done so, and has yet to be probed. Nagle's algorithm keeps input back too, so that says nothing
     /// of later input.
     was_kept_back: bool,
@@ -59,7 +60,7 @@ impl Hangup {
             stale_until: None,
             broken_until: now,
             silent_since: None,
-            kept_back_until: now,
+            kept_back: now..now,
             was_kept_back: false,
             is_suspect: false,
         }
@@ -68,7 +69,7 @@ impl Hangup {
     /// `aftermath` is when that of a pause ends, if one has just ended.
     pub fn handle_input(&mut self, now: Instant, aftermath: Option<Instant>) {
         self.was_kept_back &= self.is_talking(now);
-        self.was_kept_back |= now < std::mem::replace(&mut self.kept_back_until, now);
+        self.was_kept_back |= std::mem::replace(&mut self.kept_back, now..now).contains(&now);
         self.silent_since = Some(self.heard_at).filter(|&at| now - at >= MIN_SILENCE_OF_LOSS);
         self.is_suspect = self.was_kept_back || (now < self.broken_until);
         self.heard_at = now;
@@ -84,8 +85,8 @@ impl Hangup {
         self.silent_since.take()
     }
 
-    pub fn handle_kept_back(&mut self, until: Instant) {
-        self.kept_back_until = until;
+    pub fn handle_acknowledged(&mut self, kept_back: Range<Instant>) {
+        self.kept_back = kept_back;
     }
 
     pub fn is_suspect(&self) -> bool {
@@ -129,7 +130,7 @@ impl Hangup {
     /// Judges a hangup that has just been read. It `follows_delay` if the gateway or the network has held its input up.
     pub fn judge(&self, now: Instant, follows_delay: bool) -> Presence {
         let is_held_up = self.held_up_at().is_some_and(|at| at <= now);
-        let is_suspect = self.is_suspect || (now < self.kept_back_until);
+        let is_suspect = self.is_suspect || self.kept_back.contains(&now);
         if follows_delay || self.stale_until.is_some() || is_held_up || is_suspect {
             Presence::GivenUp
         } else if self.is_talking(now) {

@@ -110,7 +110,6 @@ struct Gateway {
 pub fn run(args: GatewayArgs, build: &'static str) -> anyhow::Result<()> {
     let credentials = args.auth().load_and_watch(Ok)?;
     let listener = auth::listen(args.listen, "--listen")?;
-    runtime::loss_filter::keep_first_packets(&listener);
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let thread_count = args.threads.unwrap_or(cores.min(MAX_DEFAULT_THREADS));
     tracing::info!(clients = %listener.local_addr()?, %build, "gateway started");

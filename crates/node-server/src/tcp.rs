@@ -5,7 +5,7 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 
 use auth::KEEPALIVE_TIME;
 use node::{Probe, ProbeOutcome};
-use runtime::tcp_info::{set_tcp_option, shortest_round_trip, tcp_info};
+use runtime::tcp_info::{shortest_round_trip, tcp_info};
 use socket2::{SockRef, TcpKeepalive};
 
 /// The state in which the other end has acknowledged all that was sent, and the end of it.
@@ -26,11 +26,21 @@ const PACKETS_PER_HARMLESS_LOSS: u32 = 100;
 pub fn shorten_timeouts(socket: &impl AsRawFd) {
     for floor_us in PEER_TIMEOUT_FLOORS_US {
         // The other end has the same floor, and would take a longer delay of an acknowledgement for a loss.
-        if set_tcp_option(socket, TCP_DELACK_MAX_US, floor_us).is_ok()
-            && set_tcp_option(socket, TCP_RTO_MIN_US, floor_us).is_ok()
+        if set_option(socket, TCP_DELACK_MAX_US, floor_us).is_ok()
+            && set_option(socket, TCP_RTO_MIN_US, floor_us).is_ok()
         {
             return;
         }
+    }
+}
+
+#[allow(unsafe_code)]
+fn set_option(socket: &impl AsRawFd, name: libc::c_int, value: libc::c_int) -> io::Result<()> {
+    let (start, bytes) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
+    // SAFETY: the kernel reads `bytes` from `value`, which outlives the call.
+    match unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, name, start, bytes) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
     }
 }
 
@@ -145,7 +155,7 @@ mod tests {
             acceptor.write_all(b"x")?;
             dialler.read_exact(&mut [0])?;
         }
-        let kernel_has_option = set_tcp_option(&listener, TCP_RTO_MIN_US, 200_000).is_ok();
+        let kernel_has_option = set_option(&listener, TCP_RTO_MIN_US, 200_000).is_ok();
         assert_eq!(tcp_info(&dialler)?.tcpi_rto < 200_000, kernel_has_option);
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! The kernel's counters, timers and options of a TCP connection.
+//! The kernel's counters and timers of a TCP connection.
 
 use std::io;
 use std::os::fd::AsRawFd;
@@ -25,17 +25,18 @@ pub fn shortest_round_trip(info: &libc::tcp_info) -> Duration {
     Duration::from_micros(info.tcpi_min_rtt.min(info.tcpi_rtt).into())
 }
 
-/// Sets an option that `socket2` does not name.
+/// How many packets a socket has dropped, such as duplicates. The count wraps.
 #[allow(unsafe_code)]
-pub fn set_tcp_option(
-    socket: &impl AsRawFd,
-    name: libc::c_int,
-    value: libc::c_int,
-) -> io::Result<()> {
-    let (start, bytes) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
-    // SAFETY: the kernel reads `bytes` from `value`, which outlives the call.
-    match unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, name, start, bytes) } {
-        0 => Ok(()),
+pub fn dropped_packets(socket: impl AsRawFd) -> io::Result<u32> {
+    const DROPS: usize = libc::SK_MEMINFO_DROPS as usize;
+    let mut counters = [0_u32; DROPS + 1];
+    let (file, mut bytes) = (socket.as_raw_fd(), size_of_val(&counters) as libc::socklen_t);
+    let start = counters.as_mut_ptr().cast();
+    // SAFETY: the kernel writes at most `bytes` to `counters`, which outlives the call.
+    match unsafe {
+        libc::getsockopt(file, libc::SOL_SOCKET, libc::SO_MEMINFO, start, &raw mut bytes)
+    } {
+        0 => Ok(counters[DROPS]),
         _ => Err(io::Error::last_os_error()),
     }
 }

@@ -159,12 +159,7 @@ pub fn await_lock(context: &mut RequestContext, refusal: LockRefusal) -> Command
     let TxnObservers { long, watches, .. } = &mut context.shared.observers;
     long.locks.release_stalled(watches, now);
     long.locks.claim(context.client, refusal, now);
-    await_retry(context)
-}
-
-/// Has a request look again shortly whether its keys are free.
-pub fn await_retry(context: &mut RequestContext) -> CommandResult {
-    if context.host.hold_for_pause(context.host.now() + LOCK_RETRY_INTERVAL) {
+    if context.host.hold_for_pause(now + LOCK_RETRY_INTERVAL) {
         Err(CommandFailure::Wait)
     } else {
         fail(STOPPING)

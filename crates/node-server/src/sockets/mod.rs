@@ -20,8 +20,7 @@ use cluster::{ClockReading, MonoTime, NodeProfile};
 use mio::event::Event;
 use mio::{Events, Registry, Token, Waker};
 use node::{
-    CloseReason, ConnId, ConnKind, IoAction, LossTestStep, MIN_PATIENCE, Node, Probe, Slab,
-    SocketBacklog,
+    CloseReason, ConnId, ConnKind, IoAction, MIN_PATIENCE, Node, Probe, Slab, SocketBacklog,
 };
 use runtime::client_path::{self, acknowledge_lone_packet};
 use runtime::clock;
@@ -201,14 +200,10 @@ impl SocketTable {
     pub fn deliver(&mut self, node: &mut Node) {
         while let Some(Hangup { id, is_reset, has_waited, was_held_up }) = self.hung_up.pop() {
             let now = clock::instant();
-            if was_held_up {
+            if has_waited || was_held_up {
                 node.handle_delay(id, now + MIN_PATIENCE);
             }
-            if has_waited {
-                node.handle_late_hangup(id, now);
-            } else {
-                node.handle_hangup(id, now);
-            }
+            node.handle_hangup(id, now);
             if is_reset {
                 node.handle_reset(id, now);
                 if let Some(bytes) = self.unacknowledged_bytes(id) {
@@ -278,8 +273,12 @@ impl SocketTable {
         while let Some((id, probe)) = node.poll_probe() {
             self.probe(id, probe, node);
         }
-        while let Some((id, step)) = node.poll_loss_test() {
-            self.test_for_loss(id, step, node);
+        while let Some((id, bytes)) = node.poll_lone_packet() {
+            let window = self.tokens.get(&id).and_then(|token| {
+                let connection = self.connections.get(token)?;
+                acknowledge_lone_packet(connection.channel.socket(), bytes, connection.packets).ok()
+            });
+            node.handle_acknowledged(id, window.unwrap_or_default(), clock::instant());
         }
         while let Some(id) = node.poll_wanted_receipt() {
             if let Some(bytes) = self.unacknowledged_bytes(id) {
@@ -321,26 +320,6 @@ impl SocketTable {
             }
             true
         });
-    }
-
-    fn test_for_loss(&mut self, id: ConnId, step: LossTestStep, node: &mut Node) {
-        let Some(connection) = self.tokens.get(&id).and_then(|it| self.connections.get_mut(it))
-        else {
-            return;
-        };
-        let socket = connection.channel.socket();
-        let filter = connection.loss_filter.get_or_insert_default();
-        match step {
-            LossTestStep::Acknowledge { bytes } => {
-                let wait = acknowledge_lone_packet(socket, bytes, connection.packets, filter)
-                    .unwrap_or_default();
-                node.handle_acknowledged(id, clock::instant() + wait);
-            }
-            LossTestStep::End => {
-                let has_dropped = filter.turn_off(socket).unwrap_or_default();
-                node.handle_loss_test_end(id, has_dropped, clock::instant());
-            }
-        }
     }
 
     fn socket_of(&self, id: ConnId) -> Option<BorrowedFd<'_>> {

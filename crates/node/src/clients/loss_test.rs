@@ -2,13 +2,14 @@
 //!
 //! After a timeout, a client's kernel sends one packet, and keeps the rest back until that is acknowledged. A healthy
 //! one sends its close unasked. So the node runs nothing for a moment, which leaves the packet unacknowledged, and then
-//! acknowledges it. A healthy client may happen to close just then, so what follows counts only if its headers show that
-//! packets were lost (journal/1900). The driver can learn that only by dropping it, so the node waits for TCP to send
-//! it again. That is evidence for [`super::presence`].
+//! acknowledges it. Whatever arrives one round trip after that was kept back, which is evidence for [`super::presence`].
 //!
 //! Only input that could undo a later write is tested.
 
-use cluster::timeouts::{ACKNOWLEDGE_DELAY, MAX_RESEND_WAIT, MIN_SILENCE_OF_LOSS};
+use std::ops::Range;
+use std::time::Duration;
+
+use cluster::timeouts::{ACKNOWLEDGE_DELAY, MIN_SILENCE_OF_LOSS};
 use cluster::{LaneId, MonoTime, StripeId};
 
 use super::conn::ClientConn;
@@ -21,36 +22,20 @@ pub enum LossTest {
     Unacknowledged {
         until: MonoTime,
     },
-    /// The driver has been asked for a [`LossTestStep`].
+    /// The driver has been asked to acknowledge the input.
     Requested,
+    /// What arrives between these times has waited for the acknowledgement.
     Acknowledged {
+        from: MonoTime,
         until: MonoTime,
     },
-    /// What arrives next has waited for the acknowledgement.
-    AwaitingResend {
-        until: MonoTime,
-    },
-}
-
-/// What the driver does for a test.
-#[derive(Clone, Copy)]
-pub enum LossTestStep {
-    /// It has the input acknowledged at once, and begins to drop a packet that shows a loss.
-    Acknowledge {
-        /// The length of that input.
-        bytes: usize,
-    },
-    /// It stops dropping packets.
-    End,
 }
 
 impl LossTest {
     /// A timer wakes the waiters of every lane, so any lane will do.
     pub fn wake_condition(self) -> WakeCondition {
         let until = match self {
-            Self::Unacknowledged { until }
-            | Self::Acknowledged { until }
-            | Self::AwaitingResend { until } => Some(until),
+            Self::Unacknowledged { until } | Self::Acknowledged { until, .. } => Some(until),
             Self::Requested => None,
         };
         WakeCondition::on(LaneId { stripe: StripeId(0), place: 0 }, until)
@@ -68,7 +53,7 @@ impl ClientConn {
     ) {
         let (now, heard_at) = (context.txn_options.now, self.pipeline.presence.heard_at());
         if let ClientState::Tested(_) = self.pipeline.state {
-            self.end_loss_test_by_arrival(runner, now);
+            self.end_loss_test_by_arrival(now);
         } else if (now - heard_at >= MIN_SILENCE_OF_LOSS)
             && context.can_probe
             && (self.pipeline.state == ClientState::Idle)
@@ -84,58 +69,43 @@ impl ClientConn {
 
     /// More input has arrived, or a hangup.
     #[cold]
-    pub(super) fn end_loss_test_by_arrival(&mut self, runner: &mut RequestRunner, now: MonoTime) {
+    pub(super) fn end_loss_test_by_arrival(&mut self, now: MonoTime) {
         let ClientState::Tested(test) = self.pipeline.state else { return };
         self.pipeline.state = ClientState::Yielded;
-        match test {
-            LossTest::Unacknowledged { .. } => {}
-            LossTest::Requested | LossTest::Acknowledged { .. } => {
-                runner.loss_test_steps.push_back((self.pipeline.id, LossTestStep::End));
-            }
-            LossTest::AwaitingResend { .. } => self.pipeline.presence.handle_kept_back(now),
+        if matches!(test, LossTest::Acknowledged { from, until } if (from..until).contains(&now)) {
+            self.pipeline.presence.handle_kept_back(now);
         }
     }
 
     #[inline]
     pub(super) fn advance_loss_test(&mut self, runner: &mut RequestRunner, now: MonoTime) {
         let ClientState::Tested(test) = self.pipeline.state else { return };
-        let step = match test {
+        match test {
             LossTest::Unacknowledged { until } if until <= now => {
-                LossTestStep::Acknowledge { bytes: self.input_bytes() }
+                runner.lone_packets.push((self.pipeline.id, self.input_bytes()));
+                self.pipeline.state = ClientState::Tested(LossTest::Requested);
             }
-            LossTest::Acknowledged { until } if until <= now => LossTestStep::End,
-            LossTest::AwaitingResend { until } if until <= now => {
+            LossTest::Acknowledged { until, .. } if until <= now => {
                 self.pipeline.state = ClientState::Yielded;
-                return;
             }
-            _ => return,
-        };
-        runner.loss_test_steps.push_back((self.pipeline.id, step));
-        self.pipeline.state = ClientState::Tested(LossTest::Requested);
+            _ => {}
+        }
     }
 }
 
 impl ClientConns {
     #[inline]
-    pub fn poll_loss_test(&mut self) -> Option<(ConnId, LossTestStep)> {
-        self.runner.loss_test_steps.pop_front()
+    pub fn poll_lone_packet(&mut self) -> Option<(ConnId, usize)> {
+        self.runner.lone_packets.pop()
     }
 
-    pub fn handle_acknowledged(&mut self, conn: ConnId, until: MonoTime) {
-        self.end_loss_test_step(conn, ClientState::Tested(LossTest::Acknowledged { until }));
-    }
-
-    pub fn handle_loss_test_end(&mut self, conn: ConnId, has_dropped: bool, now: MonoTime) {
-        let waiting =
-            ClientState::Tested(LossTest::AwaitingResend { until: now + MAX_RESEND_WAIT });
-        self.end_loss_test_step(conn, if has_dropped { waiting } else { ClientState::Yielded });
-    }
-
-    fn end_loss_test_step(&mut self, conn: ConnId, next: ClientState) {
+    pub fn handle_acknowledged(&mut self, conn: ConnId, window: Range<Duration>, now: MonoTime) {
         if let Some(client_conn) = self.conns.get_mut(&conn)
             && (client_conn.pipeline.state == ClientState::Tested(LossTest::Requested))
         {
-            client_conn.pipeline.state = next;
+            let (from, until) = (now + window.start, now + window.end);
+            client_conn.pipeline.state =
+                ClientState::Tested(LossTest::Acknowledged { from, until });
             client_conn.wake(conn, &mut self.woken);
         }
     }

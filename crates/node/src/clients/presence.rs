@@ -10,8 +10,6 @@
 //!
 //! Such a write waits for a [`Probe`], and runs if its client is still there. That rests on the client's kernel
 //! getting what the node sends, so the write does not run while an earlier reply is being sent again (journal/923).
-//!
-//! A long request is no fault, so a write that only such a request has held up [keeps its order](super::last_writes), and runs.
 
 use std::time::Duration;
 
@@ -94,7 +92,7 @@ impl Presence {
     }
 
     #[inline]
-    pub fn is_suspect(&self, now: MonoTime) -> bool {
+    fn is_suspect(&self, now: MonoTime) -> bool {
         now < self.suspect_until.max(self.kept_back_until)
     }
 

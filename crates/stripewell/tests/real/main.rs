@@ -21,7 +21,6 @@ mod hangups;
 mod io_threads;
 mod key_oracle;
 mod large_requests;
-mod last_writes;
 mod leases;
 mod limits;
 mod live_import;

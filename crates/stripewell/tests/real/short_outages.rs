@@ -20,8 +20,10 @@ use crate::program::small_plan;
 
 const SILENCES: [Duration; 2] = [Duration::from_millis(600), Duration::from_millis(1500)];
 const LIBRARIES: [&str; 5] = ["", "redis-py", "valkey-py", "go-redis(,go1.24)", "jedis"];
+/// After a slower reply, TCP may stop delaying its acknowledgements.
+const PROMPT_REPLY_TIME: Duration = Duration::from_millis(15);
 /// After 40 ms, TCP acknowledges a request by itself. A server that stalls for that long cannot test the connection.
-const STALL: Duration = Duration::from_millis(15);
+const STALL: Duration = Duration::from_millis(35);
 const MAX_STALLED_ROUNDS: usize = 3;
 
 /// Has a socket lose all that it sends, or stop doing so. It signs its packets, which the other end then drops.
@@ -59,7 +61,7 @@ fn used_connection(address: &str, library: &str) -> Result<TcpStream> {
     loop {
         let began = Instant::now();
         assert_eq!(client.call(&["CLIENT", "SETINFO", "LIB-NAME", library])?, "OK");
-        if began.elapsed() < STALL {
+        if began.elapsed() < PROMPT_REPLY_TIME {
             return Ok(client.stream);
         }
     }
@@ -207,24 +209,20 @@ fn a_client_whose_kernel_has_kept_a_request_back_may_write_and_close_next() -> R
     })
 }
 
-/// Has `send` set each of some keys to `own` and close, after a silence in which another client has set it to `other`.
-fn write_after_others(
-    address: &str,
-    tag: &str,
-    prepare: impl Fn(&TcpStream) -> Result<()>,
-    send: impl Fn(TcpStream, &str) -> Result<()>,
-) -> Result<(RawClient<TcpStream>, Vec<String>)> {
-    let mut client = RawClient::connect(address)?;
-    let sockets = LIBRARIES.iter().cycle().take(20).map(|it| used_connection(address, it));
-    let sockets = sockets.collect::<Result<Vec<_>>>()?;
-    sockets.iter().try_for_each(prepare)?;
-    sleep(SILENCES[0]);
-    let keys = Vec::from_iter((0..sockets.len()).map(|index| format!("{{{tag}}}:{index}")));
-    for (socket, key) in sockets.into_iter().zip(&keys) {
-        assert_eq!(client.call(&["SET", key, "other"])?, "OK");
-        send(socket, &format!("SET {key} own\r\n"))?;
-    }
-    Ok((client, keys))
+/// Has `send` write and close after a silence in which another client has set the key, which should then be `right`.
+fn expect_other_value(right: &str, send: impl Fn(TcpStream, &str) -> Result<()>) -> Result<()> {
+    at_a_node_and_a_gateway(|address, tag| {
+        let mut client = RawClient::connect(address)?;
+        let sockets = LIBRARIES.iter().cycle().take(20).map(|it| used_connection(address, it));
+        let sockets = sockets.collect::<Result<Vec<_>>>()?;
+        sleep(SILENCES[0]);
+        let keys = Vec::from_iter((0..sockets.len()).map(|index| format!("{{{tag}}}:{index}")));
+        for (socket, key) in sockets.into_iter().zip(&keys) {
+            assert_eq!(client.call(&["SET", key, "other"])?, "OK");
+            send(socket, &format!("SET {key} own\r\n"))?;
+        }
+        expect_other_replies(&mut client, "GET", &keys, right)
+    })
 }
 
 fn expect_other_replies(
@@ -266,66 +264,15 @@ fn known_bug_a_write_that_was_lost_in_a_short_outage_runs_if_no_other_followed_i
 /// A proxy that has been held up passes both on at once, just as a client sends them that does not wait for replies.
 #[test]
 fn known_bug_a_late_write_runs_if_its_close_arrives_with_it() -> Result<()> {
-    at_a_node_and_a_gateway(|address, tag| {
-        let send = |socket, request: &str| write_with_hangup(&socket, request);
-        let (mut client, keys) = write_after_others(address, tag, |_| Ok(()), send)?;
-        expect_other_replies(&mut client, "GET", &keys, "other")
-    })
-}
-
-fn close_on_acknowledgement(mut socket: TcpStream, request: &str) -> Result<()> {
-    socket.write_all(request.as_bytes())?;
-    while unacknowledged_bytes(socket.as_fd())? > 0 {}
-    Ok(())
+    expect_other_value("other", |socket, request| write_with_hangup(&socket, request))
 }
 
 #[test]
-fn a_client_may_close_just_as_its_write_is_acknowledged() -> Result<()> {
-    at_a_node_and_a_gateway(|address, tag| {
-        let (mut client, keys) =
-            write_after_others(address, tag, |_| Ok(()), close_on_acknowledgement)?;
-        await_only_client(&mut client)?;
-        for key in keys {
-            assert_eq!(client.call(&["GET", &key])?, "own", "{key}");
-        }
-        Ok(())
-    })
-}
-
-/// Has a connection lose a few packets, and recover.
-fn lose_packets(mut socket: &TcpStream) -> Result<()> {
-    set_output_lost(socket, true)?;
-    (0..3).try_for_each(|_| socket.write_all(b"\r\n"))?;
-    set_output_lost(socket, false)?;
-    (0..20).try_for_each(|_| RawClient::over(socket).call(&["PING"]).map(drop))
-}
-
-#[test]
-fn a_request_that_nagle_keeps_back_is_not_dropped_after_an_old_loss() -> Result<()> {
-    at_a_node_and_a_gateway(|address, key| {
-        let mut writer = RawClient::over(used_connection(address, "")?);
-        lose_packets(&writer.stream)?;
-        writer.stream.set_nodelay(false)?;
-        sleep(SILENCES[0]);
-        assert_eq!(RawClient::connect(address)?.call(&["SET", key, "0"])?, "OK");
-        let resent = |socket: &TcpStream| {
-            runtime::tcp_info::tcp_info(socket).map(|it| it.tcpi_total_retrans)
-        };
-        let before = resent(&writer.stream)?;
-        (0..2).try_for_each(|_| writer.stream.write_all(format!("INCR {key}\r\n").as_bytes()))?;
-        assert_eq!([writer.reply()?, writer.reply()?], ["1", "2"]);
-        assert_eq!(resent(&writer.stream)?, before);
-        Ok(())
-    })
-}
-
-/// Its packets show that some were lost, and not when.
-#[test]
-fn known_bug_a_close_is_taken_for_late_at_one_moment_if_its_connection_has_ever_lost_packets()
+fn known_bug_a_write_is_taken_for_late_if_its_client_closes_just_as_it_is_acknowledged()
 -> Result<()> {
-    at_a_node_and_a_gateway(|address, tag| {
-        let (mut client, keys) =
-            write_after_others(address, tag, lose_packets, close_on_acknowledgement)?;
-        expect_other_replies(&mut client, "GET", &keys, "own")
+    expect_other_value("own", |mut socket, request| {
+        socket.write_all(request.as_bytes())?;
+        while unacknowledged_bytes(socket.as_fd())? > 0 {}
+        Ok(())
     })
 }

@@ -11,6 +11,7 @@ use std::thread;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
+use testkit::known_bug::{Outcome, expect_failure};
 use testkit::program::CapturedRun;
 use testkit::{ClusterPlan, LinkMode, ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
 
@@ -125,11 +126,12 @@ fn redis_py_misses_no_key_of_a_master_that_dies_during_its_round() -> Result<()>
     Ok(())
 }
 
-/// It hides the broken connection to the last master, and asks no node again that has answered.
+/// It hides the broken connection to the last master, and asks no node again (journal/475).
 #[test]
-fn redis_py_misses_no_key_of_the_last_master_if_that_dies_during_its_round() -> Result<()> {
-    assert_eq!(keys_around_a_death("keys up to the last")?, "1000");
-    Ok(())
+fn known_bug_redis_py_misses_the_keys_of_the_last_master_if_that_dies_during_its_round()
+-> Result<()> {
+    let count = keys_around_a_death("keys up to the last")?;
+    expect_failure(|| Ok(if count == "1000" { Outcome::Held } else { Outcome::Shown(count) }))
 }
 
 #[test]
