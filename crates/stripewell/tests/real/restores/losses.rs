@@ -7,9 +7,10 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use redis::cmd;
-use testkit::{ProcessId, Slot, TEST_TIMEOUT, TestCluster, wait_for};
+use testkit::known_bug::{Outcome, expect_failure};
+use testkit::{ClusterPlan, ProcessId, Slot, TEST_TIMEOUT, TestCluster, wait_for};
 
-use super::trials::refuse_unseen;
+use super::trials::{refuse_unseen, restore};
 use super::{
     expect_all, holders_of_first_lane, interrupt, list_loss, lose_first_lane, run_patiently,
     set_all, spoil, spoilt_cluster, while_truncated,
@@ -229,9 +230,7 @@ fn lost_slots_are_not_restored_unasked_beside_an_unfinished_flush() -> Result<()
         ensure!(status.restore.is_some_and(|job| !job.closed_slots.is_empty()));
         Ok(())
     })?;
-    let nodes = Vec::from_iter(cluster.nodes().map(ProcessId::Node));
-    cluster.kill_at_once(&nodes);
-    nodes.iter().try_for_each(|&node| cluster.restart(node))?;
+    lose_every_node(&mut cluster)?;
     let words = |more: &[&'static str]| {
         [&["restore", "--lost", "--from", &url, "--cluster", id], more].concat()
     };
@@ -240,4 +239,30 @@ fn lost_slots_are_not_restored_unasked_beside_an_unfinished_flush() -> Result<()
     })?;
     expect_refusal(&cluster, &words(&["--dry-run"]), "were being deleted")?;
     expect_refusal(&cluster, &words(&[]), "were being deleted").map(drop)
+}
+
+#[test]
+fn known_bug_a_loss_ends_an_interrupted_restore_below_cluster_version_3() -> Result<()> {
+    let Some(released) = crate::released::plan_of("0.2.0") else { return Ok(()) };
+    expect_failure(|| {
+        let (_dir, url) = backup_dir();
+        let old =
+            ClusterPlan { binary: released.binary.clone(), ..plan(5, (3, 1), &["--backup", &url]) };
+        let (mut cluster, until) = spoil(start(old))?;
+        let undo = ["restore", "--until", &until, "--replace"];
+        interrupt(&cluster, &url, &undo)?;
+        set_all(&cluster, "later")?;
+        cluster.run(&["backup"])?;
+        lose_every_node(&mut cluster)?;
+        wait_for("the lost slots", TEST_TIMEOUT, || restore(&cluster, &["--lost"]))?;
+        wait_for("the second run", TEST_TIMEOUT, || restore(&cluster, &undo[1..]))?;
+        Ok(expect_later_write(&cluster)
+            .map_or_else(|error| Outcome::Shown(error.to_string()), |()| Outcome::Held))
+    })
+}
+
+fn lose_every_node(cluster: &mut TestCluster) -> Result<()> {
+    let all = Vec::from_iter(cluster.nodes().map(ProcessId::Node));
+    cluster.kill_at_once(&all);
+    all.iter().try_for_each(|&node| cluster.restart(node))
 }

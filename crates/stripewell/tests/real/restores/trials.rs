@@ -29,7 +29,7 @@ fn the_command_tries_a_backup_itself_for_nodes_of_0_2_0() -> Result<()> {
 }
 
 /// Runs this build's `restore`, whatever the cluster's program is.
-fn restore(cluster: &TestCluster, words: &[&str]) -> Result<String> {
+pub fn restore(cluster: &TestCluster, words: &[&str]) -> Result<String> {
     let operator = testkit::OperatorCli { binary: BINARY.into(), ..cluster.operator() };
     operator.run(&[&["restore"], words].concat(), &cluster.address(0))
 }
