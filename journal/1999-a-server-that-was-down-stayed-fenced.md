@@ -10,6 +10,6 @@ Subject: operating. State: current.
 
 **Cause.** Neither looked at the absent servers.
 
-**Fix.** The map records that a cut-over has begun, so that a cancel before any is not held up. `--without` gives a server up.
+**Fix.** The map records that a cut-over has begun, so that a cancel before any is not held up. `--without` gives a server up. A new tester (a model) found that it then opened no server at all, if it left a cluster's shard with none. Such a shard now only counts as silent. If no server of a cluster answers, a cancel still only warns.
 
-**Tests.** `an_import_is_not_cancelled_while_a_server_that_may_be_fenced_is_down`, `opening_a_finished_moves_source_fails_while_one_of_its_masters_is_down`.
+**Tests.** `an_import_is_not_cancelled_while_a_server_that_may_be_fenced_is_down`, `opening_a_finished_moves_source_fails_while_one_of_its_masters_is_down`, `a_clusters_other_masters_are_opened_without_one_that_is_gone_for_good`.

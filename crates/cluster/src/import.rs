@@ -47,6 +47,8 @@ pub struct SwitchRecord {
     pub closed_shards: Vec<usize>,
     /// Whether a cut-over has ever begun, so that a server which cannot be reached may have a fence.
     pub has_begun: bool,
+    /// What [`Self::unopened`] last held. It is empty once a loss has changed the lanes, which must then not be sent.
+    pub released: Vec<MasterIdentity>,
 }
 
 /// What the operator allows, so that the source is still closed after a restart.

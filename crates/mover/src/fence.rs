@@ -122,8 +122,15 @@ impl Fence {
             let elected = topology.as_ref().map(|it| shard_in(it, source, index)).transpose()?;
             let listed =
                 elected.map_or_else(|| shard.servers.clone(), |it| it.to_source_shard().servers);
+            let master = listed.first().cloned().unwrap_or_default();
             let listed = Vec::from_iter(listed.into_iter().filter(|it| !without.contains(it)));
-            ensure!(!listed.is_empty(), "--without leaves a shard of the source with no server");
+            if listed.is_empty() {
+                ensure!(source.is_cluster, "--without leaves a shard of the source with no server");
+                // No switch can do without a shard, but the other shards can still be opened.
+                let (master, shard) = (Err(Disagreement::Silent(master)), shard.clone());
+                let verdict = Verdict { master, dissent: None, absent: Vec::new(), shard };
+                return Ok((Census::default(), Default::default(), verdict));
+            }
             let mut census = Census::default();
             let survey = census
                 .take(servers, &Scope { servers: &listed, is_cluster: source.is_cluster, without });

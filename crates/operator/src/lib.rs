@@ -19,6 +19,7 @@ mod report;
 mod reshape;
 mod restore;
 mod restore_cancel;
+mod restore_copies;
 mod restore_trial;
 mod safe_to_stop;
 mod scrub;

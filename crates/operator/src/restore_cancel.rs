@@ -12,7 +12,7 @@ use crate::controller_client::ControllerClient;
 use crate::import_job::read_map;
 use crate::print_line;
 use crate::progress::WaitArgs;
-use crate::restore::{follow, name_slots, print_skipped};
+use crate::restore::{end_spent, follow, name_slots, print_skipped};
 
 fn records_cancels(map: &ClusterMap) -> bool {
     map.settings.cluster_version >= RestorePhase::TRIAL_VERSION
@@ -33,7 +33,13 @@ pub async fn run(client: &mut ControllerClient, wait: WaitArgs) -> anyhow::Resul
     if records_cancels(&*read_map(client).await?) {
         client.request(AdminRequest::CancelPendingRestores(())).await?;
     }
-    let status = client.status().await?;
+    let mut status = client.status().await?;
+    if status.restore.as_ref().is_some_and(|job| job.phase == RestorePhase::Loading)
+        && read_map(client).await?.settings.restore.as_ref().is_some_and(|job| job.source.is_some())
+    {
+        // A finished restore of lost slots may hide the one that it has set aside.
+        status = end_spent(client, status).await?;
+    }
     match &status.restore {
         None => print_line(NOTHING_UNDER_WAY),
         Some(job) if job.closed_slots.is_empty() => {

@@ -130,7 +130,7 @@ pub enum AdminRequest {
 pub struct RestoreFindings {
     /// The version of the map when the command began.
     pub began_at: Option<MapVersion>,
-    /// The lost lanes that an earlier restore had filled, and that come back as they were before it.
+    /// The lost lanes that come back as they were before an earlier restore.
     pub uncopied: LaneSet,
 }
 

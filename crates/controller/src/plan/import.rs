@@ -135,6 +135,7 @@ pub(crate) fn detach_source(
             job.switch.unopened.clear();
             job.switch.keeps_both_sides = true;
         }
+        _ if changes_keys && !job.switch.released.is_empty() => job.switch.released.clear(),
         _ => return Ok(()),
     }
     job.revision += 1;

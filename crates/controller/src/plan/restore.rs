@@ -299,7 +299,6 @@ pub(crate) fn advance_restore(builder: &mut MapBuilder, input: &PlanInput) {
     let reports: Vec<_> = job.closed.iter().map(|lane| (lane, report_on(lane))).collect();
     let states = || reports.iter().map(|&(_, state)| state);
     let is_unwritable = |lane: &LaneId| !builder.map.stripe(lane.stripe).takes_writes(lane.place);
-    let mut replaced = LaneSet::default();
     match job.phase {
         RestorePhase::Checking if states().any(|it| it == Some(LaneRestoreState::Occupied)) => {
             job.phase = RestorePhase::Refused;
@@ -334,9 +333,11 @@ pub(crate) fn advance_restore(builder: &mut MapBuilder, input: &PlanInput) {
                 LaneSet::from_iter(reports.iter().filter(|it| it.1 == Some(state)).map(|it| it.0))
             };
             let loaded = lanes_in(Loaded).union(&lanes_in(Replaced(())));
-            // A lane that can save nothing may have retracted its last step, and may yet take it again.
-            let retractable = lanes_in(Replaced(())).iter().filter(is_unwritable).collect();
-            replaced = lanes_in(Replaced(())).difference(&retractable);
+            // A lane that can save nothing may have retracted its last step, and may yet take it again. So may one
+            // that has survived a loss, which is the only kind that a job with a source inspects.
+            let may_have_retracted = |lane: &LaneId| is_unwritable(lane) || job.source.is_some();
+            let retractable = lanes_in(Replaced(())).iter().filter(may_have_retracted).collect();
+            let replaced = lanes_in(Replaced(())).difference(&retractable);
             job.cancelled = job.cancelled.difference(&replaced);
             job.doubtful = job.doubtful.union(&retractable);
             job.awaited_copies
@@ -364,13 +365,6 @@ pub(crate) fn advance_restore(builder: &mut MapBuilder, input: &PlanInput) {
     }
     let settings = &mut builder.map.settings;
     settings.shelved_restore.take_if(|_| job.was_tried);
-    if let Some(shelved) = settings.shelved_restore.as_mut().filter(|_| !replaced.is_empty()) {
-        shelved.given_up = shelved.given_up.difference(&replaced);
-        shelved.restored = shelved.restored.union(&replaced);
-        shelved
-            .awaited_copies
-            .extend(job.awaited_copies.iter().filter(|it| replaced.contains(*it.0)));
-    }
     // A reshape gives these lanes other slots.
     for job in [settings.restore.insert(job)].into_iter().chain(&mut settings.shelved_restore) {
         if job.is_complete() && settings.reshape.is_some() {

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use cluster::ImportPhase::{Checking, CuttingOver, Following, GoingBack, GoneBack, WayBack};
-use cluster::{MasterIdentity, ShardProgress};
+use cluster::{MasterIdentity, ShardProgress, SwitchRecord};
 use mover::{NAMED_SOURCE, SourceArgs, Switch, Unsaved, describe_stray_writes};
 use runtime::settings::values;
 use status::format;
@@ -99,7 +99,7 @@ pub async fn go_back(args: GoBackArgs) -> anyhow::Result<ExitCode> {
         ));
     }
     switch.fence.end_move();
-    if !std::mem::take(&mut handle.job.switch.unopened).is_empty() {
+    if release_lanes(&mut handle) {
         let stored = handle.store(client, GoneBack).await;
         stored.context(
             "the source serves its clients, but this cluster does not know yet: run this again",
@@ -111,6 +111,16 @@ pub async fn go_back(args: GoBackArgs) -> anyhow::Result<ExitCode> {
          `stripewell import --cancel` deletes the keys that are left here."
     ));
     Ok(ExitCode::SUCCESS)
+}
+
+/// Lets `import --cancel` delete the lanes' keys. Returns whether that changes the job.
+fn release_lanes(handle: &mut JobHandle) -> bool {
+    let record = &mut handle.job.switch;
+    if record.unopened.is_empty() {
+        return false;
+    }
+    record.released = std::mem::take(&mut record.unopened);
+    true
 }
 
 /// Opens the source, once the map has closed the lanes for good. It `has_gone_back` if an earlier run did that.
@@ -172,7 +182,7 @@ async fn give_writes_up(
     args: &GoBackArgs,
 ) -> anyhow::Result<Switch> {
     // The import can then be cancelled even if the source is gone.
-    if !std::mem::take(&mut handle.job.switch.unopened).is_empty() {
+    if release_lanes(handle) {
         handle.store(client, GoneBack).await?;
         print_line(
             "The writes that only this cluster has are given up, so `stripewell import --cancel` would now delete them.",
@@ -181,6 +191,7 @@ async fn give_writes_up(
     let fence = handle.open_fence(client, &args.without)?;
     fence.check_no_dissent().context(UNCHANGED)?;
     let switch = handle.switch(client, fence)?;
+    handle.job.switch.released.clear();
     handle.store(client, GoneBack).await?;
     Ok(switch)
 }
@@ -308,8 +319,13 @@ async fn check_masters(
 ) -> anyhow::Result<()> {
     let masters = switch.inspect_masters()?;
     closed_shards.retain(|&shard| masters.get(shard).is_some_and(|(_, is_open)| !is_open));
-    let compared = &handle.job.switch.unopened;
-    if compared.is_empty() && !args.resend {
+    let SwitchRecord { unopened, released, .. } = &handle.job.switch;
+    let compared = if unopened.is_empty() { released.clone() } else { unopened.clone() };
+    if compared.is_empty() {
+        ensure!(
+            !args.resend,
+            "no key can be sent any more, because this cluster's writes were given up, or it has lost keys since"
+        );
         let Some((master, _)) = masters.iter().find(|(_, is_open)| !is_open) else { return Ok(()) };
         bail!(
             "{} is fenced, and nothing shows which writes it has. Add --lose-unsent-writes to open it as it is",
@@ -323,11 +339,7 @@ async fn check_masters(
     let is_doubtful = |&shard: &usize| {
         let (master, is_open) = &masters[shard];
         args.overwrite.contains(&master.address)
-            || match compared.get(shard) {
-                Some(compared) => !has_every_write(compared, master, *is_open),
-                // An earlier run has finished, or has given the writes up. So only the operator can choose.
-                None => args.overwrite.is_empty() || !is_open,
-            }
+            || !has_every_write(&compared[shard], master, *is_open)
     };
     let doubtful = Vec::from_iter((0..masters.len()).filter(is_doubtful));
     if doubtful.is_empty() {
@@ -336,9 +348,7 @@ async fn check_masters(
     let address = |&shard: &usize| masters[shard].0.address.as_str();
     let opened = doubtful.iter().filter(|shard| !closed_shards.contains(shard)).map(address);
     check_consent(&Vec::from_iter(doubtful.iter().map(address)), &Vec::from_iter(opened), args)?;
-    if compared.is_empty() {
-        handle.job.switch.unopened = masters.iter().map(|(master, _)| master.clone()).collect();
-    }
+    handle.job.switch.unopened = compared;
     // Counting afresh would clear a master for the next run, should this one fail. So the map keeps the doubt.
     doubtful.iter().for_each(|&shard| handle.job.switch.unopened[shard].run_id.clear());
     handle.store(client, GoneBack).await?;

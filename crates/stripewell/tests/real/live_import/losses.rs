@@ -81,6 +81,19 @@ fn lanes_that_were_given_up_are_not_sent_to_the_source() -> Result<()> {
 }
 
 #[test]
+fn lanes_that_were_lost_after_going_back_are_not_sent_to_the_source() -> Result<()> {
+    let source = source_with_keys()?;
+    let mut cluster = way_back::moved_in(&source)?;
+    switch(&cluster, "go-back")?;
+    lose_everything(&mut cluster)?;
+    cluster.run(&ACCEPT_LOSS)?;
+    cluster.wait_until("protected")?;
+    let resend = ["go-back", "--resend", "--overwrite", &source.address(0)];
+    expect_refusal(&cluster, &resend, &["no key can be sent"])?;
+    source.wait_to_hear(0, "INFO keyspace", "keys=2,", 1)
+}
+
+#[test]
 fn a_stopped_import_keeps_its_copy_if_its_master_has_restarted_since() -> Result<()> {
     let mut source = source_with_keys()?;
     let cluster = TestCluster::start(small_plan())?;

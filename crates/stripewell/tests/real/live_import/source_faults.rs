@@ -426,3 +426,33 @@ fn a_second_cut_over_renews_the_append_only_file_if_the_first_has_died_before_th
     cluster.run(&["cut-over", "--unsaved-fence"])?;
     source.wait_to_hear(0, "INFO persistence", &format!("aof_rewrites:{}\r", rewrites + 1), 1)
 }
+
+#[test]
+fn a_resend_after_going_back_leaves_the_masters_alone_that_have_not_failed() -> Result<()> {
+    let mut source = SourceServers::unreplicated_cluster(3)?;
+    let cluster = moved_in(&source)?;
+    write_all(&cluster, "SET b moved")?;
+    switch(&cluster, "go-back")?;
+    source.call(2, "SET a later")?;
+    source.restart(0)?;
+    source.wait_to_hear(0, "CLUSTER INFO", "cluster_state:ok", 1)?;
+    let refusal = cluster.run(&["go-back", "--resend"]).err().context("it asks for no consent")?;
+    run_advice(&cluster, &format!("{refusal:#}"))?;
+    source.wait_to_hear(0, "GET b", "moved", 1)?;
+    ensure!(source.call(2, "INFO keyspace")?.contains("keys=1,"));
+    Ok(())
+}
+
+#[test]
+fn a_clusters_other_masters_are_opened_without_one_that_is_gone_for_good() -> Result<()> {
+    let mut source = SourceServers::unreplicated_cluster(3)?;
+    drop(moved_in(&source)?);
+    source.process(2).kill();
+    let (first, gone) = (source.address(0), source.address(2));
+    let words =
+        format!("go-back --lose-unsent-writes --cluster-is-gone --from {first} --without {gone}");
+    wait_for("the source to open", TEST_TIMEOUT, || {
+        crate::migration::succeed(crate::program::stripewell(&words))
+    })?;
+    (0..2).try_for_each(|server| source.call(server, "KEYS *").map(drop))
+}

@@ -250,7 +250,9 @@ fn known_bug_a_loss_ends_an_interrupted_restore_below_cluster_version_3() -> Res
             ClusterPlan { binary: released.binary.clone(), ..plan(5, (3, 1), &["--backup", &url]) };
         let (mut cluster, until) = spoil(start(old))?;
         let undo = ["restore", "--until", &until, "--replace"];
-        interrupt(&cluster, &url, &undo)?;
+        let untried = [&undo[1..], &["--skip-trial"]].concat();
+        while_truncated(&url, "/pages/00000-", || Ok(restore(&cluster, &untried).err()))?;
+        super::await_finished_job(&cluster)?;
         set_all(&cluster, "later")?;
         cluster.run(&["backup"])?;
         lose_every_node(&mut cluster)?;
