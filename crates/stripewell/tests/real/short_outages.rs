@@ -276,3 +276,34 @@ fn known_bug_a_write_is_taken_for_late_if_its_client_closes_just_as_it_is_acknow
         Ok(())
     })
 }
+
+/// The first packet holds no whole record, so there is no input to test before TCP acknowledges it.
+#[test]
+fn known_bug_a_late_write_in_a_tls_record_of_several_packets_runs() -> Result<()> {
+    let certificates = crate::tls::TestCertificates::naming("127.0.0.1")?;
+    let cluster = certificates.cluster()?;
+    let mut client = certificates.client(&cluster.address(0))?;
+    let (key, mut sockets) = (client.own_key()?, Vec::new());
+    for _ in 0..10 {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+        socket.set_tcp_mss(1400)?;
+        socket.connect(&cluster.address(0).parse::<SocketAddr>()?.into())?;
+        let stream = rustls::StreamOwned::new(certificates.session()?, TcpStream::from(socket));
+        let mut writer = RawClient::over(stream);
+        writer.call(&["PING"])?;
+        set_output_lost(&writer.stream.sock, true)?;
+        writer.send(&["SET", &key, &"x".repeat(2000)], 1)?;
+        sockets.push(writer.stream.sock);
+    }
+    sleep(SILENCES[0]);
+    assert_eq!(client.call(&["SET", &key, "latest"])?, "OK");
+    sockets.into_iter().try_for_each(|it| set_output_lost(&it, false))?;
+    testkit::wait_for("the node to close the others", TEST_TIMEOUT, || {
+        ensure!(client.call(&["INFO", "clients"])?.contains("connected_clients:1\r"));
+        Ok(())
+    })?;
+    let is_undone = client.call(&["GET", &key])? != "latest";
+    expect_failure(|| {
+        Ok(if is_undone { Outcome::Shown("the late write ran".into()) } else { Outcome::Held })
+    })
+}
