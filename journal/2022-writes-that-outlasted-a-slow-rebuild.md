@@ -22,3 +22,5 @@ Its writes, faults and checks are unchanged.
 |new|the same|passed|
 
 **Wrong guess.** We expected seven programs on one core to show it. No other way to fail showed there either.
+
+**A flaw of the fix.** Its first form set the rate again in every run, straight after the restart. That failed once, by asking a node that did not listen yet. It now does so only after a hold, and waits for an answer.

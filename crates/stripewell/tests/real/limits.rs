@@ -286,7 +286,8 @@ fn grow_through_a_return(
         }
         come_back(cluster, ProcessId::Node(node))?;
         if is_held {
-            slow_repair_down(cluster)?;
+            // The command may ask the node that has just been started, before it listens.
+            wait_for("the rebuild to go on", TEST_TIMEOUT, || slow_repair_down(cluster))?;
         }
         write_share(client, capacity, 80..90)
     })?;
