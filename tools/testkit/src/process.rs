@@ -81,7 +81,7 @@ impl ChildProcess {
     }
 
     /// A size from its `status` file in /proc.
-    pub(crate) fn status_bytes(&self, field: &str) -> Result<u64> {
+    pub fn status_bytes(&self, field: &str) -> Result<u64> {
         let status = fs::read_to_string(format!("/proc/{}/status", self.id()))?;
         let line = status.lines().find_map(|line| line.strip_prefix(field));
         let kib = line.context("the process has ended")?.trim_end_matches("kB").trim();
