@@ -11,3 +11,6 @@ A node now gives back the pages that only its start needed in the turn in which 
 **The fix.** That step no longer waits for the housekeeping. To have the test wait a second would have hidden a real, if short, breach of the bound. The cost is one test of a flag in each turn.
 
 **Tests.** That test is unchanged. `one_fault_maps_only_a_little_of_the_program` no longer waits for the division, but demands it as soon as the node serves.
+
+**What it uncovered.** Three tests of real memory subtract what each node took while it was empty. On a quick machine, that reading had included 16.6 MB of the program, of which 8 were left at the end. So those tests had a hidden credit of about 0.4x at 164 MB of data. With this fix the credit became a charge of 2.5 MB a node, and `keys_that_expire_in_a_slow_rebuild_leave_real_memory` failed once, at 1.73x.
+Both readings now leave the program's pages out, with the same limit. The tests wait for the memory to fall under 1.7x once. Fifteen seconds after the removals, two runs of the former build took 1.68x and 1.70x, and two of this one 1.65x and 1.67x. So nodes that small have no margin in a rebuild.
