@@ -56,7 +56,7 @@ What was decided.
 - [506 A restart ended a hurried scrub](506-a-restart-ended-a-hurried-scrub.md). The state directory says that one is due.
 - [530 A restart just after a parity was mended](530-a-restart-just-after-a-parity-was-mended.md). The directory is marked before the checksums are mended.
 - [531 A flip in a read can stop its node](531-a-flip-in-a-read-can-stop-its-node.md). Open. No answer is wrong. *Replaced by [850](850-a-transaction-on-copies.md).*
-- [540 A page that changed was parsed](540-a-page-that-changed-was-parsed.md). Open: the node stops, and nothing wrong is shown or kept. *Open.*
+- [540 A page that changed was parsed](540-a-page-that-changed-was-parsed.md). Open: the node stops, and nothing wrong is shown or kept. *Replaced by [2023](2023-a-damaged-page-fails-no-request.md) and [2023](2023-a-damaged-page-fails-no-request.md).*
 - [562 No descriptor to mark a scrub with](562-no-descriptor-to-mark-a-scrub.md). The mark is a rename.
 - [623 A probe hid a damaged page](623-a-probe-hid-a-damaged-page.md). It tells every lane what is yet to be filled.
 - [830 An heir that never ran](830-an-heir-that-never-ran.md). No epoch is confirmed until its heirs have been heard from, so m holders can prove that a dead heir saved nothing, and the former holder comes back without it.
@@ -67,6 +67,7 @@ What was decided.
 - [1607 Three bugs that lose nothing, and stay](1607-three-bugs-that-lose-nothing-and-stay.md). The status behind a firewall that rejects had a trial which was not kept, and a broken return and switching slots were only reasoned about. *Open.*
 - [1608 An old lease and a new clock](1608-an-old-lease-and-a-new-clock.md). A write that stores nothing because its expiry has passed now needs a lease from after that expiry.
 - [1965 Reads of slots that are switching](1965-reads-of-slots-that-are-switching.md). A closed source that asks its targets whether they have switched could serve most reads in a disaster, but it brought expired keys back, and was not kept. *Open.*
+- [2023 A damaged page fails no request](2023-a-damaged-page-fails-no-request.md). A large request whose page changes under it is rolled back and runs again, where it got an error or hung its node.
 
 ## Nodes that fail, pause and come back
 
@@ -334,12 +335,15 @@ What was decided.
 - [1731 A cancelled drain left a small host uncounted](1731-a-cancelled-drain-left-a-small-host-uncounted.md). When a drain is cancelled, its host counts towards the limit again if the data fits at all.
 - [1764 A small node cannot restore 16 MiB](1764-a-small-node-cannot-restore-16-mib.md). To keep 0.2.0's word that every node restores 16 MiB would break the bound on memory, so the narrower limit is a known issue.
 - [1852 A request with no buffer is refused](1852-a-request-with-no-buffer-is-refused.md). A long request that does not fit among the clients' buffers gets `OOM`, and its connection stays open.
-- [1853 A long string needs room beside the old](1853-a-long-string-needs-room-beside-the-old.md). Overwriting a string of over 1 MiB takes room for both strings, and that stays a known issue. *Replaced by [2021](2021-a-lane-holds-both-strings.md) and [2021](2021-a-lane-holds-both-strings.md).*
+- [1853 A long string needs room beside the old](1853-a-long-string-needs-room-beside-the-old.md). Overwriting a string of over 1 MiB takes room for both strings, and that stays a known issue.
 - [1963 A partly drained host stopped being a spare](1963-a-partly-drained-host-stopped-being-a-spare.md). What stays of a drained host now counts towards the limit if the pod is then at most 90% full, and a cancelled drain counts only its own host. *Open.*
 - [1964 A sealed layer is charged for its pages](1964-a-sealed-layer-is-charged-for-its-pages.md). A layer that a broken return has left behind now takes only the room that its file has, so a node in a crash loop no longer fills its only spare. *Open.*
 - [1966 A smaller replacement made a pod full](1966-a-smaller-replacement-made-a-pod-full.md). A newcomer with less memory than a dead node now replaces only as much as it has, if the data needs the rest.
+- [1969 A drained node replaced a dead one](1969-a-drained-node-replaced-a-dead-one.md). A node that joins at a drained address no longer counts as a dead node's replacement, but a smaller server can still lower the limit at once in two ways. *Open.*
 - [2020 A payload is sorted in windows](2020-a-payload-is-sorted-in-windows.md). `RESTORE` reads a payload several times if it cannot hold all the members at once, so a small node takes back what it has dumped.
-- [2021 A lane holds both strings](2021-a-lane-holds-both-strings.md). The draft of a long string may pass the limit on one lane by as much as it will free, so an overwrite is refused only if a node is nearly full.
+- [2021 A lane holds both strings](2021-a-lane-holds-both-strings.md). Letting a long string's draft pass the limit on one lane ended the refusals of overwrites, but refused other clients' short writes instead, and was undone. *Open.*
+- [2024 Nodes of 130 MB at 4+2](2024-nodes-of-130-mb-at-four-plus-two.md). Such nodes pass 1.7x even with no holes, because the promise leaves 19 MiB for a process that takes 19 to 22. *Open.*
+- [2025 What is left for a few large keys](2025-what-is-left-for-a-few-large-keys.md). Merging stripes does not bring hashes of a megabyte under 1.7x in a small cluster, and the two cures that would both need a new kind of move. *Open.*
 - [2050 A node was filled before it gave its program back](2050-a-node-was-filled-before-it-gave-its-program-back.md). A node now gives back the pages that only its start needed in the turn in which it gets its first map.
 
 ## Speed
@@ -412,6 +416,7 @@ What was decided.
 - [1728 A writer in batches is a bulk load](1728-a-writer-in-batches-is-a-bulk-load.md). Connections that only write, in batches, show on one machine the requests that queue in an overload, and no rule can refuse them without refusing loaders. *Open.*
 - [1813 A crowd at a lock was taken for an overload](1813-a-crowd-at-a-lock-was-taken-for-an-overload.md). Sixteen or more writes that waited for a long command got `OVERLOADED` after 1.5 s, with no fault.
 - [1934 A starved node ran each costly script four times](1934-a-starved-node-ran-each-costly-script-four-times.md). A request that runs out of time is tried again only if a stall has been counted as its CPU time.
+- [1943 A client's last link did not spare it the crowd](1943-a-clients-last-link-did-not-spare-it-the-crowd.md). To give a client the spare link that it had used last did not get its cheap scripts past a costly crowd, and was left out. *Open.*
 
 ## Commands and clients
 
@@ -575,6 +580,13 @@ What was decided.
 - [1820 A closed pipeline was cut at its first blocking command](1820-a-closed-pipeline-was-cut-at-its-first-blocking-command.md). If a client closed while its pipeline waited for a lock, nothing behind its first `XREAD` or `BLPOP` ran, with no fault.
 - [1850 Small nodes refused reads within their limits](1850-small-nodes-refused-reads-within-their-limits.md). A read of a stream goes on in slices when it proves long, whatever was estimated, and `DUMP` of a string has the limit of `GET`.
 - [1851 A staged string is patched](1851-a-staged-string-is-patched.md). A script's long string may differ from the one that its earlier run had staged.
+- [1900 A late close shows in its header](1900-a-late-close-shows-in-its-header.md). Reading a close's IP header spared healthy clients, but let other late writes through, and was taken out. *Open.*
+- [1901 A closed client's writes keep their order](1901-a-closed-clients-writes-keep-their-order.md). Reserving a closed client's keys let its writes run in their order, but doubled and lost others, and was taken out. *Open.*
+- [1902 Copies of a request show its delay](1902-copies-of-a-request-show-its-delay.md). A request that arrives three times has been held up, and a late write with no sign at all cannot be told from a healthy one.
+- [1903 A dead master stays in a round](1903-a-dead-master-stays-in-a-round.md). Showing redis-py a master that had died since its sweep made its round fail, but stalled other clients, and was taken out. *Open.*
+- [1904 A next transaction proves nothing](1904-a-next-transaction-proves-nothing.md). Taking valkey-go's next transaction for proof that it has read a refusal ended the errors of `Dedicated`, and let a late write undo a saved one. *Open.*
+- [1905 A starved ioredis cannot start](1905-a-starved-ioredis-cannot-start.md). The only failure of the tests of planned operations that starved cores reproduced is ioredis timing out on its own start, as it does with Valkey. *Open.*
+- [1906 A late TLS record is not tested](1906-a-late-tls-record-is-not-tested.md). After a short outage, a late write runs if its TLS record takes several packets. *Open.*
 - [1931 A malformed EXEC left a gateway in its transaction](1931-a-malformed-exec-left-a-gateway-in-its-transaction.md). A gateway now ends a transaction at any `EXEC`, and spoils one for a `WATCH` that a node would refuse.
 - [1932 A gateway popped for a client that had gone](1932-a-gateway-popped-for-a-client-that-had-gone.md). A blocking pop of a client that has hung up runs only if that client has acknowledged its earlier replies, and none of its requests was held up.
 - [1933 An event came late after its lane had returned](1933-an-event-came-late-after-its-lane-had-returned.md). An event is compared with the latest version that its slot has been announced in, whichever node did so.
@@ -584,8 +596,11 @@ What was decided.
 - [1938 A gateway forgot a script whose first run failed](1938-a-gateway-forgot-a-script-whose-first-run-failed.md). A gateway keeps each script of a transaction that has compiled, whatever it has returned.
 - [1939 Events ended with their owner while no controller ran](1939-events-ended-with-their-owner-while-no-controller-ran.md). A node's own link to an owner now shows its silence too.
 - [1940 A blocked subscriber got no messages](1940-a-blocked-subscriber-got-no-messages.md). A gateway passes messages on while their client waits in a blocking command.
-- [1941 A stopping gateway cut a pipeline between two pieces](1941-a-stopping-gateway-cut-a-pipeline-between-two-pieces.md). After a long piece of a pipeline, a stopping gateway keeps its last replies back until the client has been quiet for 0.1 s.
+- [1941 A stopping gateway cut a pipeline between two pieces](1941-a-stopping-gateway-cut-a-pipeline-between-two-pieces.md). After a long piece of a pipeline, a stopping gateway keeps its last replies back until the client has been quiet for 50 ms.
 - [1942 A gateway cannot count keys while slots keep moving](1942-a-gateway-cannot-count-keys-while-slots-keep-moving.md). `DBSIZE` and `FLUSHDB` still fail at a gateway during a reshape, but `DBSIZE` now names the cause. *Open.*
+- [1944 Retired stripes counted towards the witnesses](1944-retired-stripes-counted-towards-the-witnesses.md). The number of witnesses now follows only from the stripes that are in use.
+- [1945 A silence was told only once](1945-a-silence-was-told-only-once.md). A sender that the map calls silent makes another gap when its link fails.
+- [1946 BullMQ takes an uncertain completion for a failure](1946-bullmq-takes-an-uncertain-completion-for-a-failure.md). The `completed` events that BullMQ missed through a gateway were never written, since the library had failed those jobs.
 - [1961 A cache outlasted a switch](1961-a-cache-outlasted-a-switch.md). A node now drops its clients' caches when a reshape closes one of its lanes, and not only when it hears of the switch.
 - [2052 A dark sender's gap was never told](2052-a-dark-senders-gap-was-never-told.md). A witness now tells of a gap once the sender has been out of its reach for 3 s, whatever the map says.
 - [2053 A deaf subscriber stayed open while a link was down](2053-a-deaf-subscriber-stayed-open-while-a-link-was-down.md). A subscription that a living home could not be told of is now closed within 3 s of its answer.
@@ -731,8 +746,15 @@ What was decided.
 - [1810 Each segment looks for the one before it](1810-each-segment-looks-for-the-one-before-it.md). `status` called a backup current for up to 35 s after its store was swapped for an older copy, and again once the node had filled that copy.
 - [1815 A closed lane dropped its last writes from the backup](1815-a-closed-lane-dropped-its-last-writes-from-the-backup.md). A restore ended every lane's backup as it began, so lanes that it never wrote lost writes to a later `restore --lost`.
 - [1816 A refused restore needed a quorum to make way](1816-a-refused-restore-needed-a-quorum-to-make-way.md). After a power cut, `restore --lost` failed for lack of votes if a refused restore was still in the map.
-- [1817 What a loss leaves of an interrupted restore](1817-what-a-loss-leaves-of-an-interrupted-restore.md). `restore --lost` now says what it makes of an interrupted restore or flush, but cannot finish one.
+- [1817 What a loss leaves of an interrupted restore](1817-what-a-loss-leaves-of-an-interrupted-restore.md). `restore --lost` now says what it makes of an interrupted restore or flush, but cannot finish one. *Replaced in part by [1990](1990-a-restore-is-finished-after-a-loss.md).*
 - [1818 One owner that missed an object raised a false alarm](1818-one-owner-that-missed-an-object-raised-a-false-alarm.md). If only one owner missed objects in a bucket, `status` said for a minute that its store was not mounted.
+- [1968 A closed source outranked its targets](1968-a-closed-source-outranked-its-targets.md). A lane that a reshape has closed no longer vouches for its backup, and a new lane outranks its own node's old checkpoints like any others.
+- [1990 A restore is finished after a loss](1990-a-restore-is-finished-after-a-loss.md). `restore --lost` sets an interrupted restore aside, and that restore's next run loads only the slots that lack its keys.
+- [1991 A cancel called replaced slots kept](1991-a-cancel-called-replaced-slots-kept.md). `restore --cancel` names every slot that was replaced, and those of which it cannot know.
+- [1992 A cancel stops a command that is preparing](1992-a-cancel-stops-a-command-that-is-preparing.md). The map records the version of each cancel, and the controller refuses a restore whose command began before it.
+- [1993 A flush trusted an old look at the store](1993-a-flush-trusted-an-old-look-at-the-store.md). `flush` makes a round of the backup before it deletes.
+- [1994 A restart lifted the refusal beside a flush](1994-a-restart-lifted-the-refusal-beside-a-flush.md). `restore --lost` is also refused if a flush has opened the lost lanes without emptying them.
+- [1995 Staged keys outlasted their job](1995-staged-keys-outlasted-their-job.md). `restore` removes the staged keys of any job that has left the map while it ran.
 
 ## Stored formats and upgrades
 
@@ -819,6 +841,13 @@ What was decided.
 - [1803 A stopped import took any rerun for consent](1803-a-stopped-import-took-any-rerun-for-consent.md). If an import had stopped at a command, a plain `import` replaced its copy by a master that had restarted empty.
 - [1812 Four leads in the chart](1812-four-leads-in-the-chart.md). The chart's alerts never saw a process that was down, and a rolling switch to TLS would have stalled with keys out.
 - [1962 A drain missed the lanes of a dead node](1962-a-drain-missed-the-lanes-of-a-dead-node.md). The check of a drain now counts every place of every stripe, and applies to a node that is away too.
+- [1996 A resend overwrote a reopened source](1996-a-resend-overwrote-a-reopened-source.md). `go-back --resend` overwrites a master only if its shard is known to have stayed closed, or `--overwrite` names it.
+- [1997 A resend sent nothing](1997-a-resend-sent-nothing.md). After a finished `go-back`, `--resend` sends the keys or fails.
+- [1998 A source's failover promoted the import](1998-a-sources-failover-promoted-the-import.md). The import confirms all but the last byte of the stream.
+- [1999 A server that was down stayed fenced](1999-a-server-that-was-down-stayed-fenced.md). `import --cancel` and `go-back --from` fail while a server that may be fenced is down.
+- [2000 A dead source kept the lanes closed](2000-a-dead-source-kept-the-lanes-closed.md). A second `go-back` reopens the lanes before it looks at the source.
+- [2001 One consent replaced two copies](2001-one-consent-replaced-two-copies.md). `import --replace-copy` needs the masters' addresses if several have restarted.
+- [2002 A second cut-over skipped the last step](2002-a-second-cut-over-skipped-the-last-step.md). A second `cut-over --unsaved-fence` has the append-only files written anew.
 
 ## Testing and measuring
 
