@@ -34,6 +34,7 @@ pub struct GoBackArgs {
     resend: bool,
     /// With --resend, also overwrite this master, though an earlier run may have let clients write to it
     #[arg(long, value_name = "HOST:PORT", value_parser = values::address, requires = "resend")]
+    #[arg(conflicts_with = "lose_unsent_writes")]
     overwrite: Vec<String>,
     /// Go back at once, and lose the writes that the source has not been sent
     #[arg(long, conflicts_with = "compare", group = "consent_to_loss")]
