@@ -14,7 +14,6 @@ use crate::lost_watches::{LostWatches, WatchKind};
 use crate::meter::RequestMeter;
 use crate::pubsub::{Message, PubSubAction, Subscriptions};
 use crate::random::SplitMix64;
-use crate::recent_writes::RecentWrites;
 use crate::request::{ClientId, ClientSession, SharedState};
 use crate::settings::CommandSettings;
 use crate::tracking::InvalidationTracker;
@@ -229,12 +228,6 @@ impl CommandEngine {
     /// Whether a client is between `MULTI` and `EXEC`.
     pub fn is_queueing(&self, client: ClientId) -> bool {
         self.shared.sessions.get(&client).is_some_and(|session| session.queue.is_some())
-    }
-
-    /// The node tells this of the time, and of the keys that come to it from elsewhere.
-    #[inline]
-    pub fn recent_writes(&mut self) -> &mut RecentWrites {
-        &mut self.shared.observers.recent_writes
     }
 
     /// Whether the client's next request will get a reply.

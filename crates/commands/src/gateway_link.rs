@@ -15,7 +15,6 @@
 //! - `FOLLOW` names another link, whose unsent messages go before the later ones of this link. `SUCCEED` also closes
 //!   that link, so that nothing more of it runs (journal/1342).
 //! - `STAMP` gives the [`PublisherStamp`] of the messages that the next request publishes.
-//! - `WRITTEN` asks whether any of some keys may have been written within so many milliseconds (journal/1640).
 //! - Every user may read the map, and send the gateway's own pings.
 
 use std::collections::BTreeSet;

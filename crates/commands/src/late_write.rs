@@ -2,22 +2,19 @@
 //!
 //! A write whose client may have given up on it must wait, and would otherwise run twice (journal/930).
 
-use cluster::{HashSlot, MonoTime};
-use resp::{ParseProgress, ParsedRequest, RequestArgs, RequestParser};
+use cluster::HashSlot;
+use resp::{ParsedRequest, RequestArgs, RequestParser};
 
 use crate::arg::ArgExt;
 use crate::category::Category;
 use crate::dispatch::parse_limits;
 use crate::engine::CommandEngine;
 use crate::groups::COMMAND_TABLE;
-use crate::lookahead::AUTHENTICATED_LIMITS;
-use crate::request::{ClientId, ClientSession, CommandFlag, CommandHandler, CommandSpec, KeySpec};
+use crate::request::{ClientId, ClientSession, CommandFlag, CommandHandler, CommandSpec};
 use crate::settings::RequestLimits;
 
 /// A transaction with more commands is taken to write, so that judging it takes little time.
 const MAX_JUDGED_COMMANDS: usize = 256;
-/// No network has larger packets, and TCP would acknowledge them at once.
-pub const MAX_PACKET_BYTES: usize = 16 << 10;
 /// Neither what these write nor their replies depend on what was there.
 const BLIND_WRITES: [&str; 4] = ["setex", "psetex", "mset", "hmset"];
 /// The options with which the reply to `SET` tells of the old value.
@@ -43,51 +40,7 @@ impl SecondRun {
     }
 }
 
-/// Whether `input` can have come in one packet, and may write a key that `is_sought`. A write whose keys are not all
-/// in `input` may write any.
-pub fn lone_packet_may_write(
-    parser: &mut RequestParser,
-    mut input: &[u8],
-    mut is_sought: impl FnMut(&[u8]) -> bool,
-) -> bool {
-    if input.len() > MAX_PACKET_BYTES {
-        return false;
-    }
-    let mut has_begun_transaction = false;
-    while !input.is_empty() {
-        let request = parser.parse(input, &mut ParseProgress::default(), AUTHENTICATED_LIMITS);
-        let Ok(Some(ParsedRequest { args, length })) = request else { return request.is_ok() };
-        input = &input[length..];
-        if args.is_empty() {
-            continue;
-        }
-        let Ok(command) = COMMAND_TABLE.resolve(args) else { continue };
-        has_begun_transaction |= command.name == "multi";
-        let may_write = match command.keys {
-            _ if command.name == "exec" => !has_begun_transaction,
-            _ if !command.may_write() => false,
-            KeySpec::None => true,
-            // A script may take any of its arguments for a key.
-            KeySpec::SCRIPT if !command.has_flag(CommandFlag::Write) => {
-                args.skip(3).iter().any(&mut is_sought)
-            }
-            _ => command.keys_in(args).any(&mut is_sought),
-        };
-        if may_write {
-            return true;
-        }
-    }
-    false
-}
-
 impl CommandEngine {
-    /// Whether `input` can be one late packet that would undo a write made `since` then.
-    #[cold]
-    pub fn may_undo_write(&mut self, input: &[u8], since: MonoTime) -> bool {
-        let writes = &self.shared.observers.recent_writes;
-        lone_packet_may_write(&mut self.parser, input, |key| writes.may_be_written(key, since))
-    }
-
     /// Judges the request that `input` begins with.
     pub fn second_run_of(&mut self, client: ClientId, input: &[u8]) -> SecondRun {
         let session = &self.shared.sessions[&client];

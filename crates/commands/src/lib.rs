@@ -16,7 +16,7 @@
 //!    `typed_keyspace`, `observers`, `long_plan`, `key_locks`, `tracking`, `change_log`, `pubsub`, `statistics`,
 //!    `script_cache`, `script_source`,
 //!    `sweep_guard`, `scan_progress`, `cluster_cursor`, `blocked`, `relayed_reads`, `watch`, `lost_watches`, `slowlog`, `cost`, `topology`, `glob`,
-//!    `resends`, `recent_writes`, `hot_keys`, `slot_traffic`, `score` and `long_double`: state and algorithms that know of no command.
+//!    `resends`, `hot_keys`, `slot_traffic`, `score` and `long_double`: state and algorithms that know of no command.
 //! 6. `meter`: the time and memory of the running request.
 //! 7. `unsupported`, `arg`, `failure`, `host`, `settings`, `category`, `client_id`, `gateway_link`, `slot` and
 //!    `random`: the basic types.
@@ -55,7 +55,6 @@ mod meter;
 mod observers;
 mod pubsub;
 mod random;
-mod recent_writes;
 mod relayed_reads;
 mod request;
 mod resends;
@@ -95,7 +94,7 @@ pub use host::{
     TxnBody,
 };
 pub use hot_keys::HotKeys;
-pub use late_write::{MAX_PACKET_BYTES, SecondRun, lone_packet_may_write};
+pub use late_write::SecondRun;
 pub use lone_read::LoneReadHost;
 pub use lookahead::PeekedKey;
 pub use lost_watches::{LOST_WATCH_ERROR, LostWatches, MarkUpdate, WatchKind, can_lose_watch};
@@ -104,7 +103,6 @@ pub use pubsub::{
     InterestChange, KEYEVENT_PREFIX, Message, MessageOrigin, PubSubAction, Subscriptions,
     TopicKind, TopicMatch, TopicName, TopicTable,
 };
-pub use recent_writes::RecentWrites;
 pub use relayed_reads::{ReaderPlace, RelayedRead};
 pub use resends::{AbandonedWrites, AppliedWrites, MIN_PATIENCE};
 pub use route::{Route, route};

@@ -5,7 +5,6 @@ use crate::change_log::ChangeLogs;
 use crate::failure::{CommandFailure, CommandResult};
 use crate::long_plan::LongRequestState;
 use crate::pubsub::PubSubState;
-use crate::recent_writes::RecentWrites;
 use crate::statistics::RequestStats;
 use crate::tracking::InvalidationTracker;
 use crate::watch::WatchTable;
@@ -20,8 +19,6 @@ pub struct TxnObservers {
     pub stats: RequestStats,
     pub changes: ChangeLogs,
     pub long: LongRequestState,
-    /// This one may err towards more writes, and so is not rolled back.
-    pub recent_writes: RecentWrites,
 }
 
 impl TxnObservers {

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use auth::ClientStream;
 use bytes::{Buf, Bytes, BytesMut};
-use cluster::timeouts::{ACKNOWLEDGE_DELAY, ACKNOWLEDGE_SLACK, MAX_PROBE_TIME};
+use cluster::timeouts::{ACKNOWLEDGE_SLACK, MAX_PROBE_TIME};
 use runtime::client_path::{self, FIRST_LOOK_DELAY, PacketCounts};
 use runtime::send_queue::unacknowledged_bytes;
 use runtime::tcp_info::{shortest_round_trip, tcp_info};
@@ -67,8 +67,6 @@ pub struct ClientIo {
     next_look: Pin<Box<Sleep>>,
     has_looked: bool,
     packets: PacketCounts,
-    /// When input last arrived, if nothing has been written since.
-    unanswered_since: Option<Instant>,
     has_input_ended: bool,
     /// Whether a request or a reply has been held up, and the client had hung up by the end of that wait.
     has_left_a_wait: bool,
@@ -117,7 +115,6 @@ impl ClientIo {
             next_look: Box::pin(sleep(FIRST_LOOK_DELAY)),
             has_looked: false,
             packets: PacketCounts::default(),
-            unanswered_since: None,
             has_input_ended: false,
             has_left_a_wait: false,
             is_reset: false,
@@ -140,11 +137,6 @@ impl ClientIo {
         if self.input.is_empty() && std::mem::take(&mut self.peak_input_bytes) > COPIED_BYTES {
             self.input = BytesMut::new();
         }
-    }
-
-    /// Every request that has arrived has run.
-    pub fn handle_pipeline_end(&mut self) {
-        self.hangup.handle_input_drained();
     }
 
     pub fn has_hung_up(&self) -> bool {
@@ -261,51 +253,6 @@ impl ClientIo {
             self.hangup.handle_aftermath_end();
         }
         Ok(())
-    }
-
-    /// When the silence began that the latest input has ended, if that was long enough to hide a loss. It is told once.
-    #[inline]
-    pub fn take_silence(&mut self) -> Option<Instant> {
-        self.hangup.take_silence()
-    }
-
-    /// Reads the rest of a large packet, which a test would otherwise take for further input.
-    pub async fn read_whole_packet(&mut self) -> io::Result<()> {
-        while (READ_BYTES..=commands::MAX_PACKET_BYTES).contains(&self.input.len()) {
-            let outcome =
-                poll_fn(|context| Poll::Ready(self.poll_transfer(context, Reading::InDoubt)));
-            if outcome.await?.is_pending() {
-                break;
-            }
-        }
-        Ok(())
-    }
-
-    /// Leaves the input unacknowledged for a moment, and then sees whether the client's kernel has been waiting for that.
-    pub async fn test_for_loss(&mut self) -> io::Result<()> {
-        if self.await_arrival(Instant::now() + ACKNOWLEDGE_DELAY).await? {
-            return Ok(());
-        }
-        let socket = self.stream.socket().as_fd();
-        let window = client_path::acknowledge_lone_packet(socket, self.input.len(), self.packets)?;
-        if !window.is_empty() {
-            let now = Instant::now();
-            self.hangup.handle_acknowledged(now + window.start..now + window.end);
-            self.await_arrival(now + window.end).await?;
-        }
-        Ok(())
-    }
-
-    /// Returns whether more input or a hangup has come by `deadline`.
-    async fn await_arrival(&mut self, deadline: Instant) -> io::Result<bool> {
-        let input_bytes = self.input.len();
-        while !self.has_hung_up() && (self.input.len() == input_bytes) {
-            match timeout_at(deadline, self.transfer(Reading::InDoubt)).await {
-                Ok(outcome) => outcome?,
-                Err(_) => return Ok(false),
-            }
-        }
-        Ok(true)
     }
 
     /// Whether a write must wait for [`Self::probe`].
@@ -439,9 +386,6 @@ impl ClientIo {
     fn poll_write(&mut self, context: &mut Context<'_>) -> io::Result<bool> {
         let mut has_written = false;
         while self.output_bytes > 0 {
-            if let Some(since) = self.unanswered_since.take() {
-                client_path::handle_reply(self.stream.socket().as_fd(), since.elapsed());
-            }
             let next = self.output.front().map_or(&self.tail[..], |first| first);
             let Poll::Ready(count) = Pin::new(&mut self.stream).poll_write(context, next)? else {
                 return Ok(has_written);
@@ -491,7 +435,6 @@ impl ClientIo {
         } else {
             self.forwarded.handle_input(count);
             let now = Instant::now();
-            self.unanswered_since = Some(now);
             self.hangup.handle_input(now, self.pauses.aftermath(now));
         }
         Ok(true)

@@ -9,15 +9,14 @@
 //! are then answered with errors, which it can read if it was only half-closed.
 //!
 //! So has one whose hangup comes just behind *suspect* input, which the network may have held up. The evidence is a
-//! node's: a broken path, or a kernel that has waited for an acknowledgement (journal/1640).
+//! node's: a broken path, or copies of a request.
 //!
 //! A node also sends a byte of urgent data, to spare a half-closed client. That does not work through a load balancer
 //! (journal/1336).
 
-use std::ops::Range;
 use std::time::Duration;
 
-use cluster::timeouts::{MIN_SILENCE_OF_LOSS, PAUSE_THRESHOLD};
+use cluster::timeouts::PAUSE_THRESHOLD;
 use tokio::time::Instant;
 
 /// A request that takes this long is held up.
@@ -41,13 +40,6 @@ pub struct Hangup {
     stale_until: Option<Instant>,
     /// Until when input is suspect since the path has been broken.
     broken_until: Instant,
-    /// When the silence began that the latest input has ended, if that may have hidden a loss.
-    silent_since: Option<Instant>,
-    /// What arrives first within these times has waited for an acknowledgement.
-    kept_back: Range<Instant>,
-    /// Whether input has done so, and has yet to be probed. Nagle's algorithm keeps input back too, so that says nothing
-    /// of later input.
-    was_kept_back: bool,
     /// Whether the latest input is suspect, and has had no probe.
     is_suspect: bool,
 }
@@ -59,19 +51,13 @@ impl Hangup {
             working_since: None,
             stale_until: None,
             broken_until: now,
-            silent_since: None,
-            kept_back: now..now,
-            was_kept_back: false,
             is_suspect: false,
         }
     }
 
     /// `aftermath` is when that of a pause ends, if one has just ended.
     pub fn handle_input(&mut self, now: Instant, aftermath: Option<Instant>) {
-        self.was_kept_back &= self.is_talking(now);
-        self.was_kept_back |= std::mem::replace(&mut self.kept_back, now..now).contains(&now);
-        self.silent_since = Some(self.heard_at).filter(|&at| now - at >= MIN_SILENCE_OF_LOSS);
-        self.is_suspect = self.was_kept_back || (now < self.broken_until);
+        self.is_suspect = now < self.broken_until;
         self.heard_at = now;
         self.stale_until = self.stale_until.max(aftermath);
     }
@@ -81,14 +67,6 @@ impl Hangup {
         self.broken_until = self.broken_until.max(until);
     }
 
-    pub fn take_silence(&mut self) -> Option<Instant> {
-        self.silent_since.take()
-    }
-
-    pub fn handle_acknowledged(&mut self, kept_back: Range<Instant>) {
-        self.kept_back = kept_back;
-    }
-
     pub fn is_suspect(&self) -> bool {
         self.is_suspect
     }
@@ -96,12 +74,6 @@ impl Hangup {
     /// No hangup has followed the suspect input in time to have been held up with it.
     pub fn handle_probe_end(&mut self) {
         self.is_suspect = false;
-        self.was_kept_back = false;
-    }
-
-    /// Every request that has arrived has run.
-    pub fn handle_input_drained(&mut self) {
-        self.was_kept_back = false;
     }
 
     pub fn stale_until(&self) -> Option<Instant> {
@@ -130,8 +102,7 @@ impl Hangup {
     /// Judges a hangup that has just been read. It `follows_delay` if the gateway or the network has held its input up.
     pub fn judge(&self, now: Instant, follows_delay: bool) -> Presence {
         let is_held_up = self.held_up_at().is_some_and(|at| at <= now);
-        let is_suspect = self.is_suspect || self.kept_back.contains(&now);
-        if follows_delay || self.stale_until.is_some() || is_held_up || is_suspect {
+        if follows_delay || self.stale_until.is_some() || is_held_up || self.is_suspect {
             Presence::GivenUp
         } else if self.is_talking(now) {
             Presence::HungUp

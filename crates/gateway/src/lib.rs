@@ -22,7 +22,6 @@ mod connection;
 mod every_node;
 mod frames;
 mod hangup;
-mod late_input;
 mod link;
 mod nodes;
 mod part;

@@ -19,7 +19,6 @@ use crate::budget::{Account, Holding};
 use crate::caller::{Caller, Via};
 use crate::client_io::{ClientIo, Reading};
 use crate::connection::{self, Connection};
-use crate::late_input::may_undo_write;
 use crate::nodes::Nodes;
 use crate::part::{Part, Publishing};
 use crate::split::{Joining, split};
@@ -213,17 +212,6 @@ impl Session {
         if self.io.is_output_full() {
             return Ok(Some(Reading::Ahead));
         }
-        let silence = self.io.take_silence();
-        if silence.is_some() {
-            self.io.read_whole_packet().await?;
-        }
-        if let Some(since) = silence
-            && let Some(caller) = &self.commands.connection.caller
-            && !self.io.has_hung_up()
-            && Box::pin(may_undo_write(caller, &mut self.parser, self.io.input(), since)).await
-        {
-            Box::pin(self.io.test_for_loss()).await?;
-        }
         let next = self.gather_wave();
         if self.io.is_suspect() && self.may_write(&next) {
             Box::pin(self.io.probe()).await?;
@@ -237,7 +225,6 @@ impl Session {
                         self.was_pipelining = self.pipeline_requests > 1;
                     }
                     self.pipeline_requests = 0;
-                    self.io.handle_pipeline_end();
                     self.commands.connection.forwarded.handle_pipeline_end();
                 }
                 return Ok(Some(Reading::ForRequest));

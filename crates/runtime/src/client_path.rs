@@ -3,20 +3,15 @@
 //! A request that TCP sends again after an outage looks like any other that follows a silence. So nodes and gateways
 //! have TCP test each idle client with keepalives, and note when one goes unanswered.
 //!
-//! A shorter outage shows in the client's kernel. After a timeout that sends one packet, and keeps the rest back, even
-//! a close, until the packet is acknowledged (journal/1640). If its packets were held up and not lost,
-//! [all the copies](PacketCounts) of its request arrive (journal/1902).
+//! If the client's packets were held up and not lost, [all the copies](PacketCounts) of its request arrive (journal/1902).
 
 use std::io;
-use std::ops::Range;
 use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
-use cluster::timeouts::{ACKNOWLEDGE_SLACK, MAX_PROBE_TIME};
 use socket2::{SockRef, TcpKeepalive};
 
-use crate::clock;
-use crate::tcp_info::{dropped_packets, shortest_round_trip, tcp_info};
+use crate::tcp_info::{dropped_packets, tcp_info};
 
 /// How long after a connection is made its path is first looked at. One that ends sooner costs no system call.
 pub const FIRST_LOOK_DELAY: Duration = Duration::from_millis(500);
@@ -30,11 +25,6 @@ const ANSWER_SLACK: Duration = Duration::from_millis(30);
 /// Linux waits no longer than this to send a lost packet again.
 const MAX_RESEND_DELAY: Duration = Duration::from_secs(120);
 
-/// How long a server may take to see a close. With more, more healthy closes would be taken for late ones.
-const WAKE_SLACK: Duration = Duration::from_micros(400);
-/// TCP delays an acknowledgement for a little longer than this.
-const SLOW_REPLY_TIME: Duration = Duration::from_millis(30);
-const TCP_ESTABLISHED: u8 = 1;
 const TCP_CLOSE_WAIT: u8 = 8;
 /// Linux sends a lone packet again after 0.2 s, and once more after 0.4 s. No acknowledgement is delayed for that long.
 const MIN_REPEATS: u32 = 2;
@@ -97,59 +87,6 @@ pub fn look(socket: BorrowedFd<'_>, is_first: bool) -> io::Result<PathReport> {
     let longest_wait = MAX_RESEND_DELAY.min(silence + next_look_in);
     let suspect_for = (is_keepalive_lost || is_reply_lost).then(|| next_look_in + longest_wait);
     Ok(PathReport { next_look_in, suspect_for, packets: PacketCounts::of(socket, &info) })
-}
-
-/// Call this with the first reply to any input. After a slow one, TCP would acknowledge the next request at once, and
-/// [`acknowledge_lone_packet`] could tell nothing.
-#[inline]
-pub fn handle_reply(socket: BorrowedFd<'_>, took: Duration) {
-    if took >= SLOW_REPLY_TIME {
-        _ = SockRef::from(&socket).set_tcp_quickack(false);
-    }
-}
-
-/// Acknowledges the `bytes` that have ended a client's silence, and that nothing has followed for a while.
-///
-/// Returns when more input or a close must arrive, counted from now, to have been kept back for that acknowledgement.
-/// The range is empty if the client's kernel cannot have been waiting for it.
-pub fn acknowledge_lone_packet(
-    socket: BorrowedFd<'_>,
-    bytes: usize,
-    packets: PacketCounts,
-) -> io::Result<Range<Duration>> {
-    let (began, before) = (clock::instant(), tcp_info(&socket)?);
-    let is_alone = (before.tcpi_state == TCP_ESTABLISHED)
-        && (bytes <= before.tcpi_rcv_mss as usize)
-        && (rustix::io::ioctl_fionread(socket)? == 0);
-    let round_trip = shortest_round_trip(&before);
-    let longest = MAX_PROBE_TIME.min(2 * round_trip + WAKE_SLACK);
-    // TCP has acknowledged the copies at once, so a close may be on its way.
-    if packets.has_repeated_input(socket, &before) {
-        return Ok(Duration::ZERO..longest);
-    }
-    if !is_alone {
-        return Ok(Range::default());
-    }
-    SockRef::from(&socket).set_tcp_quickack(true)?;
-    let (after, took) = (tcp_info(&socket)?, clock::instant() - began);
-    Ok(if after.tcpi_segs_out == before.tcpi_segs_out {
-        Range::default()
-    } else if after.tcpi_bytes_received > before.tcpi_bytes_received {
-        // A close counts as a byte.
-        Duration::ZERO..MAX_PROBE_TIME
-    } else if (round_trip < ACKNOWLEDGE_SLACK) && is_local(socket)? {
-        // Within one machine, any answer would have arrived during the call.
-        Range::default()
-    } else {
-        (round_trip * 3 / 4).saturating_sub(took)..longest.saturating_sub(took)
-    })
-}
-
-fn is_local(socket: BorrowedFd<'_>) -> io::Result<bool> {
-    let socket = SockRef::from(&socket);
-    let [own, other] =
-        [socket.local_addr()?, socket.peer_addr()?].map(|it| it.as_socket().map(|it| it.ip()));
-    Ok(own == other)
 }
 
 fn start_keepalives(socket: BorrowedFd<'_>) -> io::Result<()> {

@@ -6,7 +6,7 @@ use cluster::MonoTime;
 use resp::RequestArgs;
 
 use super::COMMAND_TABLE;
-use crate::acl::{AclUser, DenialContext, KeyAccess};
+use crate::acl::DenialContext;
 use crate::arg::ArgExt;
 use crate::failure::{CommandFailure, CommandResult, SYNTAX, fail};
 use crate::gateway_link::{GatewayLink, GatewayLinkId, PublisherStamp, Refusal};
@@ -15,7 +15,6 @@ use crate::pubsub::PubSubAction;
 use crate::request::{
     ClientSession, CommandFlag, CommandHandler, CommandSpec, MultiQueue, RequestContext, authorize,
 };
-use crate::slot::slot_of;
 
 /// A command's costly runs for gateways may take one part in so many of the time, before it must leave shared links.
 const COSTLY_SHARE: u64 = 10;
@@ -23,8 +22,6 @@ const COSTLY_SHARE: u64 = 10;
 const COSTLY_CREDIT: Duration = Duration::from_millis(100);
 /// The command is back on shared links this long after the last of a crowd, at the latest.
 const MAX_COSTLY_DEBT: Duration = Duration::from_secs(3);
-/// One packet of a client cannot name so many keys.
-const MAX_WRITTEN_WORDS: usize = 4096;
 
 pub fn gateway(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     let (client, now) = (context.client, context.host.now());
@@ -74,12 +71,6 @@ pub fn gateway(context: &mut RequestContext, args: RequestArgs) -> CommandResult
             let command = shared.table.resolve(request)?;
             authorize(&shared.access, command, request, DenialContext::TopLevel, meter, *now_us)?;
         }
-        (Some(_), 5..MAX_WRITTEN_WORDS) if verb.is_keyword("written") => {
-            let since = time_ago(&args[3], now)?;
-            let is_written = args.skip(4).iter().any(|key| may_be_written(context, key, since));
-            context.reply.integer(is_written.into());
-            return Ok(());
-        }
         (Some(_), 3) if verb.is_keyword("nopass") => {
             let is_open = session.user.as_ref().is_some_and(|user| user.accepts_any_password);
             context.reply.integer(is_open.into());
@@ -89,17 +80,6 @@ pub fn gateway(context: &mut RequestContext, args: RequestArgs) -> CommandResult
     }
     context.reply.ok();
     Ok(())
-}
-
-/// The answer tells nothing of a key that the link's user may not read, or that another node has.
-fn may_be_written(context: &RequestContext, key: &[u8], since: MonoTime) -> bool {
-    let RequestContext { shared, host, meter, .. } = context;
-    let may_read =
-        |it: &AclUser| matches!(it.rights.may_access(key, KeyAccess::Read, meter), Ok(true));
-    let lane = host.map().map(|map| map.lane_of(slot_of(key)));
-    lane.and_then(|lane| host.lane_generation(lane)).is_none()
-        || shared.access.restricted_caller.as_ref().is_some_and(|(_, it)| !may_read(it))
-        || shared.observers.recent_writes.may_be_written(key, since)
 }
 
 /// A gateway has another clock, so it gives a time as an age in milliseconds.

@@ -22,7 +22,6 @@ use mio::{Events, Registry, Token, Waker};
 use node::{
     CloseReason, ConnId, ConnKind, IoAction, MIN_PATIENCE, Node, Probe, Slab, SocketBacklog,
 };
-use runtime::client_path::{self, acknowledge_lone_packet};
 use runtime::clock;
 use rustc_hash::FxHashMap;
 use stripe::PrefetchQueue;
@@ -273,13 +272,6 @@ impl SocketTable {
         while let Some((id, probe)) = node.poll_probe() {
             self.probe(id, probe, node);
         }
-        while let Some((id, bytes)) = node.poll_lone_packet() {
-            let window = self.tokens.get(&id).and_then(|token| {
-                let connection = self.connections.get(token)?;
-                acknowledge_lone_packet(connection.channel.socket(), bytes, connection.packets).ok()
-            });
-            node.handle_acknowledged(id, window.unwrap_or_default(), clock::instant());
-        }
         while let Some(id) = node.poll_wanted_receipt() {
             if let Some(bytes) = self.unacknowledged_bytes(id) {
                 node.handle_receipt(id, bytes);
@@ -491,9 +483,6 @@ impl SocketTable {
         let Some(id) = connection.open() else { return };
         connection.has_written = true;
         let is_client = connection.kind == ConnKind::Client;
-        if is_client && let Some(since) = connection.unanswered_since.take() {
-            client_path::handle_reply(connection.channel.socket(), until - since);
-        }
         let Some(channel) = connection.channel.home() else {
             return connection.channel.note_more_output();
         };
@@ -588,7 +577,6 @@ fn pass_on(connection: &mut SocketConn, input: &[u8], node: &mut Node, now: Cloc
     let id = connection.open().expect("it is open");
     if !input.is_empty() {
         connection.last_read_bytes = input.len() as u32;
-        connection.unanswered_since = Some(now.instant);
         node.handle_bytes(id, input, now);
     }
     if connection.channel.get().has_ended() {

@@ -80,7 +80,7 @@ impl ClientConn {
         };
         match self.pipeline.state {
             _ if self.pipeline.is_scanning => None,
-            ClientState::Stopping | ClientState::Closing | ClientState::Tested(_) => None,
+            ClientState::Stopping | ClientState::Closing => None,
             ClientState::Idle => (unread_bytes > 0).then_some(BacklogCause::Cpu),
             ClientState::Yielded | ClientState::Deferred => Some(BacklogCause::Cpu),
             ClientState::Waiting { wait, .. } if wait.is_for_keys => None,

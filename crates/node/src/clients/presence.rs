@@ -1,12 +1,11 @@
-//! Whether a client still waits for the write that it has sent (journal/732, journal/1350 and journal/1640).
+//! Whether a client still waits for the write that it has sent (journal/732 and journal/1350).
 //!
 //! A client that times out closes its connection, and goes on with another. If its write ran after that, it would
 //! undo later ones. But a client may also write and close at once, and that write must run. Neither a close nor a
 //! silence tells the two apart. So a write is in doubt only on evidence that it has been held up:
 //!
-//! - its client waited for it, and hung up while it had yet to run;
-//! - the driver has seen the path to the client broken, so that the request may be an old one that TCP sends again; or
-//! - the client's kernel behaves as it does after a loss, by [`super::loss_test`].
+//! - its client waited for it, and hung up while it had yet to run; or
+//! - the driver has seen the path to the client broken, so that the request may be an old one that TCP sends again.
 //!
 //! Such a write waits for a [`Probe`], and runs if its client is still there. That rests on the client's kernel
 //! getting what the node sends, so the write does not run while an earlier reply is being sent again (journal/923).
@@ -50,8 +49,6 @@ pub struct Presence {
     heard_at: MonoTime,
     /// Until when input, or a hangup, may come from a client that has given up.
     suspect_until: MonoTime,
-    /// The same for input that was kept back. Nagle's algorithm does that too, so this ends once that input has run.
-    kept_back_until: MonoTime,
     may_have_given_up: bool,
     state: State,
 }
@@ -82,18 +79,9 @@ impl Presence {
         self.suspect_until = self.suspect_until.max(until);
     }
 
-    pub fn handle_kept_back(&mut self, now: MonoTime) {
-        self.kept_back_until = now + MIN_PATIENCE;
-    }
-
-    #[inline]
-    pub fn heard_at(&self) -> MonoTime {
-        self.heard_at
-    }
-
     #[inline]
     fn is_suspect(&self, now: MonoTime) -> bool {
-        now < self.suspect_until.max(self.kept_back_until)
+        now < self.suspect_until
     }
 
     #[inline]
@@ -119,7 +107,6 @@ impl Presence {
         // The socket may still hold input from before the hangup.
         if !matches!(self.state, State::Present | State::InDoubt(Probe::UrgentByte)) {
             self.state = State::Present;
-            self.kept_back_until = MonoTime::default();
         }
     }
 

@@ -20,7 +20,7 @@ const SILENCES: [Duration; 2] = [Duration::from_millis(600), Duration::from_mill
 /// This is long enough for two keepalives. `short_outages.rs` has those that fall between two.
 const OUTAGE: Duration = Duration::from_millis(2500);
 /// Requests that each make the key `@`.
-pub const WRITES: [&str; 7] = [
+const WRITES: [&str; 7] = [
     "SET @ v EX 100",
     "HSET @ field v",
     "MULTI\r\nHSET @ field v\r\nEXPIRE @ 100\r\nEXEC",
@@ -82,7 +82,7 @@ fn a_write_that_arrives_after_its_client_has_timed_out_and_closed_undoes_nothing
 }
 
 /// Pipelines that each change `key`.
-pub fn requests_that_undo(key: &str) -> [String; 7] {
+fn requests_that_undo(key: &str) -> [String; 7] {
     let set = format!("SET {key} late\r\n");
     let script = format!("EVAL \"return redis.call('DEL', KEYS[1])\" 1 {key}\r\n");
     [
