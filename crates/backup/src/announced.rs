@@ -60,7 +60,7 @@ fn is_known_damage(source: &RestoreSource, chosen: &[ChosenCheckpoint], slots: S
             let is_damaged = |slot| damaged.iter().any(|it| (it.0.0..=it.1.0).contains(&slot));
             (slots.first..=slots.last).all(is_damaged)
         }
-        // A map of version 2 has no room for the list. A store with no checkpoint at all is still another store.
+        // A job that was stored in version 2 has no list. A store with no checkpoint at all is still another store.
         None => source.skips_damage && chosen.iter().any(|it| it.checkpoint.is_some()),
     }
 }

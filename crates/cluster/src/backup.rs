@@ -205,9 +205,6 @@ pub enum RestorePhase {
 wire::added_unit_variants!(RestorePhase, 3, Self::Trying | Self::Impossible);
 
 impl RestorePhase {
-    /// The first cluster version that has [`Self::Trying`].
-    pub const TRIAL_VERSION: crate::ProtocolVersion = crate::ProtocolVersion(3);
-
     /// Whether the job has ended in its check, and so has changed nothing.
     pub fn is_refusal(self) -> bool {
         matches!(self, Self::Refused | Self::Unchecked | Self::Impossible)

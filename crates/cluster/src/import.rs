@@ -5,10 +5,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, HashSlot, MapVersion, NodeId, ProtocolVersion};
-
-/// The cluster version from which the map keeps a [`ShardRecord`] and a [`SwitchRecord`].
-pub const IMPORT_RECORDS_VERSION: ProtocolVersion = ProtocolVersion(3);
+use crate::{ClusterMap, HashSlot, MapVersion, NodeId};
 
 /// A move from a running Redis or Valkey, which is the *source*. It stays in the map from the first copy
 /// until the operator gives up the way back.

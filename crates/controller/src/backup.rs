@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use cluster::{
     BackupSettings, BackupStats, ClusterMap, ClusterSettings, LaneId, MapVersion, MemberState,
-    MonoTime, NodeId, ProtocolVersion, StripeId,
+    MonoTime, NodeId, StripeId,
 };
 use status::LaneBackupProgress;
 
@@ -51,9 +51,8 @@ impl BackupConfig {
             None => current.as_ref().map(|it| it.url.clone()),
         };
         let Some(url) = url else {
-            let can_be_stored = settings.cluster_version >= ProtocolVersion(3);
-            settings.idle_retentions_s = Some((retention_s, log_retention_s))
-                .filter(|&it| can_be_stored && it != DEFAULT_RETENTIONS_S);
+            settings.idle_retentions_s =
+                Some((retention_s, log_retention_s)).filter(|&it| it != DEFAULT_RETENTIONS_S);
             return;
         };
         let began = current.as_ref().filter(|it| it.url == url).map_or(version, |it| it.began);

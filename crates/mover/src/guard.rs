@@ -6,7 +6,7 @@
 //! `go-back` lowers the fence only after every owner has begun to refuse senders, and first ends their connections.
 //! So a guard may raise the fence over a connection only if some owner has answered since that was made.
 
-use cluster::{ClusterMap, FenceSaving, IMPORT_RECORDS_VERSION, ImportJob, StrayWrites};
+use cluster::{ClusterMap, FenceSaving, ImportJob, StrayWrites};
 use import::ServerInfo;
 use import::fence::{self, Breach, FenceClaim};
 use import::saving::SaveObstacle;
@@ -20,25 +20,16 @@ use crate::source;
 pub struct FenceRules {
     claim: FenceClaim,
     saving: FenceSaving,
-    /// Whether the cluster may still return to release 0.2.0, which could not lower all of this release's fence.
-    may_downgrade: bool,
 }
 
 impl FenceRules {
     pub fn new(map: &ClusterMap, job: &ImportJob) -> Self {
-        Self {
-            claim: FenceClaim::new(map, job),
-            saving: job.switch.saving,
-            may_downgrade: map.settings.cluster_version < IMPORT_RECORDS_VERSION,
-        }
+        Self { claim: FenceClaim::new(map, job), saving: job.switch.saving }
     }
 
     /// Whether a server with these `users` must be fenced anew.
     pub fn has_gap(&self, users: &[String]) -> bool {
-        match self.may_downgrade {
-            true => fence::admits_clients(users),
-            false => !fence::raise(users, &self.claim).is_empty(),
-        }
+        !fence::raise(users, &self.claim).is_empty()
     }
 }
 

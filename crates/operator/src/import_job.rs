@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use cluster::{
-    ClusterMap, IMPORT_RECORDS_VERSION, ImportJob, ImportPhase, ImportSource, MapVersion,
-    StrayWrites, SwitchRecord,
+    ClusterMap, ImportJob, ImportPhase, ImportSource, MapVersion, StrayWrites, SwitchRecord,
 };
 use controller::{AdminReply, AdminRequest};
 use mover::{Fence, FenceClaim, Source, SourceLogin, Switch};
@@ -93,11 +92,6 @@ impl JobHandle {
         FenceClaim::new(&self.map, &self.job)
     }
 
-    /// Fails unless the map can keep what a switch must remember.
-    pub fn check_cluster_version(&self) -> anyhow::Result<()> {
-        check_cluster_version(&self.map)
-    }
-
     /// Connects to the source's servers in place of any earlier command, and notes what they say for the next
     /// [`Self::store`].
     pub fn open_fence(
@@ -153,16 +147,4 @@ impl JobHandle {
         self.job.source.shards.iter_mut().for_each(|shard| shard.record.stray_writes = None);
         self.store(client, self.job.phase).await
     }
-}
-
-/// Fails unless `map` can keep what an import must remember of its source.
-pub fn check_cluster_version(map: &ClusterMap) -> anyhow::Result<()> {
-    let version = map.settings.cluster_version;
-    ensure!(
-        version >= IMPORT_RECORDS_VERSION,
-        "this cluster stores its map in version {version}, which cannot remember the source's servers, so a fault of \
-         the source could lose writes. Finish the upgrade with `stripewell set cluster-version \
-         {IMPORT_RECORDS_VERSION}`, and run this again"
-    );
-    Ok(())
 }

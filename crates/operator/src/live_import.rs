@@ -16,7 +16,7 @@ use status::{ClusterStatus, format};
 use tokio::time::sleep;
 
 use crate::controller_client::ControllerClient;
-use crate::import_job::{JobHandle, NO_IMPORT, WithoutArgs, check_cluster_version, read_map};
+use crate::import_job::{JobHandle, NO_IMPORT, WithoutArgs};
 use crate::progress::{self, WaitArgs};
 use crate::{TargetArgs, flush, print_line, switch};
 
@@ -93,7 +93,6 @@ pub async fn run(args: ImportArgs) -> anyhow::Result<ExitCode> {
 }
 
 async fn start(client: &mut ControllerClient, from: &str, args: &ImportArgs) -> anyhow::Result<()> {
-    check_cluster_version(&*read_map(client).await?)?;
     let login = args.source.load()?;
     let sealed_login = login.seal(client.credentials())?;
     let mut check = SourceCheck::run(&Source::new(login)?, from)?;

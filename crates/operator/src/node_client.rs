@@ -20,11 +20,7 @@ pub async fn controllers(at: &str, credentials: &Credentials) -> anyhow::Result<
 
 /// The id of the node's cluster, if it answers and has joined one.
 pub async fn cluster(at: &str, credentials: &Credentials) -> Option<String> {
-    match ask(at, credentials, &[command("STRIPEWELL CLUSTER")]).await {
-        Ok(mut id) => id.pop(),
-        // A node of 0.2.0 tells only those who can log in.
-        Err(_) => status(at, credentials).await.ok()?.cluster,
-    }
+    ask(at, credentials, &[command("STRIPEWELL CLUSTER")]).await.ok()?.pop()
 }
 
 /// The status according to the node's own map.

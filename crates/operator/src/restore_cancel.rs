@@ -1,11 +1,8 @@
 //! `stripewell restore --cancel`. It ends the job in the map, and stops the commands that have yet to put one there.
-//!
-//! From cluster version 3 the map records each cancel. Below that, a command's request names the job that it is to
-//! replace, so a cancel stops it by ending that job, or by giving the job a new id.
 
 use anyhow::ensure;
 use cluster::{ClusterMap, LaneSet, RestoreJob, RestorePhase};
-use controller::{AdminRequest, RestoreScope};
+use controller::AdminRequest;
 use status::{RestoreStatus, format};
 
 use crate::controller_client::ControllerClient;
@@ -14,25 +11,8 @@ use crate::print_line;
 use crate::progress::WaitArgs;
 use crate::restore::{end_spent, follow, name_slots, print_skipped};
 
-fn records_cancels(map: &ClusterMap) -> bool {
-    map.settings.cluster_version >= RestorePhase::TRIAL_VERSION
-}
-
-/// Puts an empty job into the map and returns its id, if a cancel could not stop this command otherwise.
-pub async fn hold_place(client: &mut ControllerClient) -> anyhow::Result<Option<u64>> {
-    let map = read_map(client).await?;
-    if records_cancels(&map) || map.settings.restore.is_some() {
-        return Ok(None);
-    }
-    let id = runtime::process::seed();
-    client.request(AdminRequest::CancelRestore { id }).await?;
-    Ok(Some(id))
-}
-
 pub async fn run(client: &mut ControllerClient, wait: WaitArgs) -> anyhow::Result<()> {
-    if records_cancels(&*read_map(client).await?) {
-        client.request(AdminRequest::CancelPendingRestores(())).await?;
-    }
+    client.request(AdminRequest::CancelPendingRestores(())).await?;
     let mut status = client.status().await?;
     if status.restore.as_ref().is_some_and(|job| job.phase == RestorePhase::Loading)
         && read_map(client).await?.settings.restore.as_ref().is_some_and(|job| job.source.is_some())
@@ -95,22 +75,10 @@ async fn tell_of_ended(
         },
         _ => print_line(NOTHING_UNDER_WAY),
     }
-    match job.source.clone().filter(|_| is_kept) {
-        None => client.request(AdminRequest::EndRestore { id: job.id }).await.map(drop),
-        Some(_) if records_cancels(&map) || map.settings.import.is_some() => Ok(()),
-        // No lane is given up, so this only gives the job a new id.
-        Some(source) => {
-            let request = AdminRequest::Restore {
-                id: runtime::process::seed(),
-                replaces: Some(job.id),
-                source,
-                scope: RestoreScope::GivenUp,
-                loss: Default::default(),
-                findings: Default::default(),
-            };
-            client.request(request).await.map(drop)
-        }
+    if !is_kept {
+        client.request(AdminRequest::EndRestore { id: job.id }).await?;
     }
+    Ok(())
 }
 
 /// Cancels a `job` that keeps slots closed, and says what has become of each.
@@ -156,10 +124,7 @@ fn print_outcomes(map: &ClusterMap, cancel: &RestoreJob, reopened: &LaneSet) {
     let emptied = LaneSet::from_iter(cancel.skipped.iter().map(|it| it.lane));
     let replaced = cancel.restored.difference(&cancel.cancelled);
     let whole = reopened.difference(&replaced).difference(&emptied);
-    let doubtful = match records_cancels(map) {
-        true => whole.intersection(&cancel.doubtful),
-        false => whole.clone(),
-    };
+    let doubtful = whole.intersection(&cancel.doubtful);
     if !whole.is_empty() {
         print_line(
             "Those that it had not begun to write, and that had keys, still have their keys.",
@@ -169,12 +134,9 @@ fn print_outcomes(map: &ClusterMap, cancel: &RestoreJob, reopened: &LaneSet) {
         print_line(format!("These slots had been restored already, and stay so: {slots}"));
     }
     if let Some(slots) = name_slots(map, &doubtful) {
-        let cause = match records_cancels(map) {
-            true => "Nodes have failed or lanes have moved meanwhile",
-            false => "The cluster version is below 3",
-        };
         print_line(format!(
-            "{cause}, so nothing shows whether these slots have their old keys or the restored ones: {slots}"
+            "Nodes have failed or lanes have moved meanwhile, so nothing shows whether these slots have their old keys \
+             or the restored ones: {slots}"
         ));
     }
 }

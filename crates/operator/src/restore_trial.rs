@@ -5,7 +5,7 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::bail;
 use backup::{LaneLoader, SlotsError};
-use cluster::{ClusterMap, RestoreJob, RestorePhase, RestoreSource, SlotRange};
+use cluster::{ClusterMap, RestoreJob, RestoreSource, SlotRange};
 use controller::RestoreScope;
 use keyspace::Superblock;
 use stripe::Geometry;
@@ -19,15 +19,15 @@ pub const DAMAGE_ADVICE: &str = "If the backup is damaged, mend it and run this 
 
 /// Returns the scope to ask for. Fails if the command has had to try `source` itself, and has found an obstacle.
 ///
-/// The nodes cannot try it if some may know of no trials. Nor can they beside an unfinished restore, since a trial
-/// that fails opens every lane, and some may be half written.
+/// The nodes cannot try it beside an unfinished restore, since a trial that fails opens every lane, and some may be
+/// half written.
 pub async fn arrange(
     client: &mut ControllerClient,
     source: &RestoreSource,
 ) -> anyhow::Result<RestoreScope> {
     let map = read_map(client).await?;
     let unfinished = map.settings.restore.clone().filter(RestoreJob::is_loading);
-    if map.settings.cluster_version >= RestorePhase::TRIAL_VERSION && unfinished.is_none() {
+    if unfinished.is_none() {
         return Ok(RestoreScope::EverythingAfterTrial);
     }
     print_line("Trying it here first, while the keys stay in service.");

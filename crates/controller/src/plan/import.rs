@@ -1,9 +1,7 @@
 //! The steps of a live import in the map. The operator's command decides each, and the controller only
 //! checks that it follows from the job that the command saw. It also records what nodes learn of the source.
 
-use cluster::{
-    ClusterMap, IMPORT_RECORDS_VERSION, ImportJob, ImportPhase, RestoreJob, ShardRecord,
-};
+use cluster::{ClusterMap, ImportJob, ImportPhase, RestoreJob, ShardRecord};
 
 use super::{MapBuilder, Objection, PlanInput, begin_flush};
 use crate::LossList;
@@ -124,12 +122,6 @@ pub(crate) fn detach_source(
         }
         ImportPhase::CuttingOver => job.phase = ImportPhase::Following,
         phase if phase.sends_back() && !input.lacks_majority => return check_no_import(map),
-        phase if phase.sends_back() && map.settings.cluster_version < IMPORT_RECORDS_VERSION => {
-            return refuse(
-                "the source of the live move would lose the same keys. Stop every node and controller, and then open \
-                 the source with `stripewell go-back --lose-unsent-writes --from`, or restore into a new cluster",
-            );
-        }
         phase if phase.sends_back() || (changes_keys && !job.switch.unopened.is_empty()) => {
             job.phase = ImportPhase::GoneBack;
             job.switch.unopened.clear();

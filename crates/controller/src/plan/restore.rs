@@ -103,10 +103,6 @@ pub(crate) fn begin_flush(builder: &mut MapBuilder, id: u64) -> Result<(), Objec
 /// Objects to a restore of `scope` that could not begin, or could not finish.
 pub(crate) fn check_restore(map: &ClusterMap, scope: RestoreScope) -> Result<(), Objection> {
     super::import::check_no_import(map)?;
-    let version = RestorePhase::TRIAL_VERSION;
-    if scope == RestoreScope::EverythingAfterTrial && map.settings.cluster_version < version {
-        return Err(format!("the trial of a restore needs cluster version {version}").into());
-    }
     let is_writing =
         |job: &RestoreJob| job.phase != RestorePhase::Checking && !job.closed.is_empty();
     let is_under_way = map.settings.restore.as_ref().is_some_and(is_writing);

@@ -64,8 +64,6 @@ pub struct RestoreScheduler {
     loaded_lanes: Vec<(LaneId, u64)>,
     /// Until then, a lane is not built while the backup has yet to take its last writes.
     awaits_backup_until: Option<MonoTime>,
-    /// Whether every controller can read [`LaneRestoreState::Replaced`].
-    may_report_replaced: bool,
     /// Whether the source is the cluster's latest backup, and so is right for a cancelled lane that was given up.
     fills_empty_lanes: bool,
     skipped: Vec<String>,
@@ -158,7 +156,6 @@ impl RestoreScheduler {
             loaded_lanes: Vec::new(),
             awaits_backup_until: None,
             fills_empty_lanes: job.source.as_ref().is_some_and(|it| it.is_latest_of(map.cluster)),
-            may_report_replaced: map.settings.cluster_version >= RestorePhase::TRIAL_VERSION,
             skipped: Vec::new(),
             repaired_keys: Vec::new(),
             is_writing: true,
@@ -373,11 +370,7 @@ impl RestoreScheduler {
         // A page that is absent has been requested, and a later turn will find it.
         let Ok(head) = read_head(lane) else { return RestoreStep::Inspecting };
         match OverwriteStage::of(&head) {
-            OverwriteStage::Intact
-                if lane.data().progress().is_replaced
-                    && !head.is_empty()
-                    && self.may_report_replaced =>
-            {
+            OverwriteStage::Intact if lane.data().progress().is_replaced && !head.is_empty() => {
                 self.report(LaneRestoreState::Replaced(()), Vec::new())
             }
             OverwriteStage::Intact if head.is_empty() && self.fills_empty_lanes => {

@@ -82,7 +82,6 @@ pub async fn cut_over(args: CutOverArgs) -> anyhow::Result<ExitCode> {
     let mut fence = handle.take_over(client, Following, &args.without).await.context(UNCHANGED)?;
     // An earlier run may have been killed with the fence up.
     check_reopened(&fence.lower()?)?;
-    handle.check_cluster_version().context(UNCHANGED)?;
     fence.check_agreement().context(UNCHANGED)?;
     if let Some(import) = import.filter(|it| it.count(ShardState::Stopped) > 0) {
         bail!("{UNCHANGED}: the import has stopped at {}", import.problem().unwrap_or_default());

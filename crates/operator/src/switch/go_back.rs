@@ -208,7 +208,6 @@ async fn prepare(
         handle.store(client, WayBack).await?;
     }
     let fence = handle.take_over(client, WayBack, &args.without).await?;
-    handle.check_cluster_version()?;
     fence.check_agreement()?;
     let mut switch = handle.switch(client, fence)?;
     switch.fence.check_slots(&handle.job.source)?;

@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use super::go_back::{GoBackArgs, await_closing};
 use super::{UNCHANGED, check_reopened};
-use crate::import_job::{JobHandle, check_cluster_version, read_map};
+use crate::import_job::{JobHandle, read_map};
 use crate::print_line;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -76,7 +76,6 @@ async fn close_cluster(
 ) -> anyhow::Result<Fence> {
     let client = &mut args.target.controller_client().await?;
     fence.check_no_dissent().context(UNCHANGED)?;
-    check_cluster_version(&*read_map(client).await?).context(UNCHANGED)?;
     let handle = match JobHandle::read(client).await?.filter(|it| it.job.switch.keeps_both_sides) {
         Some(handle) => handle,
         None => {

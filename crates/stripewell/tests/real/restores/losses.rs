@@ -7,10 +7,9 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use redis::cmd;
-use testkit::known_bug::{Outcome, expect_failure};
-use testkit::{ClusterPlan, ProcessId, Slot, TEST_TIMEOUT, TestCluster, wait_for};
+use testkit::{ProcessId, Slot, TEST_TIMEOUT, TestCluster, wait_for};
 
-use super::trials::{refuse_unseen, restore};
+use super::trials::refuse_unseen;
 use super::{
     expect_all, holders_of_first_lane, interrupt, list_loss, lose_first_lane, run_patiently,
     set_all, spoil, spoilt_cluster, while_truncated,
@@ -103,7 +102,7 @@ fn a_cancel_that_comes_too_late_says_so_and_a_partial_count_is_called_that() -> 
 }
 
 /// Moves that part to `hidden`, and returns its former path. A trial then lasts until the pipe is opened.
-pub fn put_pipe_for_first_part(url: &str, hidden: &Path) -> Result<PathBuf> {
+fn put_pipe_for_first_part(url: &str, hidden: &Path) -> Result<PathBuf> {
     let is_first_part = |path: &PathBuf| path.to_string_lossy().contains("/pages/00000-");
     let part = files_in(Path::new(url)).into_iter().find(is_first_part).context("no part")?;
     fs::rename(&part, hidden)?;
@@ -239,28 +238,6 @@ fn lost_slots_are_not_restored_unasked_beside_an_unfinished_flush() -> Result<()
     })?;
     expect_refusal(&cluster, &words(&["--dry-run"]), "were being deleted")?;
     expect_refusal(&cluster, &words(&[]), "were being deleted").map(drop)
-}
-
-#[test]
-fn known_bug_a_loss_ends_an_interrupted_restore_below_cluster_version_3() -> Result<()> {
-    let Some(released) = crate::released::plan_of("0.2.0") else { return Ok(()) };
-    expect_failure(|| {
-        let (_dir, url) = backup_dir();
-        let old =
-            ClusterPlan { binary: released.binary.clone(), ..plan(5, (3, 1), &["--backup", &url]) };
-        let (mut cluster, until) = spoil(start(old))?;
-        let undo = ["restore", "--until", &until, "--replace"];
-        let untried = [&undo[1..], &["--skip-trial"]].concat();
-        while_truncated(&url, "/pages/00000-", || Ok(restore(&cluster, &untried).err()))?;
-        super::await_finished_job(&cluster)?;
-        set_all(&cluster, "later")?;
-        cluster.run(&["backup"])?;
-        lose_every_node(&mut cluster)?;
-        wait_for("the lost slots", TEST_TIMEOUT, || restore(&cluster, &["--lost"]))?;
-        wait_for("the second run", TEST_TIMEOUT, || restore(&cluster, &undo[1..]))?;
-        Ok(expect_later_write(&cluster)
-            .map_or_else(|error| Outcome::Shown(error.to_string()), |()| Outcome::Held))
-    })
 }
 
 fn lose_every_node(cluster: &mut TestCluster) -> Result<()> {

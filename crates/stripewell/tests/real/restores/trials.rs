@@ -1,6 +1,5 @@
 //! A restore that is to replace every key gives up none before it knows that it can finish.
 
-use std::path::Path;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
@@ -8,36 +7,21 @@ use redis::cmd;
 use testkit::{ClusterPlan, TestCluster};
 
 use super::{
-    expect_all, interrupt, lose_first_lane, run_patiently, set_all, spoil, spoilt_cluster,
-    unix_seconds, while_truncated,
+    expect_all, interrupt, lose_first_lane, run_patiently, set_all, spoilt_cluster, unix_seconds,
+    while_truncated,
 };
 use crate::backup_load::{ask, client_of};
 use crate::backups::{backup_dir, expect_refusal, plan, start};
 use crate::fixture::{await_status, noise};
-use crate::program::BINARY;
+
+fn restore(cluster: &TestCluster, words: &[&str]) -> Result<String> {
+    cluster.run(&[&["restore"], words].concat())
+}
 
 #[test]
 fn a_backup_that_does_not_fit_replaces_no_key() -> Result<()> {
-    check_backup_that_does_not_fit(Path::new(BINARY))
-}
-
-#[test]
-fn the_command_tries_a_backup_itself_for_nodes_of_0_2_0() -> Result<()> {
-    let Some(released) = crate::released::plan_of("0.2.0") else { return Ok(()) };
-    check_backup_that_does_not_fit(&released.binary)?;
-    check_damaged_backup(&released.binary)
-}
-
-/// Runs this build's `restore`, whatever the cluster's program is.
-pub fn restore(cluster: &TestCluster, words: &[&str]) -> Result<String> {
-    let operator = testkit::OperatorCli { binary: BINARY.into(), ..cluster.operator() };
-    operator.run(&[&["restore"], words].concat(), &cluster.address(0))
-}
-
-fn check_backup_that_does_not_fit(binary: &Path) -> Result<()> {
     let (_dir, url) = backup_dir();
-    let source =
-        start(ClusterPlan { binary: binary.into(), ..plan(3, (2, 1), &["--backup", &url]) });
+    let source = start(plan(3, (2, 1), &["--backup", &url]));
     let mut client = client_of(&source);
     for number in 0..1900 {
         let key = number.to_string();
@@ -47,7 +31,6 @@ fn check_backup_that_does_not_fit(binary: &Path) -> Result<()> {
     drop(source);
 
     let small = start(ClusterPlan {
-        binary: binary.into(),
         node_flags: vec!["--memory".into(), "64MiB".into()],
         controller_flags: vec!["--stripes".into(), "6".into()],
         ..plan(4, (2, 1), &[])
@@ -64,15 +47,8 @@ fn check_backup_that_does_not_fit(binary: &Path) -> Result<()> {
 
 #[test]
 fn a_backup_with_one_damaged_object_replaces_no_key() -> Result<()> {
-    check_damaged_backup(Path::new(BINARY))
-}
-
-fn check_damaged_backup(binary: &Path) -> Result<()> {
     let (_dir, url) = backup_dir();
-    let (cluster, until) = spoil(start(ClusterPlan {
-        binary: binary.into(),
-        ..plan(5, (3, 1), &["--backup", &url])
-    }))?;
+    let (cluster, until) = spoilt_cluster(&url)?;
     let undo = ["--until", &until, "--replace"];
     let error = while_truncated(&url, "/pages/00000-", || Ok(restore(&cluster, &undo).err()))?;
     let error = error.context("it has succeeded")?.to_string();
