@@ -107,7 +107,7 @@ type options struct {
 	repairRate                           uint64
 	compress                             string
 	secret, confirmReads, backup, noDirs bool
-	verifyReads, clocks, ownMounts       bool
+	clocks, ownMounts                    bool
 }
 
 func shell(input string, words ...string) {
@@ -190,9 +190,6 @@ func newCluster(rec *Record, l layout, o options, binary, logs string) *cluster 
 		}
 		if o.ownMounts {
 			m.wrapper = []string{"unshare", "--mount"}
-		}
-		if o.verifyReads {
-			m.words = append(m.words, "--verify-reads")
 		}
 		if l.racks != 0 {
 			m.words = append(m.words, "--rack", fmt.Sprint("rack", l.rackOf(m.index)))

@@ -79,8 +79,7 @@ var episodes = []episode{
 	{"reject", "hosts are behind a firewall that rejects, while m others die", anyLayout, (*run).rejected},
 	{"distant", "long round trips everywhere, a stop of all links, and faults", withSpares, (*run).distant},
 	{"tmpfs", "the hosts' tmpfs is full, and they die or are restarted", anyLayout, (*run).fullTmpfs},
-	{"flips", "bits flip in lanes, beside other faults, with --verify-reads", anyLayout, (*run).flips},
-	{"flips-plain", "the same with the default flags", anyLayout, (*run).flips},
+	{"flips", "bits flip in lanes, beside other faults", anyLayout, (*run).flips},
 	{"clocks", "the time of day of hosts and controllers steps, beside other faults", anyLayout, (*run).wrongClocks},
 	{"late", "writes that timed out are delivered after later ones", withSpares, (*run).late},
 	{"hung-up", "the same while no lane moves, from clients that have hung up", anyLayout, (*run).hungUp},
@@ -150,7 +149,6 @@ func play(rec *Record, e episode, binary, logs string) {
 	if e.name == "game-update" {
 		o.repairRate = MiB
 	}
-	o.verifyReads = e.name == "flips" || e.name == "mix" && rng.Intn(2) == 0
 	o.clocks = e.name == "clocks" || e.name == "until" || e.name == "mix" && runtime.GOARCH == "amd64" && rng.Intn(2) == 0
 	o.ownMounts = strings.HasSuffix(e.name, "-backup")
 	if e.name == "reject" {

@@ -15,7 +15,6 @@
 //! answers `MISDIRECTED`. The dialer proves itself first, so an attacker who dials gets nothing to run an
 //! offline guessing attack against. The layout of a hello never changes: any two releases can read each other's.
 
-use cluster::stored::version_1;
 use cluster::{ProtocolVersion, VersionRange};
 use ring::{digest, hmac};
 use runtime::process;
@@ -45,15 +44,6 @@ pub enum ProcessRole {
     Operator = 3,
 }
 
-fn upgrade_advice(ours: VersionRange, theirs: VersionRange) -> &'static str {
-    if ours.newest.min(theirs.newest) == version_1::VERSION {
-        "release 0.1.0 cannot run beside a later one. Stop every controller and node, start the new \
-         release on the same directories, and use only its commands"
-    } else {
-        "upgrade the older of the two, one release at a time"
-    }
-}
-
 /// Why either end rejected the handshake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum HandshakeError {
@@ -65,8 +55,8 @@ pub enum HandshakeError {
     Tls,
     /// No version is common to both.
     #[error(
-        "it speaks protocol versions {theirs} and this end {ours}: {}",
-        upgrade_advice(*ours, *theirs)
+        "it speaks protocol versions {theirs} and this end {ours}: upgrade the older of the two, \
+         one release at a time"
     )]
     Incompatible {
         /// This end's versions.

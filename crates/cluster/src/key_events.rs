@@ -8,8 +8,6 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ProtocolVersion;
-
 /// The cluster's settings for events of keys.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyEventSettings {
@@ -19,16 +17,6 @@ pub struct KeyEventSettings {
     pub revision: u64,
     /// Who hears an announcement.
     pub scope: KeyEventScope,
-}
-
-impl KeyEventSettings {
-    /// Says what to do if a map in this cluster version has no place for the settings.
-    pub fn check_version(version: ProtocolVersion) -> Result<(), &'static str> {
-        if version < ProtocolVersion(2) {
-            return Err("events of keys need `stripewell set cluster-version 2`");
-        }
-        Ok(())
-    }
 }
 
 /// A node's request for other flags. Every controller gets it, so a copy may come late. It is therefore

@@ -97,6 +97,11 @@ impl Vote {
         self.accepted.is_some() && self.base == Some((map.cluster, map.version()))
     }
 
+    /// The last change that the node has accepted, for the conversion of a stored vote.
+    pub(crate) fn accepted_change_mut(&mut self) -> Option<&mut Arc<MapChange>> {
+        self.accepted.as_mut().map(|(_, change)| change)
+    }
+
     fn may_vote_on(&self, base: (ClusterId, MapVersion), map: Option<&ClusterMap>) -> bool {
         // To vote on a version is to forget the change that made it. If the store were then set back, a
         // node with an older map would have neither. A node with no map must vote all the same, since

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cluster::stored::{self, UnusableMap};
+use cluster::stored::{self, UnusableMap, version_2};
 use cluster::{NodeId, NodeProfile};
 
 use crate::Controller;
@@ -138,6 +138,17 @@ impl Controller {
         record.profile.keeps_lanes
             && !record.kept.is_empty()
             && record.map_relation(self.map().map(Arc::as_ref)) == MapRelation::Forked
+    }
+
+    /// Ends this controller if it was started in a running cluster whose version was never raised to 3. The nodes
+    /// have not converted their maps, so a change to the converted map would not fit theirs.
+    pub(crate) fn check_conversion(&mut self) {
+        let speaks_version_2 = |it: &NodeRecord| it.profile.versions.contains(version_2::VERSION);
+        if self.map().is_some_and(|map| version_2::is_freshly_converted(map))
+            && self.nodes.records.values().any(speaks_version_2)
+        {
+            self.fatal_error = self.versions.check(version_2::VERSION).err();
+        }
     }
 
     /// Checks that the node's build can hold the map and the lanes.

@@ -23,14 +23,12 @@ impl Node {
         self.membership.host_record.take()
     }
 
-    /// Decides what a node that has just joined must record. Below cluster version 3 the map does not say that
-    /// voters were given up, so only the newcomers that voted in their place know of it.
+    /// Decides what a node that has just joined must record.
     pub(crate) fn prepare_host_record(&mut self) {
-        let has_voted = std::mem::take(&mut self.membership.has_voted_as_newcomer);
         let is_newcomer = self.settings.profile.vote_id == self.id.0;
         let Some(map) = self.membership.map().filter(|_| is_newcomer) else { return };
-        let version = has_voted.then(|| map.version()).or(map.settings.voters_given_up_at);
-        self.membership.host_record = version.map(|version| (map.cluster, version));
+        let given_up_at = map.settings.voters_given_up_at;
+        self.membership.host_record = given_up_at.map(|version| (map.cluster, version));
     }
 
     /// Handles a controller's proposal to `voter`, which is this node or a peer.
@@ -86,9 +84,6 @@ impl Node {
     pub(crate) fn vote(&mut self, proposal: Proposal) -> Option<VoteAnswer> {
         self.take_up_later_saved_map(proposal.base);
         let answer = self.membership.answer(proposal)?;
-        let profile = &self.settings.profile;
-        self.membership.has_voted_as_newcomer |=
-            profile.keeps_lanes && profile.vote_id == self.id.0 && self.membership.map().is_none();
         if follows_rule(Rule::SaveVote) {
             self.save_vote();
         }

@@ -30,7 +30,7 @@ pub struct VersionRange {
 
 impl VersionRange {
     /// This release's versions. A release that changes any layout adds a version, and keeps the
-    /// newest of the release before it. Version 1 had no vote, and so cannot run beside any later one.
+    /// newest of the release before it.
     pub const SUPPORTED: Self = Self::new(3, 4 + cfg!(feature = "next-release") as u16);
 
     /// The versions from `oldest` to `newest`.

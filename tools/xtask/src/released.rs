@@ -1,4 +1,4 @@
-//! Builds the programs of earlier releases from the git history, for the tests of the upgrades from them.
+//! Builds the program of the last release from the git history, for the tests of the upgrade from it.
 
 use std::fs;
 use std::path::Path;
@@ -6,21 +6,14 @@ use std::process::Command;
 
 use crate::shell::{output, run};
 
-/// Each release, and its commit.
-const RELEASES: [(&str, &str); 2] = [
-    ("0.1.0", "d1a272ec36245508235bbcac3ec1ec30bec68af3"),
-    ("0.2.0", "7abd5243388307697f12bb1aca42187e9000c8d1"),
-];
-/// Where the tests look for the programs.
+const RELEASE: &str = "0.3.0";
+const COMMIT: &str = "71530dfe45809c1d1a21eecea18828697f040ce9";
+/// Where the tests look for the program.
 const HOME: &str = "target/released";
 
+/// Builds the program, unless it is there already or this copy of the sources lacks the commit.
 pub fn build() -> anyhow::Result<()> {
-    RELEASES.into_iter().try_for_each(|(release, commit)| build_release(release, commit))
-}
-
-/// Builds one program, unless it is there already or this copy of the sources lacks the commit.
-fn build_release(release: &str, commit: &str) -> anyhow::Result<()> {
-    let home = std::path::absolute(HOME)?.join(release);
+    let home = std::path::absolute(HOME)?.join(RELEASE);
     let (program, excuse) = (home.join("stripewell"), home.join("not-in-history"));
     if program.is_file() {
         return Ok(());
@@ -30,22 +23,24 @@ fn build_release(release: &str, commit: &str) -> anyhow::Result<()> {
         fs::remove_dir_all(&home)?;
     }
     fs::create_dir_all(&home)?;
-    if output("git", &["cat-file", "-e", commit]).is_none() {
-        eprintln!("Release {release} is not in the git history, so its program is not tested.");
+    if output("git", &["cat-file", "-e", COMMIT]).is_none() {
+        eprintln!("Release {RELEASE} is not in the git history, so its program is not tested.");
         return Ok(fs::write(excuse, "")?);
     }
     let sources = home.join("sources");
-    extract_sources(commit, &sources)?;
+    extract_sources(&sources)?;
     let mut cargo = Command::new("cargo");
     cargo.args(["build", "--locked", "--release", "--package", "stripewell"]);
+    // The tests need only its behaviour, and these take half of the time of the build.
+    cargo.env("CARGO_PROFILE_RELEASE_LTO", "off").env("CARGO_PROFILE_RELEASE_DEBUG", "false");
     run(cargo.args(["--target-dir", "target"]).current_dir(&sources))?;
     fs::rename(sources.join("target/release/stripewell"), program)?;
     Ok(fs::remove_dir_all(sources)?)
 }
 
-fn extract_sources(commit: &str, folder: &Path) -> anyhow::Result<()> {
+fn extract_sources(folder: &Path) -> anyhow::Result<()> {
     fs::create_dir(folder)?;
     let archive = folder.join("sources.tar");
-    run(Command::new("git").args(["archive", "--output"]).arg(&archive).arg(commit))?;
+    run(Command::new("git").args(["archive", "--output"]).arg(&archive).arg(COMMIT))?;
     run(Command::new("tar").arg("-xf").arg(&archive).current_dir(folder))
 }

@@ -4,12 +4,15 @@
 //! damaged: another build wrote them, and nothing may replace them.
 
 pub mod version_1;
+pub mod version_2;
+
+use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 
 use crate::{
     ClusterMap, MapChange, ProtocolVersion, TooFewDataLanes, UnsupportedClusterVersion,
-    VersionRange,
+    VersionRange, Vote,
 };
 
 /// Why this build cannot use a stored map that is sound in itself.
@@ -54,11 +57,15 @@ pub fn decode_map(
     version: ProtocolVersion,
     versions: VersionRange,
 ) -> Result<ClusterMap, UnusableMap> {
-    if version == version_1::VERSION {
+    let mut map = if version == version_1::VERSION {
         version_1::decode_map(bytes)
     } else {
         decode(bytes, version, versions)
+    }?;
+    if version <= version_2::VERSION {
+        version_2::convert_map(&mut map);
     }
+    Ok(map)
 }
 
 /// Like [`decode_map`], for a change to a map that has this `code`.
@@ -68,11 +75,44 @@ pub fn decode_change(
     version: ProtocolVersion,
     versions: VersionRange,
 ) -> Result<MapChange, UnusableMap> {
-    if version == version_1::VERSION {
+    let mut change = if version == version_1::VERSION {
         version_1::decode_change(bytes, code)
     } else {
         decode(bytes, version, versions)
+    }?;
+    if version <= version_2::VERSION {
+        version_2::convert_change(&mut change);
     }
+    Ok(change)
+}
+
+/// Like [`decode_map`], for the changes that a state directory keeps after its last whole map.
+pub fn decode_changes(
+    bytes: &[u8],
+    version: ProtocolVersion,
+    versions: VersionRange,
+) -> Result<Vec<MapChange>, UnusableMap> {
+    let mut changes: Vec<MapChange> = decode(bytes, version, versions)?;
+    if version == version_2::VERSION {
+        changes.iter_mut().for_each(version_2::convert_change);
+    }
+    Ok(changes)
+}
+
+/// Like [`decode_map`], for a node's vote id and its vote.
+pub fn decode_vote(
+    bytes: &[u8],
+    version: ProtocolVersion,
+    versions: VersionRange,
+) -> Result<(u64, Vote), UnusableMap> {
+    let (vote_id, mut vote): (u64, Vote) = decode(bytes, version, versions)?;
+    // A vote is stored in the oldest version that holds it, whatever the cluster's. So only its contents tell.
+    if let Some(change) = vote.accepted_change_mut()
+        && version_2::is_only_for_version_2(change)
+    {
+        version_2::convert_change(Arc::make_mut(change));
+    }
+    Ok((vote_id, vote))
 }
 
 /// Refuses a record of a later build. Older versions are read for ever.
@@ -85,7 +125,7 @@ pub fn check_version(version: ProtocolVersion, versions: VersionRange) -> Result
 
 /// Decodes a value that was stored in version 2 or later. Today's types describe all of those
 /// versions, including the ones that a process no longer speaks.
-pub fn decode<T: DeserializeOwned>(
+fn decode<T: DeserializeOwned>(
     bytes: &[u8],
     version: ProtocolVersion,
     versions: VersionRange,

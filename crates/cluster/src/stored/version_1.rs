@@ -1,4 +1,4 @@
-//! The map as release 0.1.0 stored it, and its conversion to today's.
+//! The map as release 0.1.0 stored it, and its conversion to [version 2](super::version_2).
 //!
 //! The layout of these types is frozen. They share the parts that have not changed since with today's map,
 //! and a test compares the whole with `tools/golden/versions/1`. To change a shared part other than by an

@@ -1,6 +1,6 @@
 //! Commands that report on the node: its time, role, configuration, memory and slow log.
 
-use cluster::{KeyEventFlags, KeyEventSettings};
+use cluster::KeyEventFlags;
 use resp::RequestArgs;
 
 use super::introspection::help;
@@ -127,7 +127,6 @@ fn config_set(context: &mut RequestContext, args: RequestArgs) -> CommandResult 
         context.reply.ok();
         return Ok(());
     }
-    KeyEventSettings::check_version(settings.cluster_version).map_err(failed)?;
     Err(match context.host.change_key_event_flags(flags) {
         HostError::Refused(error) => error.into(),
         _ => CommandFailure::Wait,

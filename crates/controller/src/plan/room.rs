@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cluster::{ClusterMap, ClusterSettings, LaneId, Member, MemberState, NodeId, PodId};
+use cluster::{ClusterMap, LaneId, Member, MemberState, NodeId, PodId};
 use itertools::Itertools;
 
 use super::PlanInput;
@@ -92,8 +92,7 @@ fn count_within(
     map: &mut ClusterMap,
     input: &PlanInput,
 ) {
-    if map.settings.cluster_version >= ClusterSettings::COUNTED_HOSTS_VERSION
-        && is_every_lane_reported(map, pod, input)
+    if is_every_lane_reported(map, pod, input)
         && let Some(room_bytes) = capacity::room_of_pod(map, pod)
     {
         let before = map.settings.least_counted_bytes.clone();

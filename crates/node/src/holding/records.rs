@@ -16,7 +16,6 @@ use std::sync::Arc;
 use cluster::stored::{self, UnusableMap};
 use cluster::{ClusterMap, MapChange, ProtocolVersion, VersionRange, Vote, wire};
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 use stripe::{NodeRecord, StateDir};
 
 use super::tenancy::Tenancy;
@@ -76,7 +75,7 @@ pub(super) fn decode_map_changes(
     record: &[u8],
     versions: VersionRange,
 ) -> Result<Vec<MapChange>, UnusableRecord> {
-    decode(record, NodeRecord::MapChanges, versions)
+    decode(record, NodeRecord::MapChanges, versions, stored::decode_changes)
 }
 
 /// Encodes a vote in the oldest of these `versions` that holds all of it. So the release before this one
@@ -92,16 +91,17 @@ pub(super) fn decode_vote(
     record: &[u8],
     versions: VersionRange,
 ) -> Result<(u64, Vote), UnusableRecord> {
-    decode(record, NodeRecord::Vote, versions)
+    decode(record, NodeRecord::Vote, versions, stored::decode_vote)
 }
 
-fn decode<T: DeserializeOwned>(
+fn decode<T>(
     record: &[u8],
     kind: NodeRecord,
     versions: VersionRange,
+    decoder: fn(&[u8], ProtocolVersion, VersionRange) -> Result<T, UnusableMap>,
 ) -> Result<T, UnusableRecord> {
     split_version(record)
-        .and_then(|(version, value)| stored::decode(value, version, versions).ok())
+        .and_then(|(version, value)| decoder(value, version, versions).ok())
         .ok_or(UnusableRecord::OtherBuild(kind))
 }
 

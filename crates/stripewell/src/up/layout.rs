@@ -82,7 +82,7 @@ impl<'a> LocalLayout<'a> {
 
     /// The command line of a node.
     pub fn node_args(&self, node: usize) -> Vec<OsString> {
-        let UpArgs { nodes_per_host, racks, memory, confirm_reads, verify_reads, .. } = *self.args;
+        let UpArgs { nodes_per_host, racks, memory, confirm_reads, .. } = *self.args;
         let host = node / nodes_per_host;
         let flags = [
             ("--controller", Some(self.controller.to_string())),
@@ -96,8 +96,6 @@ impl<'a> LocalLayout<'a> {
             words.extend(["--state-dir".into(), node_state_dir(state_dir, node).into()]);
         }
         words.extend(confirm_reads.then(|| "--confirm-reads".into()));
-        words.extend(verify_reads.then(|| "--verify-reads".into()));
-        words.extend(self.args.no_verify_reads.then(|| "--no-verify-reads".into()));
         words.extend(self.args.no_scripts.then(|| "--no-scripts".into()));
         words
     }
@@ -172,7 +170,7 @@ mod tests {
         let words = format!(
             "stripewell up --port {} --nodes 3 --code 2+1 --memory 1GiB --racks 3 --stripes 4 \
              --repair-rate 1MiB \
-             --confirm-reads --verify-reads --secret-file a --password-file b \
+             --confirm-reads --secret-file a --password-file b \
              --tls-ca c --tls-cert d --tls-key e --acl-file g --tls-client-ca h --state-dir f --backup i",
             ports[0].number()
         );

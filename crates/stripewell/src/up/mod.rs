@@ -70,12 +70,6 @@ pub struct UpArgs {
     /// Confirm every request with other nodes of its stripe, and so trust no clock
     #[arg(long)]
     confirm_reads: bool,
-    /// Has no effect: the pages of every read are checked against their checksums
-    #[arg(long)]
-    verify_reads: bool,
-    /// Has no effect: reads are checked all the same
-    #[arg(long, conflicts_with = "verify_reads")]
-    no_verify_reads: bool,
     /// Refuse EVAL, EVALSHA and SCRIPT LOAD
     #[arg(long)]
     no_scripts: bool,

@@ -63,7 +63,7 @@ fn a_mistake_in_the_file_is_named_with_its_remedy() -> Result<()> {
         ("[nodes]", "[nodes] names no command"),
         ("memory = 'lots'", "memory = lots: write a size such as"),
         ("memory = 2", "at least 16MiB"),
-        ("verify-reads = 'yes'", "write true or false"),
+        ("confirm-reads = 'yes'", "write true or false"),
         ("memory = 2GiB", "line 1"),
         ("secret = 'hunter2'", "set `secret-file`"),
         ("secret = hunter2", "line 1"),

@@ -650,18 +650,17 @@ fn a_lane_that_keeps_crashing_its_node_is_rebuilt_and_the_others_are_taken_back(
 /// Only a read that verifies its pages can tell: they come without their checksums, or the checksum that
 /// changed last is the same in the copy, since that write undid another (journal/332).
 #[test]
-fn old_pages_under_a_living_node_give_no_old_value_even_with_no_verify_reads() {
-    put_old_files_under_unverified_reads(&["pages"]);
+fn old_pages_under_a_living_node_give_no_old_value() {
+    put_old_files_under_reads(&["pages"]);
 }
 
 #[test]
-fn old_pages_and_checksums_give_no_old_value_even_with_no_verify_reads() {
-    put_old_files_under_unverified_reads(&["pages", "sums"]);
+fn old_pages_and_checksums_give_no_old_value() {
+    put_old_files_under_reads(&["pages", "sums"]);
 }
 
-fn put_old_files_under_unverified_reads(extensions: &[&str]) {
-    let node_flags = vec!["--no-verify-reads".into()];
-    with_cluster(ClusterPlan { node_flags, keeps_lanes: true, ..small_plan() }, |cluster, _| {
+fn put_old_files_under_reads(extensions: &[&str]) {
+    with_cluster(ClusterPlan { keeps_lanes: true, ..small_plan() }, |cluster, _| {
         let mut client = RawClient::connect(cluster.address(0))?;
         let key = client.own_key()?;
         let other = format!("{{{key}}}other");

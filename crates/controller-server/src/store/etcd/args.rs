@@ -21,9 +21,6 @@ pub struct EtcdArgs {
     /// Where this cluster's keys lie in etcd
     #[arg(long, value_name = "KEY", default_value = "/stripewell")]
     pub etcd_prefix: String,
-    /// Has no effect: etcd must compact its own history
-    #[arg(long)]
-    pub etcd_keep_history: bool,
     /// The authority that signed etcd's certificates, in PEM
     #[arg(long, value_name = "FILE")]
     pub etcd_ca: Option<PathBuf>,

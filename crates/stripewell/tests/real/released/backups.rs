@@ -1,13 +1,12 @@
-//! A backup that release 0.1.0 began, and the upgrades that go by a backup and a restore.
+//! A backup that the last release began, and the upgrades that go by a backup and a restore.
 
 use std::path::Path;
 use std::time::SystemTime;
 
-use anyhow::{Context, Result, ensure};
-use testkit::program::wait_to_print;
+use anyhow::{Result, ensure};
 use testkit::{ClusterClient, ClusterPlan, Slot, TEST_TIMEOUT, TestCluster, wait_for};
 
-use super::{await_rest, contents_of, kill_all, released_plan, start_with, stop_all};
+use super::{await_rest, kill_all, released_plan, start_with, stop_all};
 use crate::backup_load::{RecordedLoad, TypedKeys};
 use crate::backups::{backup_dir, findings, plan, start};
 use crate::fixture::with_cluster;
@@ -56,37 +55,6 @@ fn a_backup_of_the_release_goes_on_and_is_restored_to_moments_on_both_sides_of_t
 }
 
 #[test]
-fn a_cluster_at_2_plus_2_is_refused_unchanged_and_crosses_by_a_backup() {
-    let Some(released) = released_plan() else { return };
-    let (_dir, url) = backup_dir();
-    let narrow = ClusterPlan { nodes: 5, k: 2, m: 2, ..released.clone() };
-    with_cluster(with_backup(narrow, &url), |cluster, oracle| {
-        let typed_keys = TypedKeys::write(cluster)?;
-        let stopped = stop_all(cluster)?;
-        let folders = [cluster.dir().join("map"), cluster.state_dir(0).context("it has none")?];
-        let stored = || folders.each_ref().map(|folder| contents_of(folder));
-        let before = stored();
-        start_with(BINARY, cluster, &stopped)?;
-        for &process in &stopped {
-            wait_to_print(cluster.supervised(process).process(), "run `stripewell backup`")?;
-        }
-        ensure!(stored() == before, "a refused start has changed a file");
-
-        start_with(released.binary, cluster, &stopped)?;
-        await_rest(cluster)?;
-        oracle.disconnect();
-        oracle.churn()?;
-        cluster.run(&["backup"])?;
-        stop_all(cluster)?;
-        let wider = start(plan(5, (3, 2), &[]));
-        wider.run(&["restore", "--from", &url])?;
-        oracle.move_to(&wider);
-        oracle.check()?;
-        typed_keys.check(&wider)
-    });
-}
-
-#[test]
 fn a_cluster_with_no_state_directories_crosses_by_a_backup() {
     let Some(released) = released_plan() else { return };
     let (_dir, url) = backup_dir();
@@ -106,8 +74,7 @@ fn a_cluster_with_no_state_directories_crosses_by_a_backup() {
 }
 
 #[test]
-fn a_backup_with_a_list_and_a_stream_is_restored_by_this_build_and_refused_by_the_release()
--> Result<()> {
+fn a_backup_with_a_list_and_a_stream_is_restored_at_another_code() -> Result<()> {
     let (_dir, url) = backup_dir();
     let ask = |cluster: &TestCluster, script: &str| {
         let mut client = ClusterClient::new(&cluster.target(), TEST_TIMEOUT);
@@ -117,7 +84,7 @@ fn a_backup_with_a_list_and_a_stream_is_restored_by_this_build_and_refused_by_th
         })
     };
     let cluster = start(with_backup(plan(3, (2, 1), &[]), &url));
-    // The release could read this first checkpoint, and must not fall back on it.
+    // A restore must not fall back on this first checkpoint.
     cluster.run(&["backup"])?;
     ask(
         &cluster,
@@ -131,12 +98,6 @@ fn a_backup_with_a_list_and_a_stream_is_restored_by_this_build_and_refused_by_th
     restored.run(&["restore", "--from", &url])?;
     let read = "return {redis.call('LRANGE', '{a}list', 0, -1), redis.call('XINFO', 'STREAM', '{a}stream', 'FULL', 'COUNT', 0)}";
     ensure!(ask(&restored, read)? == ask(&cluster, read)?, "the restored keys differ");
-
-    let Some(released) = released_plan() else { return Ok(()) };
-    let old = start(ClusterPlan { nodes: 3, k: 2, m: 1, ..released });
-    let error =
-        old.run(&["restore", "--from", &url]).err().context("the release has restored it")?;
-    ensure!(format!("{error:#}").contains("valid lane"), "{error:#}");
     Ok(())
 }
 

@@ -1,16 +1,15 @@
-//! A live move that release 0.2.0 has begun is ended by this build.
+//! A live move that the last release has begun is ended by this build.
 
 use anyhow::{Result, ensure};
-use cluster::ProtocolVersion;
 use testkit::{ClusterPlan, SourceServers, TestCluster};
 
-use super::{await_rest, plan_of, start_with, stop_all};
+use super::{await_rest, released_plan, start_with, stop_all};
 use crate::live_import::{switch, write_all};
 use crate::program::BINARY;
 
 #[test]
 fn a_fence_that_the_last_release_has_raised_is_lowered_whole() -> Result<()> {
-    let Some(plan) = plan_of("0.2.0") else { return Ok(()) };
+    let Some(plan) = released_plan() else { return Ok(()) };
     let mut source = SourceServers::single("redis-server", "")?;
     source.call(0, "SET old 1")?;
     let users = source.call(0, "ACL LIST")?;
@@ -23,8 +22,6 @@ fn a_fence_that_the_last_release_has_raised_is_lowered_whole() -> Result<()> {
     start_with(BINARY, &mut cluster, &processes)?;
     await_rest(&mut cluster)?;
     write_all(&cluster, "INCR old")?;
-    ensure!(cluster.run(&["go-back"]).is_err_and(|it| it.to_string().contains("cluster-version")));
-    cluster.run(&["set", "cluster-version", &ProtocolVersion::NEWEST.to_string()])?;
     switch(&cluster, "go-back")?;
     ensure!(source.call(0, "GET old")? == "3");
     ensure!(source.call(0, "ACL LIST")? == users);

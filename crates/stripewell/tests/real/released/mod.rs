@@ -1,5 +1,4 @@
-//! The upgrades from earlier releases, against their own programs, which `cargo xtask install` builds.
-//! `rolling` and `live_move` are of 0.2.0, and the rest of 0.1.0.
+//! The upgrade from the last release, against its own program, which `cargo xtask install` builds.
 //! A copy of the sources with no git history runs only the tests of `saved_files`.
 
 mod backups;
@@ -14,6 +13,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
+use cluster::ProtocolVersion;
 use testkit::{
     ClusterPlan, ProcessId, ProcessState, StatusJson, TEST_TIMEOUT, TestCluster, wait_for,
 };
@@ -24,7 +24,7 @@ use crate::returns;
 const CONTROLLER: ProcessId = ProcessId::Controller(0);
 
 fn released_plan() -> Option<ClusterPlan> {
-    plan_of("0.1.0")
+    plan_of("0.3.0")
 }
 
 /// Eight nodes of a release with state directories, unless that release is not in the git history.
@@ -76,6 +76,10 @@ fn kill_all(cluster: &mut TestCluster) -> Result<Vec<ProcessId>> {
     let processes = living(cluster);
     cluster.kill_at_once(&processes);
     Ok(processes)
+}
+
+fn raise_version(cluster: &TestCluster) -> Result<()> {
+    cluster.run(&["set", "cluster-version", &ProtocolVersion::NEWEST.to_string()]).map(drop)
 }
 
 fn start_with(

@@ -1,10 +1,9 @@
-//! The guide's upgrade, under a load whose every answer is checked: stop all, and start this build on the
-//! same directories.
+//! An upgrade that stops every process, and starts this build on the same directories, under a load whose every
+//! answer is checked.
 
 use std::convert::identity;
 use std::fs;
 use std::path::PathBuf;
-use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -25,7 +24,7 @@ const ETCD: StoreKind = StoreKind::Etcd { controllers: 2 };
 
 type Stop = fn(&mut TestCluster) -> Result<Vec<ProcessId>>;
 
-/// Runs a scene under load, on a cluster of release 0.1.0 that is at rest.
+/// Runs a scene under load, on a cluster of the last release that is at rest.
 fn on_released(
     adjust: impl FnOnce(ClusterPlan) -> ClusterPlan,
     scene: impl FnOnce(&mut TestCluster, &RunningLoad) -> Result<()>,
@@ -62,20 +61,8 @@ fn upgrade_whole(store: StoreKind, stop: Stop) {
         await_rest(cluster)?;
         let taken_back = cluster.lanes_taken_back() - taken_back;
         ensure!(taken_back >= lanes as u64, "only {taken_back} of {lanes} lanes were taken back");
-        if store == ETCD {
-            expect_new_snapshot(cluster)?;
-        }
         oracle.churn()
     });
-}
-
-/// Checks that etcd's snapshot is no longer the one that the release wrote.
-fn expect_new_snapshot(cluster: &TestCluster) -> Result<()> {
-    let mut etcdctl = Command::new("etcdctl");
-    etcdctl.args(["--endpoints", &cluster.etcd_urls(), "get", "--print-value-only"]);
-    let snapshot = etcdctl.arg("/stripewell/snapshot").output()?.stdout;
-    ensure!(snapshot.starts_with(b"stripewell\x02\0"), "the snapshot is not in version 2");
-    Ok(())
 }
 
 #[test]

@@ -1,21 +1,18 @@
-//! The upgrade from release 0.2.0, which runs beside this build, and all that it has stored.
+//! The rolling upgrade from the last release, which runs beside this build, and all that it has stored.
 
 use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
-use cluster::ProtocolVersion;
 use redis::{Value, cmd};
 use testkit::{ClusterPlan, ProcessId, StoreKind, TestCluster};
 use torture::RunningLoad;
 
-use super::{await_rest, kill_all, plan_of, start_with};
+use super::{await_rest, kill_all, raise_version, released_plan, start_with};
 use crate::backup_load::{RecordedLoad, TypedKeys, ask, client_of};
 use crate::backups::{self, backup_dir, findings};
 use crate::fixture::{noise, with_cluster};
 use crate::loaded::{await_writes, under_load};
 use crate::program::BINARY;
-
-const RELEASE: &str = "0.2.0";
 
 /// Restarts each of `nodes` in turn as the guide says, with the program that the cluster has been given.
 fn roll(
@@ -40,10 +37,6 @@ fn restart_controllers(cluster: &mut TestCluster) -> Result<()> {
     })
 }
 
-fn raise_version(cluster: &TestCluster) -> Result<()> {
-    cluster.run(&["set", "cluster-version", &ProtocolVersion::NEWEST.to_string()]).map(drop)
-}
-
 #[test]
 fn the_upgrade_from_the_last_release_rolls_under_load_through_a_death() {
     roll_through_a_death(StoreKind::File);
@@ -55,7 +48,7 @@ fn the_upgrade_from_the_last_release_in_etcd_rolls_under_load_through_a_death() 
 }
 
 fn roll_through_a_death(store: StoreKind) {
-    let Some(plan) = plan_of(RELEASE) else { return };
+    let Some(plan) = released_plan() else { return };
     under_load(ClusterPlan { store, ..plan }, |cluster, load| {
         await_rest(cluster)?;
         cluster.set_binary(BINARY);
@@ -69,13 +62,14 @@ fn roll_through_a_death(store: StoreKind) {
         cluster.restart(ProcessId::Node(7))?;
         await_rest(cluster)?;
         roll(cluster, 4..7, load)?;
-        raise_version(cluster)
+        raise_version(cluster)?;
+        await_writes(load)
     });
 }
 
 #[test]
 fn an_upgrade_from_the_last_release_is_rolled_back_under_load() {
-    let Some(plan) = plan_of(RELEASE) else { return };
+    let Some(plan) = released_plan() else { return };
     let released = plan.binary.clone();
     under_load(plan, |cluster, load| {
         await_rest(cluster)?;
@@ -88,7 +82,7 @@ fn an_upgrade_from_the_last_release_is_rolled_back_under_load() {
     });
 }
 
-/// Writes the kinds of value that [`TypedKeys`] lacks, since 0.1.0 had none of them.
+/// Writes the kinds of value that [`TypedKeys`] lacks.
 fn write_newer_kinds(cluster: &TestCluster) -> Result<()> {
     const SCRIPT: &str = "for _, n in ipairs{3, 400} do local list, stream = '{n}list' .. n, '{n}stream' .. n \
         redis.call('DEL', list, stream) \
@@ -114,7 +108,7 @@ fn read_newer_kinds(cluster: &TestCluster) -> Result<Vec<Value>> {
 
 #[test]
 fn the_directories_the_map_and_the_backup_of_the_last_release_open_whole() {
-    let Some(mut plan) = plan_of(RELEASE) else { return };
+    let Some(mut plan) = released_plan() else { return };
     let (_dir, url) = backup_dir();
     plan.controller_flags.extend(["--backup".to_owned(), url.clone()]);
     with_cluster(ClusterPlan { nodes: 4, k: 2, m: 1, ..plan }, |cluster, oracle| {

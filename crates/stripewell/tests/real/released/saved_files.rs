@@ -5,9 +5,9 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use cluster::stored::{self, version_1};
-use cluster::{ProtocolVersion, VersionRange, Vote};
+use cluster::{Ballot, MapVersion, Proposal, ProtocolVersion, VersionRange, VoteOutcome};
 use redis::cmd;
 use serde_json::{Value, json};
 use stripe::{Geometry, NodeRecord, StateDir};
@@ -23,6 +23,7 @@ use crate::backups::{expect_refusal, files_in, plan, start};
 use crate::program::{small_plan, stripewell};
 
 const ANOTHER_BUILD: &str = "another build of Stripewell wrote";
+const RELEASES: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
 const LATER_VERSION: [u8; 2] = (ProtocolVersion::NEWEST.0 + 1).to_le_bytes();
 
 /// A private copy of one folder of `tests/golden`.
@@ -120,16 +121,70 @@ fn controller_on(saved: &Path) -> Command {
 }
 
 #[test]
-fn a_saved_map_and_members_file_of_the_release_open_whole() -> Result<()> {
-    let saved = copy_of("0.1.0/folder")?;
-    let log = expect_saved_map(&format!("--dir {}/store", saved.path().display()), saved.path())?;
-    let cluster = fs::read_to_string(saved.path().join("store/cluster"))?;
-    ensure!(log.contains(&format!("names cluster {cluster}")), "{log}");
+fn a_saved_map_and_members_file_of_each_release_open_whole() -> Result<()> {
+    for release in RELEASES {
+        let saved = copy_of(&format!("{release}/folder"))?;
+        let flags = format!("--dir {}/store", saved.path().display());
+        let log = expect_saved_map(&flags, saved.path()).context(release)?;
+        let cluster = fs::read_to_string(saved.path().join("store/cluster"))?;
+        ensure!(log.contains(&format!("names cluster {cluster}")), "{release}: {log}");
+    }
+    Ok(())
+}
+
+/// The node stands for one of release 0.3.0 that still runs at cluster version 2.
+#[test]
+fn a_controller_does_not_convert_the_map_of_nodes_that_still_run() -> Result<()> {
+    let (saved, port) = (copy_of("0.2.0/folder")?, ReservedPort::reserve()?);
+    let mut node = stripewell(&format!("node --listen 0 --controller {port}"));
+    node.env("STRIPEWELL_PRETEND_VERSIONS", "2-3");
+    let _node = CapturedRun::start(node)?;
+    let store = saved.path().join("store");
+    let stored = fs::read(store.join("map"))?;
+    let controller = stripewell(&format!("controller --listen {port} --dir {}", store.display()));
+    expect_failure(controller, "stripewell set cluster-version")?;
+    ensure!(fs::read(store.join("map"))? == stored, "the map has changed");
     Ok(())
 }
 
 #[test]
-fn a_saved_snapshot_and_changes_of_the_release_open_whole_in_etcd() -> Result<()> {
+fn the_saved_records_of_a_state_directory_of_each_later_release_open_whole() -> Result<()> {
+    for release in &RELEASES[1..] {
+        let saved = copy_of(&format!("{release}/folder"))?;
+        let dir = state_dir_with(&saved.path().join("state-dir"))?;
+        let record = |kind| {
+            let bytes = StateDir::peek(dir.path(), kind)?;
+            Some((ProtocolVersion(u16::from_le_bytes([bytes[0], bytes[1]])), bytes[2..].to_vec()))
+        };
+        let versions = VersionRange::SUPPORTED;
+        let (version, bytes) = record(NodeRecord::Map).context("no map")?;
+        let mut map = stored::decode_map(&bytes, version, versions)?;
+        if let Some((version, bytes)) = record(NodeRecord::MapChanges) {
+            let changes = stored::decode_changes(&bytes, version, versions)?;
+            changes.iter().try_for_each(|change| map.apply(change))?;
+        }
+        map.validate()?;
+        ensure!(map.settings.cluster_version == ProtocolVersion(3), "{release}");
+        let status: Value = serde_json::from_slice(&fs::read(saved.path().join("status.json"))?)?;
+        ensure!(status["version"] == map.version().0, "{release} had another map");
+
+        // The last vote was on a change of the settings, which a controller could still be asked to finish.
+        let (version, bytes) = record(NodeRecord::Vote).context("no vote")?;
+        let (_, mut vote) = stored::decode_vote(&bytes, version, versions)?;
+        let base = (map.cluster, MapVersion(map.version().0 - 1));
+        let proposal = Proposal { base, ballot: Ballot { round: 9, proposer: 9 }, change: None };
+        let outcome = vote.answer(proposal, None).context("no answer")?.outcome;
+        let VoteOutcome::Promised(Some((_, change))) = outcome else { bail!("{outcome:?}") };
+        ensure!(change.settings.as_deref() == Some(&map.settings), "{release}");
+
+        let controller = ReservedPort::reserve()?;
+        CapturedRun::start(node_on(dir.path(), &controller))?.wait_for("cannot talk to")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_saved_snapshot_and_changes_of_each_release_open_whole_in_etcd() -> Result<()> {
     let only_etcd =
         ClusterPlan { nodes: 0, store: StoreKind::Etcd { controllers: 0 }, ..small_plan() };
     let etcd = TestCluster::launch(only_etcd)?;
@@ -141,22 +196,26 @@ fn a_saved_snapshot_and_changes_of_the_release_open_whole_in_etcd() -> Result<()
             etcdctl.output()?.status.success().then_some(()).context("etcdctl failed")
         })
     };
-    let saved = copy_of("0.1.0/etcd")?;
-    let keys = saved.path().join("keys");
-    for file in files_in(&keys) {
-        put(Path::new("/stripewell").join(file.strip_prefix(&keys)?), &file)?;
+    for release in RELEASES {
+        let saved = copy_of(&format!("{release}/etcd"))?;
+        let (keys, prefix) = (saved.path().join("keys"), format!("/{release}"));
+        for file in files_in(&keys) {
+            put(Path::new(&prefix).join(file.strip_prefix(&keys)?), &file)?;
+        }
+        let flags = format!("--etcd {urls} --etcd-prefix {prefix}");
+        expect_saved_map(&flags, saved.path()).context(release)?;
     }
-    expect_saved_map(&format!("--etcd {urls}"), saved.path())?;
 
     for (other, complaint) in [("unreleased", ANOTHER_BUILD), ("0.1.0/code-2+2", "the code 2+2")] {
-        put("/stripewell/snapshot".into(), &copy_of(other)?.path().join("store/map"))?;
-        expect_failure(stripewell(&format!("controller --listen 0 --etcd {urls}")), complaint)?;
+        put("/0.1.0/snapshot".into(), &copy_of(other)?.path().join("store/map"))?;
+        let words = format!("controller --listen 0 --etcd {urls} --etcd-prefix /0.1.0");
+        expect_failure(stripewell(&words), complaint)?;
     }
     Ok(())
 }
 
 #[test]
-fn a_saved_state_directory_of_the_release_adopts_the_vote_of_its_former_node() -> Result<()> {
+fn a_saved_state_directory_of_the_first_release_adopts_the_vote_of_its_former_node() -> Result<()> {
     let saved = copy_of("0.1.0/folder")?;
     let dir = state_dir_with(&saved.path().join("state-dir"))?;
     let record = |record| StateDir::peek(dir.path(), record).context("a record is missing");
@@ -167,8 +226,8 @@ fn a_saved_state_directory_of_the_release_adopts_the_vote_of_its_former_node() -
         let controller = ReservedPort::reserve()?;
         CapturedRun::start(node_on(dir.path(), &controller))?.wait_for("cannot talk to")?;
         let vote = record(NodeRecord::Vote)?;
-        let (vote_id, _): (u64, Vote) =
-            stored::decode(&vote[2..], ProtocolVersion::NEWEST, VersionRange::SUPPORTED)?;
+        let version = ProtocolVersion(u16::from_le_bytes([vote[0], vote[1]]));
+        let (vote_id, _) = stored::decode_vote(&vote[2..], version, VersionRange::SUPPORTED)?;
         anyhow::Ok(vote_id)
     };
     ensure!(vote_id_after_a_start()? == former.profile.vote_id);
@@ -183,7 +242,7 @@ fn a_saved_state_directory_of_the_release_adopts_the_vote_of_its_former_node() -
 }
 
 /// Checks the keys of the saved backup, whose strings were written in this `round`.
-fn expect_saved_keys(cluster: &TestCluster, round: &str) -> Result<()> {
+fn expect_saved_keys(cluster: &TestCluster, release: &str, round: &str) -> Result<()> {
     let mut client = client_of(cluster);
     let strings = (0..20).map(|it| (format!("GET key:{it}"), format!("{round}:{it}")));
     let others = [
@@ -192,6 +251,8 @@ fn expect_saved_keys(cluster: &TestCluster, round: &str) -> Result<()> {
         ("ZSCORE sorted member", "1.5"),
         ("EXPIRETIME expiring", "4102444800"),
     ];
+    let sequences = [("LINDEX list 1", "last"), ("XLEN stream", "1")];
+    let others = others.into_iter().chain(sequences.into_iter().filter(|_| release != "0.1.0"));
     for (request, expected) in strings.chain(others.map(|(a, b)| (a.to_owned(), b.to_owned()))) {
         let words = Vec::from_iter(request.split(' '));
         let reply: String = ask(&mut client, words[1], cmd(words[0]).arg(&words[1..]))?;
@@ -201,17 +262,20 @@ fn expect_saved_keys(cluster: &TestCluster, round: &str) -> Result<()> {
 }
 
 #[test]
-fn a_saved_backup_and_export_of_the_release_are_restored_whole() -> Result<()> {
-    let saved = copy_of("0.1.0/folder")?;
-    let [backup, export] =
-        ["backup", "export"].map(|it| format!("{}/{it}", saved.path().display()));
-    let moment = fs::read_to_string(saved.path().join("moment"))?;
-    let sources: [(&[&str], &str); 3] =
-        [(&[&backup], "second"), (&[&backup, "--until", &moment], "first"), (&[&export], "second")];
+fn a_saved_backup_and_export_of_each_release_are_restored_whole() -> Result<()> {
     let cluster = start(plan(3, (2, 1), &[]));
-    for (source, round) in sources {
-        cluster.run(&[&["restore", "--replace", "--from"], source].concat())?;
-        expect_saved_keys(&cluster, round)?;
+    for release in RELEASES {
+        let saved = copy_of(&format!("{release}/folder"))?;
+        let [backup, export] =
+            ["backup", "export"].map(|it| format!("{}/{it}", saved.path().display()));
+        let moment = fs::read_to_string(saved.path().join("moment"))?;
+        let until = [&backup, "--until", &moment];
+        let sources: [(&[&str], &str); 3] =
+            [(&[&backup], "second"), (&until, "first"), (&[&export], "second")];
+        for (source, round) in sources {
+            cluster.run(&[&["restore", "--replace", "--from"], source].concat())?;
+            expect_saved_keys(&cluster, release, round).context(release)?;
+        }
     }
     Ok(())
 }
@@ -310,7 +374,7 @@ fn names_in_a_backup_that_do_not_parse_are_reported() -> Result<()> {
         let printed = cluster.run(&[verb, &["--from", &url]].concat())?;
         ensure!(strays.iter().all(|name| printed.contains(name)), "{verb:?} says:\n{printed}");
     }
-    expect_saved_keys(&cluster, "second")
+    expect_saved_keys(&cluster, "0.1.0", "second")
 }
 
 #[test]
