@@ -270,6 +270,27 @@ fn any_links_that_two_hosts_lose_cost_no_more_than_two_hosts() {
     }
 }
 
+/// The rig's nodes take no detours, as is so beside nodes of the last release.
+#[test]
+fn links_that_no_two_hosts_explain_halt_no_stripe() {
+    let three_links = vec![(1, 2), (4, 5), (7, 8)];
+    let three_from_three = (1..4).flat_map(|one| (6..9).map(move |other| (one, other))).collect();
+    for links in [three_links, three_from_three] {
+        let mut cluster = TestCluster::of(10);
+        cluster.hold_rebuilds(true);
+        links.into_iter().for_each(|(one, other)| cluster.cut(one, other));
+        assert_eq!(halts_within(&mut cluster, 20), 0);
+        assert!(cluster.ever_away().len() >= 3);
+        assert_eq!(cluster.status().lost_slots, []);
+
+        cluster.hold_rebuilds(false);
+        cluster.heal();
+        let is_up = |it: &TestCluster, node| it.member_state(node) == Some(MemberState::Up);
+        cluster.until("their probations are over", |it| (0..10).all(|node| is_up(it, node)));
+        cluster.settle();
+    }
+}
+
 #[test]
 fn hosts_that_are_cut_off_together_in_a_congestion_are_replaced_and_status_tells_meanwhile() {
     for (cut_off, most) in [(0..2, ms(14_000)), (0..4, ms(32_000))] {
