@@ -1,6 +1,6 @@
 //! What a node and a gateway agree on, so that the gateway never has to guess what has run (journal/1300).
 //!
-//! A gateway declares each of its links with `STRIPEWELL GATEWAY`. On such a link:
+//! A gateway declares each of its links with `STRIPEWELL GATEWAY`. The reply names the node's process. On such a link:
 //!
 //! - An error that comes from a script begins with [`SCRIPT_ERROR_PREFIX`]. So every other code is the node's own.
 //! - A `MULTI` that is refused still queues what follows, and its `EXEC` runs nothing.
@@ -14,6 +14,7 @@
 //! - `RECEIPT` says that a client has the reply to the link's oldest `EXEC` with a mark. The mark stays until then.
 //! - `FOLLOW` names another link, whose unsent messages go before the later ones of this link. `SUCCEED` also closes
 //!   that link, so that nothing more of it runs (journal/1342).
+//! - `DELIVERED` asks whether every message that the node has answered has reached its subscribers (journal/2250).
 //! - `STAMP` gives the [`PublisherStamp`] of the messages that the next request publishes.
 //! - Every user may read the map, and send the gateway's own pings.
 

@@ -16,11 +16,14 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::{Instant, timeout_at};
 
 use crate::budget::{Account, Holding};
+use crate::deliveries::AnsweredMessage;
 use crate::frames;
 use crate::hangup::Presence;
 use crate::link::{Link, LinkFailure, LinkUse, PendingReplies, Replies};
 use crate::nodes::{Address, LinkPool, NO_NODE, Nodes};
-use crate::part::{Lesson, NextTry, Part, PartKind, Publishing, plan_next_try, refuse_writes};
+use crate::part::{
+    Lesson, NextTry, Part, PartKind, Publishing, plan_next_try, refuse_messages, refuse_writes,
+};
 use crate::resends::ForwardedWrites;
 use crate::retries::{Retry, RetrySchedule, TryReport};
 use crate::stray_messages::StrayMessages;
@@ -58,6 +61,7 @@ pub struct Caller {
     /// or cut off may still deliver some. So this changes only once that node has stopped (journal/1308).
     publishing_node: Option<Address>,
     stray_messages: StrayMessages,
+    last_message: Option<AnsweredMessage>,
     own_link: Option<(Address, Rc<Link>)>,
     /// It is not the link of watches, whose receipts must not wait behind a blocked command.
     blocking_link: Option<(Address, Rc<Link>)>,
@@ -92,6 +96,7 @@ impl Caller {
             publishing_node,
             own_link,
             stray_messages: StrayMessages::default(),
+            last_message: None,
             blocking_link: None,
             must_close: false,
         }
@@ -186,6 +191,9 @@ impl Caller {
             if self.has_given_up() {
                 refuse_writes(parts);
             }
+            if self.last_message.as_ref().is_some_and(AnsweredMessage::may_be_lost) {
+                self.must_close |= refuse_messages(parts);
+            }
             let began = Instant::now();
             if is_retry && let [Part { request, wait_limit: Some(limit), .. }] = parts {
                 *request = limit.shorten(request, began);
@@ -202,8 +210,25 @@ impl Caller {
             retry = schedule.next(parts, &report);
         }
         // On a new connection the client's messages can go to another node.
-        self.must_close |= self.publishing_node.is_some()
+        self.must_close |= (self.publishing_node.is_some() || self.undelivered_message().is_some())
             && parts.iter().any(|part| part.is_message && part.is_open());
+    }
+
+    fn undelivered_message(&self) -> Option<&AnsweredMessage> {
+        self.last_message.as_ref().filter(|message| !message.is_delivered())
+    }
+
+    /// Why no message may go over `link`, if one could then pass an earlier one that has yet to be delivered.
+    async fn bar_to_messages(&self, node: &Address, link: &Link) -> Option<LinkFailure> {
+        let earlier = &self.undelivered_message()?.at;
+        if earlier.node == *node && link.process().is_none() {
+            let failure = link.ask(&["HELLO"]).await.failure;
+            if failure.is_some() {
+                return failure.map(LinkFailure::of_next_request);
+            }
+        }
+        let is_same = earlier.node == *node && link.process().as_ref() == Some(&earlier.process);
+        (!is_same).then_some(LinkFailure::NotSent)
     }
 
     /// Gives each part that can publish its place among the client's messages.
@@ -217,11 +242,19 @@ impl Caller {
 
     async fn try_once(&mut self, parts: &mut [Part], via: Via, keeps_order: bool, now: Instant) {
         let mut body_bytes = 0;
-        let sent = Vec::from_iter(self.plan_shipments(parts).into_iter().map(|shipment| {
+        let mut sent = Vec::new();
+        for shipment in self.plan_shipments(parts) {
             let link = self.link_for(&shipment, via, now);
+            if shipment.indexes.iter().any(|&index| parts[index].is_message)
+                && let failure @ Some(_) = self.bar_to_messages(&shipment.node, &link).await
+            {
+                let replies = Replies { replies: Vec::new(), failure };
+                self.handle_replies(parts, &shipment, &link, replies);
+                continue;
+            }
             let pending = self.send(&link, parts, &shipment.indexes, keeps_order, &mut body_bytes);
-            (shipment, link, pending)
-        }));
+            sent.push((shipment, link, pending));
+        }
         self.account.set(Holding::ScriptBodies, body_bytes);
         // A poll waits for no element, but a lock or a pause can hold it.
         let may_wait = via == Via::Blocking || parts.iter().any(|part| part.kind == PartKind::Poll);
@@ -430,6 +463,10 @@ impl Caller {
             if part.is_message && part.next == NextTry::None {
                 self.publishing_node = Some(node.clone());
                 self.stray_messages.handle_reply(&part.reply, link.id(), link.is_closed());
+                if let Some(process) = link.process().filter(|_| !frames::is_error(&part.reply)) {
+                    let deliveries = self.nodes.deliveries_of(node, process);
+                    self.last_message = Some(deliveries.add(&self.nodes, &self.pool));
+                }
             }
             match lesson {
                 None => {}

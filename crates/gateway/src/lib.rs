@@ -9,7 +9,8 @@
 //!    forwarding. `split` divides a command whose keys are in several slots, and `watch_reports` speaks to the
 //!    nodes for clients that watch.
 //! 3. `caller` sends requests to their nodes. `part` decides which may be sent again, and `retries` when.
-//!    `resends` finds the writes that a client's library sends again, and `stray_messages` keeps its messages in order.
+//!    `resends` finds the writes that a client's library sends again, and `stray_messages` and `deliveries` keep its
+//!    messages in order.
 //! 4. `nodes` has the map and the pools of `link`s, and `scripts` the bodies of scripts.
 //! 5. `frames` and `budget`: replies as bytes, and the memory that they take. `process` notices a pause or a stop.
 
@@ -19,6 +20,7 @@ mod caller;
 mod client_io;
 mod client_socket;
 mod connection;
+mod deliveries;
 mod every_node;
 mod frames;
 mod hangup;

@@ -79,6 +79,13 @@ pub enum LinkFailure {
     LoginRefused(Bytes),
 }
 
+impl LinkFailure {
+    /// What this failure means for a request that was still to be sent.
+    pub fn of_next_request(self) -> Self {
+        if let Self::Lost = self { Self::NotSent } else { self }
+    }
+}
+
 /// The replies to some requests, or to the first of them.
 pub struct Replies {
     pub replies: Vec<Bytes>,
@@ -141,6 +148,7 @@ struct LinkState {
     is_shut_down: Cell<bool>,
     must_close: Notify,
     node_release: Cell<NodeRelease>,
+    process: std::cell::OnceCell<Bytes>,
     /// Whether a subscriber's link is not being read, since its client is behind.
     is_backed_up: Cell<bool>,
 }
@@ -197,6 +205,11 @@ impl Link {
     /// It is known once the link has brought a reply.
     pub fn node_release(&self) -> NodeRelease {
         self.state.node_release.get()
+    }
+
+    /// What tells the node's process from any other at its address. It is known once the link has brought a reply.
+    pub fn process(&self) -> Option<Bytes> {
+        self.state.process.get().cloned()
     }
 
     /// For how long the node has left requests unanswered.
@@ -388,6 +401,9 @@ impl LinkState {
                     return Some(LinkFailure::LoginRefused(reply));
                 }
                 self.node_release.set(NodeRelease::Old);
+            }
+            if index == declaration_index {
+                _ = self.process.set(reply);
             }
         }
         let read = async {

@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Gateway;
+use crate::deliveries::Deliveries;
 use crate::frames;
 use crate::link::{Identity, Link, LinkFailure, LinkPlan, LinkUse, Replies};
 use crate::process::{Pauses, Stop};
@@ -56,6 +57,7 @@ pub struct Nodes {
     /// When the last reading of the map began that has ended.
     refreshed_at: Cell<Option<Instant>>,
     reading: SharedQuestion,
+    deliveries: RefCell<FxHashMap<Address, Weak<Deliveries>>>,
     pools: RefCell<HashMap<Identity, Rc<LinkPool>>>,
     /// When a node last refused a link that had no password.
     needed_password_at: Cell<Option<Instant>>,
@@ -103,6 +105,7 @@ impl Nodes {
             moves: Cell::default(),
             refreshed_at: Cell::default(),
             reading: SharedQuestion::default(),
+            deliveries: RefCell::default(),
             pools: RefCell::default(),
             needed_password_at: Cell::default(),
             turn: Cell::new(runtime::process::seed() as u32 as usize),
@@ -129,6 +132,18 @@ impl Nodes {
 
     pub fn masters(&self) -> Vec<Address> {
         self.masters.borrow().clone()
+    }
+
+    /// The record of the messages that this `process` of `node` has answered.
+    pub fn deliveries_of(&self, node: &Address, process: Bytes) -> Rc<Deliveries> {
+        let mut all = self.deliveries.borrow_mut();
+        let known = all.get(node).and_then(Weak::upgrade).filter(|it| it.process == process);
+        known.unwrap_or_else(|| {
+            let deliveries = Rc::new(Deliveries::new(node.clone(), process));
+            all.retain(|_, it| it.strong_count() > 0);
+            all.insert(node.clone(), Rc::downgrade(&deliveries));
+            deliveries
+        })
     }
 
     /// Another node at each call, for a request that any can answer.

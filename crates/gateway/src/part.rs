@@ -32,6 +32,8 @@ const OVERTAKEN: &str =
 const UNSETTLED: &str = "TRYAGAIN this key's slot keeps moving; nothing was changed";
 pub const ABANDONED: &str =
     "TRYAGAIN this client hung up while its requests were held up; nothing was changed";
+const AFTER_GAP: &str = "CLUSTERDOWN this connection's last messages may have ended with their node: connect again; \
+                         nothing was published";
 const NO_SCRIPT: &str = "NOSCRIPT No matching script. Please use EVAL.";
 const ASKING: &[u8] = b"*1\r\n$6\r\nASKING\r\n";
 
@@ -384,6 +386,12 @@ pub fn refuse_writes(parts: &mut [Part]) {
     for part in parts.iter_mut().filter(|part| part.is_open() && !part.is_repeatable) {
         part.end(ABANDONED, NextTry::GivenUp);
     }
+}
+
+/// Ends the tries of the messages that have not been published. Returns whether there were any.
+pub fn refuse_messages(parts: &mut [Part]) -> bool {
+    let messages = parts.iter_mut().filter(|part| part.is_open() && part.is_message);
+    messages.map(|part| part.end(AFTER_GAP, NextTry::GivenUp)).count() > 0
 }
 
 /// Decides how the parts that have not run are tried next. `has_body` tells whether the gateway has the script of an

@@ -36,6 +36,8 @@ pub fn gateway(context: &mut RequestContext, args: RequestArgs) -> CommandResult
             let id = GatewayLinkId(args[3].integer()?);
             let link = GatewayLink { id, is_shared, ..GatewayLink::default() };
             session.gateway_link = Some(link.into());
+            context.reply.simple(context.host.id().to_string());
+            return Ok(());
         }
         (Some(link), 4) if verb.is_keyword("batch") => {
             let count = u32::try_from(args[3].integer()?).ok();
@@ -70,6 +72,10 @@ pub fn gateway(context: &mut RequestContext, args: RequestArgs) -> CommandResult
             let (request, RequestContext { shared, meter, now_us, .. }) = (args.skip(3), &*context);
             let command = shared.table.resolve(request)?;
             authorize(&shared.access, command, request, DenialContext::TopLevel, meter, *now_us)?;
+        }
+        (Some(_), 3) if verb.is_keyword("delivered") => {
+            context.reply.integer((!context.host.owes_messages()).into());
+            return Ok(());
         }
         (Some(_), 3) if verb.is_keyword("nopass") => {
             let is_open = session.user.as_ref().is_some_and(|user| user.accepts_any_password);

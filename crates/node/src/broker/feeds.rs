@@ -72,6 +72,13 @@ impl Feeds {
         self.bytes[0]
     }
 
+    /// Whether a message that is waited for no longer has yet to be delivered, or has been dropped.
+    pub fn has_backlog(&self) -> bool {
+        let is_behind =
+            |feed: &Feed| feed.has_gap || feed.undelivered.iter().any(|it| it.batch.is_none());
+        self.feeds.values().any(is_behind)
+    }
+
     /// Sends a message, unless its peer is too far behind. Returns whether `batch` should wait for it.
     ///
     /// Stalled feeds share `most_bytes`. Any other slows the publishers down instead, and so has a gap only

@@ -135,6 +135,11 @@ pub struct Broker {
 }
 
 impl Broker {
+    /// Whether a message that has been answered has yet to reach a subscriber's node.
+    pub fn owes_messages(&self) -> bool {
+        self.feeds.has_backlog()
+    }
+
     /// Whether [`Self::run`] has nothing to do, and nothing waits for it.
     #[inline]
     pub fn is_idle(&self) -> bool {

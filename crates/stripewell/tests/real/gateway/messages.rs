@@ -42,7 +42,7 @@ fn a_client_s_messages_go_to_no_other_node_while_its_first_may_still_deliver_som
     ensure!(publisher.call(&["PUBLISH", "news", "2"])?.starts_with("-CLUSTERDOWN"));
     assert_eq!(read_until_closed(publisher.stream)?, b"");
 
-    // A node whose process has ended delivers nothing more, so its publishers simply move on.
+    // A node that has stopped with all its messages delivered lets its publishers move on.
     cluster.kill(ProcessId::Node(first));
     await_repair(&cluster, first)?;
     let mut publisher = gateway.client()?;
@@ -50,6 +50,76 @@ fn a_client_s_messages_go_to_no_other_node_while_its_first_may_still_deliver_som
     let second = find_node(&cluster, &["INFO", "commandstats"], has_published)?;
     cluster.terminate(ProcessId::Node(second))?;
     publisher.call(&["PUBLISH", "news", "4"])?.parse::<u64>()?;
+    Ok(())
+}
+
+/// Has a client publish while its node cannot reach the subscriber's, and again once `end` has ended that node.
+fn assert_nothing_passes_a_gap(end: fn(&mut TestCluster, ProcessId) -> Result<()>) -> Result<()> {
+    let mut cluster =
+        TestCluster::start(testkit::ClusterPlan { breakable_links: true, ..small_plan() })?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let mut publisher = gateway.client()?;
+    publisher.call(&["PUBLISH", "news", "0"])?.parse::<u64>()?;
+    let taker =
+        find_node(&cluster, &["INFO", "commandstats"], |it| it.contains("cmdstat_publish"))?;
+    let (home, receiver) = ((taker + 1) % 4, (taker + 2) % 4);
+    let channel = RawClient::connect(cluster.address(home))?.own_key()?;
+    let mut subscriber = RawClient::connect(cluster.address(receiver))?;
+    subscriber.call(&["SUBSCRIBE", &channel])?;
+    // The map must not tell of the node's end, which would close the subscriber.
+    cluster.pause(ProcessId::Controller(0));
+    cluster.network().set(ProcessId::Node(taker), ProcessId::Node(receiver), LinkMode::Cut);
+    wait_for("a message to be answered", TEST_TIMEOUT, || {
+        Ok(publisher.call(&["PUBLISH", &channel, "missed"])?.parse::<u64>()?)
+    })?;
+    end(&mut cluster, ProcessId::Node(taker))?;
+    let reply = publisher.call(&["PUBLISH", &channel, "later"])?;
+    ensure!(reply.starts_with("-CLUSTERDOWN"), "{reply}");
+    assert_eq!(read_until_closed(publisher.stream)?, b"");
+    Ok(())
+}
+
+#[test]
+fn a_gateway_publishes_nothing_past_messages_that_have_ended_with_their_node() -> Result<()> {
+    assert_nothing_passes_a_gap(|cluster, node| {
+        cluster.kill(node);
+        Ok(())
+    })?;
+    assert_nothing_passes_a_gap(TestCluster::terminate)
+}
+
+#[test]
+fn a_gateway_takes_no_new_process_for_the_one_that_owes_a_client_s_messages() -> Result<()> {
+    static HAS_RESTARTED: std::sync::OnceLock<()> = std::sync::OnceLock::new();
+    // The first process ends once it has answered a message, and owes that.
+    let (gateway, _dir) = TestGateway::to_scripted_node(1, |socket| {
+        let (slots, mut link) =
+            (all_slots_at(socket.local_addr()?.port()), RawClient::over(socket));
+        let (is_first, mut reply) = (HAS_RESTARTED.get().is_none(), "");
+        loop {
+            let request = String::from_utf8(link.exchange(reply.as_bytes())?)?;
+            if is_first && request.contains("DELIVERED") {
+                HAS_RESTARTED.get_or_init(|| ());
+                return Ok(());
+            }
+            reply = match request.lines().nth(2) {
+                Some("CLUSTER") => &slots,
+                _ if request.contains("SHARED") && is_first => "+first\r\n",
+                _ if request.contains("SHARED") => "+second\r\n",
+                _ => ":1\r\n",
+            };
+        }
+    })?;
+    let mut publisher = gateway.client()?;
+    assert_eq!(publisher.call(&["PUBLISH", "news", "missed"])?, "1");
+    HAS_RESTARTED.wait();
+    let refusal = wait_for("the gateway to find its link broken", TEST_TIMEOUT, || {
+        let reply = publisher.call(&["PUBLISH", "news", "later"])?;
+        ensure!(!reply.starts_with("-UNCERTAIN"));
+        Ok(reply)
+    })?;
+    ensure!(refusal.starts_with("-CLUSTERDOWN"), "{refusal}");
+    assert_eq!(gateway.client()?.call(&["PUBLISH", "news", "another's"])?, "1");
     Ok(())
 }
 

@@ -75,7 +75,7 @@ fn a_cheap_request_does_not_wait_behind_a_gateway_s_crowd_of_costly_ones() -> Re
         }
         for address in cluster.addresses() {
             let mut link = RawClient::connect(address)?;
-            assert_eq!(link.call(&["STRIPEWELL", "GATEWAY", "SHARED", "1"])?, "OK");
+            ensure!(!link.call(&["STRIPEWELL", "GATEWAY", "SHARED", "1"])?.starts_with('-'));
             if link.call(&["EVAL", script, "1", "count"])?.starts_with("-LONGREQUEST") {
                 return Ok(());
             }
