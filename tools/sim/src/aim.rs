@@ -26,6 +26,7 @@ pub fn is_aimed_at(seed: u64, rule: Rule) -> bool {
         Rule::PublishOnceSaved
         | Rule::PublisherOrder
         | Rule::CountAbsentMembers
+        | Rule::SubscribeOnceListed
         | Rule::TellOfGap => scenario.has_messaging_client,
         Rule::RefuseLateWrites => stages(&[LateRequests]),
         Rule::AnswerInStream => stages(&[ReplacedParityAsks]),

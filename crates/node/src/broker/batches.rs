@@ -285,6 +285,11 @@ impl Batches {
         self.batches[&id].conn
     }
 
+    /// Whether a reply still waits for a batch.
+    pub fn holds_reply(&self, id: BatchId) -> bool {
+        self.batches[&id].holds_reply
+    }
+
     /// The batch's present stage has one more thing to wait for.
     pub fn expect(&mut self, id: BatchId) {
         self.batch_mut(id).awaited += 1;

@@ -1,8 +1,10 @@
-//! The subscriptions that were answered although a home could not be told of them (journal/1328).
+//! The subscriptions that were answered although some member could not be reached (journal/2125).
 //!
-//! That home may be leaving this node out of its answers to publishers, so the subscribers must be closed. That waits
-//! until the home is back or has ended, since until then they would only subscribe again in the same doubt.
-//! But a home that the map calls up goes on answering publishers, and so is not waited for long (journal/2053).
+//! That member may go by an older map, and leave this node out of the messages that it publishes itself. No other
+//! member can, since [all that could be reached have the present map](super::lookups). So a subscriber is closed before
+//! it gets anything from that member, and as soon as the map says anything new of the member. Until then the
+//! subscriber would only subscribe again in the same doubt. But a member that the map calls up goes on answering
+//! publishers, and so is not waited for long (journal/2053).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,21 +14,22 @@ use super::peers::Peers;
 use super::timers::DOUBT_TIMEOUT;
 use crate::ConnId;
 
-/// The subscriptions that one home has not been told of, and when the first was answered.
+/// The subscriptions that one member has not been told of.
 struct Doubt {
     conns: BTreeSet<ConnId>,
+    /// When the first was answered, and what the map said of the member then.
     since: MonoTime,
+    state: MemberState,
 }
 
 #[derive(Default)]
 pub struct Doubts(BTreeMap<NodeId, Doubt>);
 
 impl Doubts {
-    pub fn add(&mut self, home: NodeId, conn: Option<ConnId>, peers: &Peers<'_>) {
-        if !peers.has_ended(home) {
-            let first = Doubt { conns: BTreeSet::new(), since: peers.now };
-            self.0.entry(home).or_insert(first).conns.extend(conn);
-        }
+    pub fn add(&mut self, member: NodeId, conn: Option<ConnId>, peers: &Peers<'_>) {
+        let Some(state) = peers.state_of(member) else { return };
+        let first = Doubt { conns: BTreeSet::new(), since: peers.now, state };
+        self.0.entry(member).or_insert(first).conns.extend(conn);
     }
 
     /// The connections to close, now that `peer` has shown that it runs.
@@ -35,12 +38,16 @@ impl Doubts {
         self.0.remove(&peer).into_iter().flat_map(|doubt| doubt.conns)
     }
 
-    /// Adds the connections to `closing` whose home is back, has ended, or is waited for no longer.
+    /// Adds the connections to `closing` whose doubt can last no longer.
     pub fn review(&mut self, closing: &mut Vec<ConnId>, peers: &Peers<'_>) {
-        let settled = self.0.extract_if(.., |&home, doubt| {
-            let is_up = peers.state_of(home) == Some(MemberState::Up);
-            let is_overdue = is_up && peers.now - doubt.since >= DOUBT_TIMEOUT;
-            is_overdue || peers.has_ended(home) || peers.is_responsive(home)
+        // A member that was dead before the subscription, and has stayed so, has published nothing since.
+        self.0.retain(|&member, doubt| {
+            doubt.state != MemberState::Dead || peers.state_of(member).is_some()
+        });
+        let settled = self.0.extract_if(.., |&member, doubt| {
+            let is_overdue =
+                doubt.state == MemberState::Up && peers.now - doubt.since >= DOUBT_TIMEOUT;
+            is_overdue || peers.state_of(member) != Some(doubt.state) || peers.is_responsive(member)
         });
         closing.extend(settled.flat_map(|(_, doubt)| doubt.conns));
     }

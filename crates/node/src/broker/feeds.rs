@@ -6,11 +6,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use cluster::{MemberState, MonoTime, NodeId};
+use cluster::{MapVersion, MemberState, MonoTime, NodeId};
 use commands::{Message, TopicKind};
 use probes::{RarePath, Rule, follows_rule, reach};
 
 use super::peers::Peers;
+use super::questions::PROBE;
 use super::timers::TICKET_TIMEOUT;
 use super::witnesses::Witnesses;
 use super::{BatchId, OrderMarks};
@@ -62,6 +63,8 @@ impl Feed {
 pub struct Feeds {
     latest_question: u64,
     feeds: BTreeMap<NodeId, Feed>,
+    /// The version of this node's map at its last message to each member.
+    versions_sent: BTreeMap<NodeId, MapVersion>,
     /// The bytes of the feeds that are not stalled, and of those that are.
     bytes: [usize; 2],
 }
@@ -119,6 +122,10 @@ impl Feeds {
         });
         feed.bytes += bytes;
         self.bytes[usize::from(feed.is_stalled)] += bytes;
+        // A new map can be the receiver's only sign of a gap, so no message may overtake the map that has routed it.
+        if self.versions_sent.insert(to, peers.map.version()) != Some(peers.map.version()) {
+            peers.send_barrier(to, PROBE);
+        }
         let is_sharded = message.kind() == TopicKind::ShardChannel;
         let (channel, payload) = (message.channel(), message.payload());
         peers.send(to, PubSubMessage::Deliver { is_sharded, channel, payload, written_at, stamp });
@@ -173,6 +180,7 @@ impl Feeds {
     /// Notes which peers have stalled or gone, and adds the batches that waited for them to `released`.
     pub fn review(&mut self, released: &mut Vec<BatchId>, peers: &mut Peers<'_>) {
         self.bytes = [0; 2];
+        self.versions_sent.retain(|_, version| *version == peers.map.version());
         self.feeds.retain(|&peer, feed| {
             feed.is_stalled = !peers.is_responsive(peer);
             // A node that has been dropped from the map closes its subscribers. One that is called dead may come back.

@@ -1,11 +1,15 @@
 //! The questions that this node has put to homes. A question changes nothing, so it is simply put again when
 //! its lane moves, and no message is lost or doubled with a home.
+//!
+//! A subscription is answered only once no publisher that this node hears from can be given a list without it
+//! (journal/2125). So each home that publishers ask must have been told, or have been replaced. If a former home cannot
+//! be told, every other member must have a map by which it no longer asks that one. [subscribe-once-listed]
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cluster::{LaneId, LaneRoute, MapVersion, MonoTime, NodeId};
 use commands::TopicKind;
-use probes::{RarePath, reach};
+use probes::{RarePath, Rule, follows_rule, reach};
 
 use super::batches::{BatchId, Batches};
 use super::directory::{Directory, Listing};
@@ -22,8 +26,10 @@ pub enum Subject {
     Route(LaneId, usize),
     /// Whether this lane's list is in use, and has the interests that were sent before.
     Listed(LaneId),
-    /// Whether this node has the interests that were sent before.
-    Reached(NodeId),
+    /// Whether this present or former home has the interests that were sent before. It concerns one lane, or all.
+    Reached(NodeId, Option<LaneId>),
+    /// Whether this member has the present map, and so asks no former home.
+    HasMap(NodeId),
 }
 
 struct Question {
@@ -51,19 +57,32 @@ pub struct Lookups {
     latest_number: u64,
     /// The first version of the map that this node has had as a member.
     joined_at: Option<MapVersion>,
+    /// The members that have shown that they have the present map.
+    up_to_date: BTreeSet<NodeId>,
+    /// The subscriptions that a former home could not be told of. They wait for [`Self::bypass_former_homes`].
+    bypassing: BTreeSet<BatchId>,
     pub doubts: Doubts,
+}
+
+/// How a question has ended.
+enum Outcome {
+    /// These nodes want the message. A question for a subscription names none.
+    Answered(Vec<NodeId>),
+    /// A subscription goes on without this member.
+    Unreached(NodeId),
 }
 
 impl Lookups {
     pub fn handle_map(&mut self, peers: &Peers<'_>) {
         self.joined_at.get_or_insert(peers.map.version());
+        self.up_to_date.clear();
     }
 
     /// Makes a batch wait for the answer.
     pub fn ask(&mut self, batch: BatchId, subject: Subject, asker: &mut Asker<'_, '_>) {
         self.latest_number += 1;
         let joined_at = self.joined_at.unwrap_or(asker.peers.map.version());
-        let mut question = Question {
+        let question = Question {
             batch,
             subject,
             sent_to: None,
@@ -72,10 +91,22 @@ impl Lookups {
             since: asker.peers.now,
         };
         asker.batches.expect(batch);
-        let number = Questioner::Lookups.number(self.latest_number);
-        match question.put(number, asker, &mut self.doubts) {
-            Some(nodes) => question.close(nodes, asker.batches),
-            None => _ = self.open.insert(number, question),
+        self.put(Questioner::Lookups.number(self.latest_number), question, asker);
+    }
+
+    #[inline]
+    pub fn has_homes_to_bypass(&self) -> bool {
+        !self.bypassing.is_empty()
+    }
+
+    /// Has the subscriptions that a former home could not be told of wait until no other member asks that home.
+    pub fn bypass_former_homes(&mut self, asker: &mut Asker<'_, '_>) {
+        let mut members = asker.peers.others();
+        members.retain(|node| !self.up_to_date.contains(node));
+        for batch in std::mem::take(&mut self.bypassing) {
+            reach(RarePath::FormerHomeBypassed);
+            members.iter().for_each(|&node| self.ask(batch, Subject::HasMap(node), asker));
+            asker.batches.complete(batch);
         }
     }
 
@@ -86,41 +117,55 @@ impl Lookups {
         }
     }
 
-    /// The node that a question is meant to reach, if it was asked by the present map.
-    pub fn reached_by(&self, number: u64, peers: &Peers<'_>) -> Option<NodeId> {
+    /// Notes that a node has the present map, if its answer to this question shows that. Returns that node.
+    pub fn note_map_of_answerer(&mut self, number: u64, peers: &Peers<'_>) -> Option<NodeId> {
         let question = self.open.get(&number).filter(|it| it.asked_in == peers.map.version())?;
-        if let Subject::Reached(node) = question.subject { Some(node) } else { None }
+        let (Subject::Reached(node, _) | Subject::HasMap(node)) = question.subject else {
+            return None;
+        };
+        self.up_to_date.insert(node);
+        Some(node)
     }
 
     pub fn handle_not_home(&mut self, peer: NodeId, number: u64, asker: &mut Asker<'_, '_>) {
-        let Some(question) = self.open.get_mut(&number) else { return };
-        if question.sent_to.take_if(|node| *node == peer).is_some()
-            && let Some(nodes) = question.put(number, asker, &mut self.doubts)
-        {
-            self.handle_answer(number, nodes, asker.batches);
-        }
+        let Some(mut question) = self.open.remove(&number) else { return };
+        question.sent_to.take_if(|node| *node == peer);
+        self.put(number, question, asker);
     }
 
     /// Puts each question to whoever should have it now, or gives it up.
     pub fn review(&mut self, asker: &mut Asker<'_, '_>) {
-        self.open.retain(|&number, question| {
-            let Some(nodes) = question.put(number, asker, &mut self.doubts) else { return true };
-            question.close(nodes, asker.batches);
-            false
-        });
+        for (number, question) in std::mem::take(&mut self.open) {
+            self.put(number, question, asker);
+        }
+    }
+
+    fn put(&mut self, number: u64, mut question: Question, asker: &mut Asker<'_, '_>) {
+        match question.put(number, asker) {
+            None => _ = self.open.insert(number, question),
+            Some(Outcome::Answered(nodes)) => question.close(nodes, asker.batches),
+            Some(Outcome::Unreached(node)) => {
+                let Question { batch, subject, .. } = question;
+                self.doubts.add(node, asker.batches.conn_of(batch), asker.peers);
+                let is_home = !matches!(subject, Subject::HasMap(_));
+                // The batch's wait for this question becomes its wait for the bypass, if it is the first to need that.
+                if !(is_home && self.bypassing.insert(batch)) {
+                    asker.batches.complete(batch);
+                }
+            }
+        }
     }
 }
 
 impl Question {
-    /// Sends the question, unless the right node has it already. Returns the answer if there is one at once.
-    fn put(
-        &mut self,
-        number: u64,
-        asker: &mut Asker<'_, '_>,
-        doubts: &mut Doubts,
-    ) -> Option<Vec<NodeId>> {
+    /// Sends the question, unless the right node has it already. Returns the outcome if there is one at once.
+    fn put(&mut self, number: u64, asker: &mut Asker<'_, '_>) -> Option<Outcome> {
         let Asker { batches, directory, peers } = asker;
-        let conn = batches.conn_of(self.batch);
+        let is_route = matches!(self.subject, Subject::Route(..));
+        // The subscription has waited too long, and its connection is being closed.
+        if !is_route && !batches.holds_reply(self.batch) {
+            return Some(Outcome::Answered(Vec::new()));
+        }
         let is_overdue = peers.now - self.since >= LOOKUP_TIMEOUT;
         let (lane, kind, channel) = match self.subject {
             Subject::Route(lane, index) => {
@@ -128,14 +173,18 @@ impl Question {
                 (lane, message.kind(), message.channel())
             }
             Subject::Listed(lane) => (lane, TopicKind::ShardChannel, &b""[..]),
-            Subject::Reached(node) if is_overdue || !peers.is_responsive(node) => {
-                doubts.add(node, conn, peers);
-                return Some(Vec::new());
+            Subject::Reached(node, lane)
+                if peers.is_asked_as_home(node, lane)
+                    && follows_rule(Rule::SubscribeOnceListed) =>
+            {
+                self.send_barrier(node, number, peers);
+                return None;
             }
-            Subject::Reached(node) => {
-                if self.sent_to.replace(node).is_none() {
-                    peers.send_barrier(node, number);
+            Subject::Reached(node, _) | Subject::HasMap(node) => {
+                if is_overdue || !peers.is_responsive(node) {
+                    return Some(Outcome::Unreached(node));
                 }
+                self.send_barrier(node, number, peers);
                 return None;
             }
         };
@@ -146,21 +195,22 @@ impl Question {
             .map(|it| it.node)
             .filter(|_| peers.map.stripe(lane.stripe).born <= self.asked_in)
         else {
-            return Some(self.give_up(batches, peers));
+            return Some(Outcome::Answered(self.give_up(batches, peers)));
         };
         if home == peers.local {
             self.sent_to = None;
             return match directory.look_up(lane, kind, channel, peers) {
-                Listing::Nodes(nodes) => Some(nodes),
+                Listing::Nodes(nodes) => Some(Outcome::Answered(nodes)),
                 Listing::Pending | Listing::NotHome => None,
             };
         }
-        if is_overdue || peers.map.route(lane) == LaneRoute::Lost {
+        let is_lost = peers.map.route(lane) == LaneRoute::Lost;
+        if is_route && (is_overdue || is_lost) {
             reach(RarePath::HomeGivenUp);
-            if let Subject::Listed(_) = self.subject {
-                doubts.add(home, conn, peers);
-            }
-            return Some(self.give_up(batches, peers));
+            return Some(Outcome::Answered(self.give_up(batches, peers)));
+        }
+        if is_lost || (is_overdue && !follows_rule(Rule::SubscribeOnceListed)) {
+            return Some(Outcome::Unreached(home));
         }
         // Questions would pile up in the link to a home that is away.
         if self.sent_to != Some(home) && peers.is_reachable(home) {
@@ -172,6 +222,13 @@ impl Question {
                 .send(home, PubSubMessage::Lookup { question: number, lane, epoch, kind, channel });
         }
         None
+    }
+
+    /// Sends the question once, as soon as its node can be reached.
+    fn send_barrier(&mut self, node: NodeId, number: u64, peers: &mut Peers<'_>) {
+        if peers.is_reachable(node) && self.sent_to.replace(node).is_none() {
+            peers.send_barrier(node, number);
+        }
     }
 
     /// The answer in place of a home's.

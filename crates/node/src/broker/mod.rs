@@ -220,6 +220,10 @@ impl Broker {
                 }
                 Some(Step::Route(id)) => self.route(id, peers),
                 Some(Step::Send(id)) => self.send(id, backlog_bytes, peers),
+                None if self.lookups.has_homes_to_bypass() => {
+                    let Self { batches, directory, lookups, .. } = self;
+                    lookups.bypass_former_homes(&mut Asker { batches, directory, peers });
+                }
                 None if self.confirmable.is_empty() || subscriptions.has_changes() => break,
                 None => {
                     let confirmable = std::mem::take(&mut self.confirmable);
@@ -227,7 +231,9 @@ impl Broker {
                 }
             }
         }
-        self.has_steps_left = self.batches.has_steps() || !self.confirmable.is_empty();
+        self.has_steps_left = self.batches.has_steps()
+            || !self.confirmable.is_empty()
+            || self.lookups.has_homes_to_bypass();
         if !self.held_barriers.is_empty() {
             self.answer_held_barriers(peers);
         }
@@ -352,7 +358,7 @@ impl Broker {
             }
             PubSubMessage::Answer { question, nodes, .. } => match Questioner::of(question) {
                 Questioner::Lookups => {
-                    if let Some(node) = self.lookups.reached_by(question, peers) {
+                    if let Some(node) = self.lookups.note_map_of_answerer(question, peers) {
                         self.interests.handle_caught_up(node, peers);
                     }
                     self.lookups.handle_answer(question, nodes, batches);
@@ -366,6 +372,7 @@ impl Broker {
                 Questioner::FormerOwners => self.former_owners.handle_answer(peer, question),
             },
             PubSubMessage::NotHome { question, .. } => {
+                self.interests.resync(peers);
                 let asker = &mut Asker { batches, directory, peers };
                 self.lookups.handle_not_home(peer, question, asker);
             }
@@ -410,8 +417,8 @@ impl Broker {
         let mut released = Vec::new();
         self.feeds.review(&mut released, peers);
         released.into_iter().for_each(|id| self.batches.complete(id));
-        self.review_questions(subscriptions, peers);
         self.lookups.doubts.review(&mut self.in_doubt, peers);
+        self.review_questions(subscriptions, peers);
         self.witnessed.review(peers);
         self.has_gap_in_events |=
             self.former_owners.review(subscriptions.subscribers().len() > 0, peers);
@@ -419,6 +426,8 @@ impl Broker {
     }
 
     fn review_questions(&mut self, subscriptions: &Subscriptions, peers: &mut Peers<'_>) {
+        // A home that has missed an interest must hear of that before it confirms a subscription.
+        self.interests.resync(peers);
         let mut held = std::mem::take(&mut self.held_lookups);
         held.retain(|(lookup, channel)| !self.answer(*lookup, channel, subscriptions, peers));
         self.held_lookups = held;
@@ -454,13 +463,18 @@ impl Broker {
         let lanes = BTreeSet::from_iter(topics.iter().map(|it| peers.home_lane(it.0, &it.1)));
         let mut subjects = Vec::from_iter(lanes.iter().flatten().map(|&it| Subject::Listed(it)));
         // A former owner may still be answering, by an older map. The present one may become that during the wait.
-        let listers = lanes.iter().flatten().flat_map(|&lane| self.interests.listers_of(lane));
-        let mut homes = BTreeSet::from_iter(listers);
-        if lanes.contains(&None) {
-            let owners = peers.map.slots.iter().map(|range| peers.map.owner(range.lane).node);
-            homes.extend(owners.chain(self.interests.callers()));
+        let mut homes = BTreeSet::new();
+        for &lane in &lanes {
+            homes.extend(self.strangers.members().map(|node| (node, lane)));
+            if let Some(lane) = lane {
+                homes.extend(self.interests.listers_of(lane).map(|node| (node, Some(lane))));
+            } else {
+                let owners = peers.map.slots.iter().map(|range| peers.map.owner(range.lane).node);
+                homes.extend(owners.chain(self.interests.callers()).map(|node| (node, None)));
+            }
         }
-        subjects.extend(homes.into_iter().filter(|&it| it != peers.local).map(Subject::Reached));
+        homes.retain(|&(node, _)| node != peers.local);
+        subjects.extend(homes.into_iter().map(|(node, lane)| Subject::Reached(node, lane)));
         let Self { batches, directory, lookups, .. } = self;
         let asker = &mut Asker { batches, directory, peers };
         subjects.into_iter().for_each(|subject| lookups.ask(id, subject, asker));

@@ -1,6 +1,8 @@
 //! All that the broker knows of the cluster: the map, and a way to send to any member.
 
-use cluster::{ClusterMap, KeyEventScope, LaneId, MapVersion, MemberState, MonoTime, NodeId};
+use cluster::{
+    ClusterMap, KeyEventScope, LaneId, LaneRoute, MapVersion, MemberState, MonoTime, NodeId,
+};
 use commands::{KEYEVENT_PREFIX, TopicKind};
 
 use crate::lanes::{GateState, LaneTable, ReplyGate};
@@ -61,6 +63,14 @@ impl Peers<'_> {
 
     pub(super) fn epoch_of(&self, lane: LaneId) -> MapVersion {
         self.map.stripe(lane.stripe).epoch
+    }
+
+    /// Whether publishers that have this map ask `node` about the channels of `lane`, or of some lane.
+    pub(super) fn is_asked_as_home(&self, node: NodeId, lane: Option<LaneId>) -> bool {
+        let is_home = |lane| {
+            self.map.serving_owner(lane).is_some() && self.map.route(lane) == LaneRoute::Owner(node)
+        };
+        lane.map_or_else(|| self.map.slots.iter().any(|range| is_home(range.lane)), is_home)
     }
 
     /// The lane whose owner must know of a topic's subscribers, or `None` if every owner must.

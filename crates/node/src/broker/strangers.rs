@@ -19,6 +19,11 @@ pub struct Strangers {
 }
 
 impl Strangers {
+    /// Any of them may still be asked as a home, by members that go by an older map too.
+    pub fn members(&self) -> impl Iterator<Item = NodeId> {
+        self.silent.iter().copied()
+    }
+
     /// Returns whether one of them is back, or has ended.
     pub fn review(&mut self, interests: &Interests, peers: &Peers<'_>) -> bool {
         let is_silent = |node: &NodeId| peers.state_of(*node) == Some(MemberState::Silent);

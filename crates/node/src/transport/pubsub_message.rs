@@ -92,9 +92,13 @@ pub struct Backlog {
 
 impl PubSubMessage<'_> {
     /// Whether this must not overtake a message that waits for a map, even if it needs none itself. A home
-    /// would otherwise take a census for done while some of its interests were still waiting.
+    /// would otherwise take a census for done while some of its interests were still waiting. And a subscriber
+    /// would get a message before the map that shows a gap in front of it.
     pub fn must_keep_order(&self) -> bool {
-        matches!(self, Self::Interest { .. } | Self::Resync | Self::CensusDone { .. })
+        matches!(
+            self,
+            Self::Interest { .. } | Self::Resync | Self::CensusDone { .. } | Self::Deliver { .. }
+        )
     }
 
     /// The version that the receiver's map must include before it acts on this.

@@ -1,7 +1,8 @@
 //! A simulated client that publishes and subscribes at random nodes, and judges what it is sent.
 //!
 //! At all times, a subscription gets each message at most once and in its publisher's order, and a script's
-//! message tells only of a write that was saved. After each storm, every subscription that is still connected
+//! message tells only of a write that was saved. No connection gets a message from beyond a gap: an earlier one of the
+//! same publisher that it is owed, and lacks. After each storm, every subscription that is still connected
 //! must have every message whose publisher was answered. Where the nodes share events of keys, that goes for the
 //! event of each answered script too.
 
@@ -63,6 +64,8 @@ struct MessagingConn {
     stream: BufferedSocket,
     pending: VecDeque<Pending>,
     subscriptions: BTreeMap<String, Subscription>,
+    /// For each publishing connection, the messages before this one have been looked at for gaps.
+    checked_until: BTreeMap<usize, usize>,
 }
 
 enum Pending {
@@ -86,6 +89,20 @@ struct SentMessage {
     conn: usize,
     counter: usize,
     is_answered: bool,
+    /// A subscriber's node, and a later message of the same publisher that it got without this one.
+    skipped_by: Option<(NodeAddress, usize)>,
+}
+
+impl SentMessage {
+    /// The publisher's answer and the later message can come in either order.
+    fn check_is_no_gap(&self, number: usize) -> Result<(), String> {
+        match self.skipped_by.filter(|_| self.is_answered) {
+            Some((node, later)) => {
+                Err(format!("{node:?} delivered message {later} without {number}"))
+            }
+            None => Ok(()),
+        }
+    }
 }
 
 impl MessagingClient {
@@ -164,6 +181,11 @@ impl MessagingClient {
     }
 
     fn play_round(&mut self, network: &mut SimNetwork, map: &ClusterMap) {
+        // Faults must meet new subscriptions as well as old ones, so the newest connection is often replaced.
+        if self.conns.len() >= CONNECTIONS && self.rng.chance(0.05) {
+            let newest = self.conns.pop().expect("there are several");
+            network.close(newest.stream.socket);
+        }
         let counter_key = format!("messages{}", self.counter);
         let owner_of = |key: &str| {
             NodeAddress::of(map.owner(map.lane_of(commands::slot_of(key.as_bytes()))).node, map)
@@ -220,11 +242,13 @@ impl MessagingClient {
             stream: BufferedSocket::new(socket),
             pending: VecDeque::new(),
             subscriptions: BTreeMap::new(),
+            checked_until: BTreeMap::new(),
         };
         conn.send(&["HELLO", "3"], Pending::Ignored);
         self.conns.push(conn);
         let channel = self.rng.pick(&CHANNELS);
-        self.toggle(self.conns.len() - 1, "", channel);
+        let (prefix, topic) = if self.rng.chance(0.3) { ("P", PATTERN) } else { ("", channel) };
+        self.toggle(self.conns.len() - 1, prefix, topic);
     }
 
     fn publish(&mut self, index: usize, words: &[&str], channel: &'static str) {
@@ -238,6 +262,7 @@ impl MessagingClient {
                 conn: conn.number,
                 counter,
                 is_answered: false,
+                skipped_by: None,
             });
         }
         conn.send(
@@ -277,9 +302,11 @@ impl MessagingClient {
             match (conn.pending.pop_front().ok_or("a reply to no request")?, reply) {
                 (Pending::Publish(numbers), RespReply::Integer(_)) => {
                     tracing::debug!("message {} is answered", numbers.start);
-                    for message in &mut self.messages[numbers] {
+                    for number in numbers {
+                        let message = &mut self.messages[number];
                         message.is_answered =
                             message.channel != EVENT_CHANNEL || self.events == EventSetting::On;
+                        message.check_is_no_gap(number)?;
                     }
                 }
                 (Pending::Subscribe(topic), RespReply::Push(_)) => {
@@ -327,6 +354,25 @@ impl MessagingClient {
             let first = *self.counter_values.entry(value.to_owned()).or_insert(number);
             if first != number {
                 return Err(format!("message {first} or {number} tells of a write that was lost"));
+            }
+        }
+        self.check_for_gap(conn, number)
+    }
+
+    /// `conn` has got message `later`, and so must have each earlier one of that publisher that it is owed.
+    fn check_for_gap(&mut self, conn: &mut MessagingConn, later: usize) -> Result<(), String> {
+        let publisher = self.messages[later].conn;
+        let checked_until = conn.checked_until.entry(publisher).or_default();
+        for number in std::mem::replace(checked_until, later.max(*checked_until))..later {
+            let message = &mut self.messages[number];
+            let lacks_it = |(topic, subscription): (&String, &Subscription)| {
+                covers(topic, message.channel)
+                    && number >= subscription.owed_from
+                    && !subscription.received.contains(&number)
+            };
+            if message.conn == publisher && conn.subscriptions.iter().any(lacks_it) {
+                message.skipped_by = Some((conn.node, later));
+                message.check_is_no_gap(number)?;
             }
         }
         Ok(())

@@ -1,10 +1,15 @@
-//! A subscriber that has missed a message is closed within seconds, though the fault lasts.
+//! A subscriber that has missed a message is closed within seconds, though the fault lasts. It gets no later one.
 
-use super::CONTROLLERS;
+use probes::Rule;
+
 use super::subscriptions::{assert_has_message_or_is_closed, quiet_cluster};
+use super::{CONTROLLERS, cluster};
+use crate::checks::Violation;
+use crate::clients::LoadLevel;
 use crate::direct_client::DirectClient;
 use crate::network::MachineState;
 use crate::time::millis;
+use crate::world::World;
 
 #[test]
 fn a_subscriber_is_closed_if_the_host_that_owes_it_a_message_stays_dark() {
@@ -37,10 +42,86 @@ fn a_subscriber_is_closed_while_its_node_cannot_reach_a_home_that_goes_on() {
     world.end_all(&CONTROLLERS, MachineState::Stopped);
     world.cut(&[home], &spares[1..2], 60_000);
     let reply = subscriber.ask_briefly(&mut world, &["SUBSCRIBE", &channel], millis(2000));
-    assert!(reply.contains("subscribe"), "{reply}");
-    assert_eq!(publisher.ask(&mut world, &["PUBLISH", &channel, "missed"]), ":0\r\n");
+    assert_eq!(reply, "", "the subscription is answered, though the home leaves it out");
+    assert_eq!(subscriber.take_replies_if_open(&mut world), None);
+}
+
+/// Subscribes by `request`, and has one connection publish to `channels` in
+/// turn from the answer on. Fails if the subscriber gets a message past a gap, or stays open with one.
+fn subscribe_and_publish(world: &mut World, request: &[&str], channels: &[String]) {
+    let spares = world.spares();
+    let [publisher, subscriber] = [0, 1].map(|it| DirectClient::connect_to(world, spares[it]));
+    subscriber.send_and_forget(world, request);
+    let mut heard = String::new();
+    while !heard.contains("subscribe") {
+        world.wait(1);
+        let Some(more) = subscriber.take_replies_if_open(world) else { return };
+        heard += &more;
+    }
+    let payloads = Vec::from_iter((0..40).map(|number| format!("<{number}>")));
+    for (payload, channel) in payloads.iter().zip(channels.iter().cycle()) {
+        publisher.send_and_forget(world, &["PUBLISH", channel, payload]);
+        world.wait(100);
+        heard += &subscriber.take_replies(world);
+    }
+    world.wait(2000);
+    heard += &subscriber.take_replies(world);
+    let has_each = Vec::from_iter(payloads.iter().map(|it| heard.contains(it)));
+    assert!(has_each.is_sorted_by(|earlier, later| earlier >= later), "it has {has_each:?}");
+    let is_closed = subscriber.take_replies_if_open(world).is_none();
+    assert!(is_closed || !has_each.contains(&false), "it is open, and has {has_each:?}");
+}
+
+/// A cluster whose first two lanes' homes keep lists, and a channel of each.
+fn cluster_with_lists() -> (World, [String; 2]) {
+    let mut world = quiet_cluster();
+    let channels = [0, 1].map(|lane| world.key_at(lane));
+    let spare = world.spares()[0];
+    let publisher = DirectClient::connect_to(&mut world, spare);
+    for channel in &channels {
+        assert_eq!(publisher.ask(&mut world, &["PUBLISH", channel, "census"]), ":0\r\n");
+    }
+    (world, channels)
+}
+
+#[test]
+fn a_new_subscriber_gets_nothing_past_the_messages_of_a_home_that_it_cannot_reach() {
+    for is_pattern in [true, false] {
+        let (mut world, channels) = cluster_with_lists();
+        world.end_all(&CONTROLLERS, MachineState::Stopped);
+        world.cut(&[world.holder(0)], &world.spares()[1..2], 60_000);
+        let request: &[&str] = if is_pattern {
+            &["PSUBSCRIBE", "*"]
+        } else {
+            &["SUBSCRIBE", &channels[0], &channels[1]]
+        };
+        subscribe_and_publish(&mut world, request, &channels);
+    }
+}
+
+#[test]
+fn a_new_subscriber_misses_nothing_if_a_home_that_it_cannot_reach_is_then_replaced() {
+    let (mut world, channels) = cluster_with_lists();
+    let home = world.holder(0);
+    world.cut(&[home], &world.spares()[1..2], 60_000);
+    world.cut(&[home], &[&CONTROLLERS[..], &world.holders([3, 4])].concat(), 60_000);
+    subscribe_and_publish(&mut world, &["PSUBSCRIBE", "*"], &channels[..1]);
+    assert_ne!(world.holder(0), home);
+}
+
+#[test]
+fn a_pattern_is_served_while_a_dark_host_is_still_a_member() {
+    let (mut world, channels) = cluster_with_lists();
+    world.end_all(&[world.holder(0)], MachineState::PoweredOff);
+    world.wait(3000);
+    let [publisher, subscriber] =
+        [1, 2].map(|it| world.holder(it)).map(|it| DirectClient::connect_to(&mut world, it));
+    assert!(subscriber.ask(&mut world, &["PSUBSCRIBE", "*"]).contains("psubscribe"));
     world.wait(5000);
-    assert_has_message_or_is_closed(subscriber, &mut world, "missed");
+    for channel in &channels {
+        assert_eq!(publisher.ask(&mut world, &["PUBLISH", channel, "news"]), ":0\r\n");
+        assert!(subscriber.take_replies(&mut world).contains("news"));
+    }
 }
 
 #[test]
@@ -65,4 +146,28 @@ fn a_later_subscriber_is_closed_if_a_sender_that_was_called_silent_goes_dark() {
     world.end_all(&[sender], MachineState::PoweredOff);
     world.wait(6000);
     assert_has_message_or_is_closed(second, &mut world, "second");
+}
+
+/// The messaging client subscribes at all nodes, while one link after another is broken.
+fn subscribe_while_links_break() -> Result<(), Violation> {
+    let mut world = cluster("3+2", 8, |_| {});
+    world.add_messaging_client();
+    world.set_load_level(LoadLevel::Steady);
+    world.run_until(world.network.now + millis(1000))?;
+    world.end_all(&CONTROLLERS, MachineState::Stopped);
+    for home in world.holders(0..3).into_iter().cycle().take(9) {
+        world.cut(&[home], &world.spares(), 4000);
+        world.run_until(world.network.now + millis(5000))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn the_simulator_catches_a_message_from_beyond_a_gap() {
+    subscribe_while_links_break().unwrap();
+    probes::plant_bug(Some(Rule::SubscribeOnceListed));
+    let outcome = subscribe_while_links_break();
+    probes::plant_bug(None);
+    let is_gap = matches!(&outcome, Err(Violation::BadMessage(_, why)) if why.contains("without"));
+    assert!(is_gap, "{outcome:?}");
 }
