@@ -22,13 +22,12 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use cluster::MonoTime;
+use cluster::timeouts::HANDSHAKE_SLICE;
 use runtime::logging::LogThrottle;
 
 use self::fair_queue::{PerSourceQueue, SourceAddress};
 use crate::limits::PortLimits;
 
-/// The longest time slice, unless the port's `min_slice` is longer.
-const MAX_SLICE: Duration = Duration::from_millis(2);
 /// A connection's next few reads after its first go ahead of those of its source's chatterers.
 const PRIORITY_READS: std::ops::RangeInclusive<u32> = 1..=5;
 /// Once a source's oldest unread connection has waited this long, its newest is read instead (adaptive LIFO).
@@ -135,7 +134,8 @@ impl PendingConnections {
     /// A slice lasts half as long as that other work did. So a flood adds little to the latency of
     /// a loop with short turns, and one with long turns still lets many connections in at a time.
     pub fn next_ready(&mut self, now: MonoTime) -> Option<usize> {
-        let share = ((now - self.last_slice_ended) / 2).min(MAX_SLICE).max(self.limits.min_slice);
+        let share =
+            ((now - self.last_slice_ended) / 2).min(HANDSHAKE_SLICE).max(self.limits.min_slice);
         let has_time = now < *self.slice_ends.get_or_insert(now + share);
         let Some(id) = has_time.then(|| self.next_in_line(now)).flatten() else {
             self.slice_ends = None;

@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cluster::timeouts::REQUEST_SLICE;
+use cluster::timeouts::COMPACTION_DEBT_SLICE;
 use cluster::{LaneId, MonoTime};
 use keyspace::{Keyspace, MaintenanceBacklog, TxnAbort};
 
@@ -147,7 +147,7 @@ impl MaintenanceScheduler {
     fn pay_debts(&mut self, table: &mut JobTable<'_>, options: TxnOptions) {
         let (paced_steps, began_us) = (self.unsaved.len(), (self.stopwatch_us)());
         while let Some(&id) = table.indebted().last()
-            && Duration::from_micros((self.stopwatch_us)() - began_us) < REQUEST_SLICE
+            && Duration::from_micros((self.stopwatch_us)() - began_us) < COMPACTION_DEBT_SLICE
         {
             let is_urgent = self.compact(table, id, options);
             let Some((data, _)) = table.data_mut(id) else {

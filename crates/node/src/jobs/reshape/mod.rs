@@ -11,6 +11,7 @@ mod target;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use cluster::timeouts::MAX_RESHAPE_SLICE;
 use cluster::{ClusterMap, CopyState, LaneId, MapVersion, MonoTime, NodeId, StripeStage};
 
 use self::source::SourceCopy;
@@ -90,7 +91,7 @@ impl Job for Reshaper {
     #[inline]
     fn step(&mut self, table: &mut JobTable<'_>, budget: TurnBudget) {
         if !self.sources.is_empty() || !self.inflows.is_empty() {
-            self.run(table, MIN_SLICE.max(budget.busy / 4));
+            self.run(table, (budget.busy / 4).clamp(MIN_SLICE, MAX_RESHAPE_SLICE));
         }
     }
 
