@@ -1,34 +1,77 @@
-//! What the kernel knows of a client's connection. Any task or thread may ask, whatever the client's session is doing.
+//! What the kernel knows of a client's connection.
 
-use std::os::fd::{AsFd, OwnedFd};
+use std::cell::RefCell;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
+use auth::ClientStream;
+use gateway_core::{ClientPath, ClientSocket, PathReport, PeerState};
+use runtime::client_path::{self, FIRST_LOOK_DELAY, PacketCounts};
 use runtime::send_queue::unacknowledged_bytes;
-use runtime::tcp_info::tcp_info;
+use runtime::tcp_info::{shortest_round_trip, tcp_info};
+use socket2::SockRef;
 
 const TCP_ESTABLISHED: u8 = 1;
 const TCP_CLOSE: u8 = 7;
 const TCP_CLOSE_WAIT: u8 = 8;
 
-/// A second descriptor of a client's socket. The connection stays open for as long as this does.
-pub struct ClientSocket(pub OwnedFd);
-
-/// The other end of a connection.
-pub enum PeerState {
-    Connected {
-        silence: Duration,
-        is_reply_lost: bool,
-    },
-    /// It has sent its last byte, and its close so long after that.
-    Finished {
-        wait: Duration,
-    },
-    Reset,
-    Unknown,
+pub struct KernelPath {
+    stream: Rc<RefCell<Box<dyn ClientStream>>>,
+    /// There are none before the first look.
+    packets: Option<PacketCounts>,
 }
 
-impl ClientSocket {
-    pub fn peer_state(&self) -> PeerState {
+impl KernelPath {
+    pub fn new(stream: Rc<RefCell<Box<dyn ClientStream>>>) -> Self {
+        Self { stream, packets: None }
+    }
+
+    fn with_socket<T>(&self, work: impl FnOnce(BorrowedFd<'_>) -> T) -> T {
+        work(self.stream.borrow().socket().as_fd())
+    }
+}
+
+impl ClientPath for KernelPath {
+    fn first_look_in(&self) -> Duration {
+        FIRST_LOOK_DELAY
+    }
+
+    fn look(&mut self) -> PathReport {
+        let Ok(report) = self.with_socket(|it| client_path::look(it, self.packets.is_none()))
+        else {
+            return PathReport { next_look_in: FIRST_LOOK_DELAY, suspect_for: None };
+        };
+        self.packets = Some(report.packets);
+        PathReport { next_look_in: report.next_look_in, suspect_for: report.suspect_for }
+    }
+
+    fn has_repeated_input(&self) -> bool {
+        let packets = self.packets.unwrap_or_default();
+        self.with_socket(|it| tcp_info(&it).is_ok_and(|info| packets.has_repeated_input(it, &info)))
+    }
+
+    fn acknowledge(&self) -> Duration {
+        self.with_socket(|socket| {
+            _ = SockRef::from(&socket).set_tcp_quickack(true);
+            tcp_info(&socket).map(|info| shortest_round_trip(&info)).unwrap_or_default()
+        })
+    }
+
+    fn has_unacknowledged_output(&self) -> bool {
+        self.with_socket(unacknowledged_bytes).is_ok_and(|bytes| bytes > 0)
+    }
+
+    fn share(&self) -> Option<Arc<dyn ClientSocket>> {
+        Some(Arc::new(SecondDescriptor(self.with_socket(|it| it.try_clone_to_owned()).ok()?)))
+    }
+}
+
+struct SecondDescriptor(OwnedFd);
+
+impl ClientSocket for SecondDescriptor {
+    fn peer_state(&self) -> PeerState {
         let Ok(info) = tcp_info(&self.0) else { return PeerState::Unknown };
         // A close counts as an acknowledgement.
         let [since_data, silence] = [info.tcpi_last_data_recv, info.tcpi_last_ack_recv]
@@ -44,8 +87,7 @@ impl ClientSocket {
         }
     }
 
-    /// How many of the bytes that were written may not have arrived.
-    pub fn unacknowledged_bytes(&self) -> u64 {
+    fn unacknowledged_bytes(&self) -> u64 {
         unacknowledged_bytes(self.0.as_fd()).unwrap_or(u64::MAX)
     }
 }

@@ -1,60 +1,23 @@
-//! `stripewell gateway`: one address for clients that have no cluster mode. It forwards each request to the owner of
-//! its keys, as a client of the cluster, and keeps nothing that a restart would miss.
+//! `stripewell gateway`: a [`gateway_core`] on real sockets, with one core in each thread.
 //!
-//! Each thread has its own clients, its own map, and its own links to the nodes. The modules form layers:
-//!
-//! 1. `worker` accepts clients, and gives each a `session`, which reads it through `client_io`. `hangup` tells
-//!    whether a client has given up, and `client_socket` what the kernel knows of it.
-//! 2. `connection`, `transaction`, `blocking`, `subscriber` and `every_node` run the commands that need more than
-//!    forwarding. `split` divides a command whose keys are in several slots, and `watch_reports` speaks to the
-//!    nodes for clients that watch.
-//! 3. `caller` sends requests to their nodes. `part` decides which may be sent again, and `retries` when.
-//!    `resends` finds the writes that a client's library sends again, and `stray_messages` and `deliveries` keep its
-//!    messages in order.
-//! 4. `nodes` has the map and the pools of `link`s, and `scripts` the bodies of scripts.
-//! 5. `frames` and `budget`: replies as bytes, and the memory that they take. `process` notices a pause or a stop.
+//! `worker` deals the clients to the threads, and drives each core. `conn` moves one connection's bytes, through TLS if
+//! need be, once `readiness` has listed it. `client_socket` answers the core's questions about the path to a client.
 
-mod blocking;
-mod budget;
-mod caller;
-mod client_io;
 mod client_socket;
-mod connection;
-mod deliveries;
-mod every_node;
-mod frames;
-mod hangup;
-mod link;
-mod nodes;
-mod part;
-mod process;
-mod resends;
-mod retries;
-mod scripts;
-mod session;
-mod shared_question;
-mod split;
-mod stray_messages;
-mod subscriber;
-mod transaction;
-mod wait_limit;
-mod watch_reports;
+mod conn;
+mod readiness;
 mod worker;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, AtomicU64};
+use std::time::Duration;
 
 use auth::{AuthArgs, CallerArgs, Credentials, Reloaded};
+use gateway_core::{Dividing, Gateway, GatewaySettings};
 use runtime::settings::values;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
-
-use self::budget::Budget;
-use self::resends::ExpectedRepeats;
-use self::scripts::ScriptBodies;
-use self::split::Dividing;
 
 const MAX_DEFAULT_THREADS: usize = 4;
 
@@ -95,16 +58,10 @@ pub struct GatewayArgs {
 }
 
 /// What all threads share.
-struct Gateway {
-    args: GatewayArgs,
+struct GatewayProcess {
+    gateway: Arc<Gateway>,
     credentials: Reloaded<Credentials>,
-    budget: Arc<Budget>,
-    scripts: ScriptBodies,
-    repeats: Arc<ExpectedRepeats>,
-    connections: AtomicU64,
-    /// These two go into each [`commands::PublisherStamp`].
-    id: i64,
-    stamps: AtomicI64,
+    listen: SocketAddr,
 }
 
 /// Runs a gateway until it is told to stop. `build` is the program's release and commit.
@@ -114,22 +71,19 @@ pub fn run(args: GatewayArgs, build: &'static str) -> anyhow::Result<()> {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let thread_count = args.threads.unwrap_or(cores.min(MAX_DEFAULT_THREADS));
     tracing::info!(clients = %listener.local_addr()?, %build, "gateway started");
-    let gateway = Arc::new(Gateway {
-        budget: Arc::new(Budget::new(args.buffers as usize)),
-        scripts: ScriptBodies::default(),
-        repeats: ExpectedRepeats::new().into(),
-        connections: AtomicU64::default(),
-        id: i64::from_le_bytes(runtime::process::random()),
-        stamps: AtomicI64::default(),
-        args,
-        credentials,
-    });
+    let settings = GatewaySettings {
+        seeds: args.at,
+        buffer_bytes: args.buffers as usize,
+        divide: args.divide,
+    };
+    let gateway = Arc::new(Gateway::new(settings, runtime::process::random()));
+    let process = Arc::new(GatewayProcess { gateway, credentials, listen: args.listen });
 
     let (mut inboxes, mut threads) = (Vec::new(), Vec::new());
     for _ in 0..thread_count {
-        let ((inbox, arrivals), gateway) = (mpsc::channel(auth::ACCEPTS_PER_TURN), gateway.clone());
+        let ((inbox, arrivals), process) = (mpsc::channel(auth::ACCEPTS_PER_TURN), process.clone());
         let thread = std::thread::Builder::new().name("gateway".to_owned());
-        threads.push(thread.spawn(move || worker::run(gateway, arrivals))?);
+        threads.push(thread.spawn(move || worker::run(process, arrivals))?);
         inboxes.push(inbox);
     }
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
@@ -137,13 +91,21 @@ pub fn run(args: GatewayArgs, build: &'static str) -> anyhow::Result<()> {
             (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         tokio::select! {
             failure = worker::deal_clients(listener, inboxes) => failure,
-            () = gateway.repeats.expire() => Ok(()),
+            () = count_seconds(&process.gateway) => Ok(()),
             _ = interrupt.recv() => Ok(()),
             _ = terminate.recv() => Ok(()),
         }
     })?;
     // Each thread begins to stop, since its inbox has been closed.
     threads.into_iter().try_for_each(|thread| thread.join().expect("a panic ends the process"))
+}
+
+/// It never returns.
+async fn count_seconds(gateway: &Gateway) {
+    loop {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        gateway.handle_second();
+    }
 }
 
 impl GatewayArgs {

@@ -1,29 +1,24 @@
-//! Accepting clients, and the threads that serve them.
+//! Accepting clients, and the threads that serve them. Each drives one [`GatewayCore`].
 
-use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::net::TcpStream;
-use std::rc::Rc;
+use std::pin::Pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::task::{Context, Poll};
 
-use anyhow::Context;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
-use tokio::task::{JoinSet, LocalSet};
-use tokio::time::{sleep, timeout};
+use anyhow::Context as _;
+use gateway_core::{ClientOrigin, ConnId, GatewayCore, IoAction};
+use runtime::clock;
+use rustc_hash::FxHashMap;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, Sleep, sleep};
 
-use crate::Gateway;
-use crate::nodes::Nodes;
-use crate::session::Session;
+use crate::GatewayProcess;
+use crate::conn::Conn;
+use crate::readiness::ReadyConns;
 
-/// How long a client may take to log in, once the cluster has asked it to. One that sends nothing may stay.
-const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
-/// How many of a thread's clients may be waiting to log in. A newer one displaces the oldest.
-const MAX_PENDING_CLIENTS: usize = 2048;
-/// Those that wait for the cluster cannot be displaced. With this many in all, the thread takes no new client.
-const MAX_LOGINS: usize = 4 * MAX_PENDING_CLIENTS;
-/// How long a gateway that is told to stop waits for the answers to what it has forwarded. That outlasts
-/// the last pipelines, their retries, and the longest that a node takes over the last try.
-const STOP_TIMEOUT: Duration = Duration::from_secs(12);
+/// The most that one system call reads.
+const READ_BYTES: usize = 64 << 10;
 
 /// Gives each new connection to the next thread.
 pub async fn deal_clients(
@@ -44,58 +39,123 @@ pub async fn deal_clients(
 }
 
 /// Serves the clients that arrive, until no more can.
-pub fn run(gateway: Arc<Gateway>, mut arrivals: mpsc::Receiver<TcpStream>) -> anyhow::Result<()> {
+pub fn run(
+    process: Arc<GatewayProcess>,
+    arrivals: mpsc::Receiver<TcpStream>,
+) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    LocalSet::new().block_on(&runtime, async {
-        let (nodes, mut sessions) = (Rc::new(Nodes::new(gateway)), JoinSet::new());
-        let pauses = nodes.pauses.clone();
-        tokio::task::spawn_local(async move { pauses.watch().await });
-        let own_nodes = nodes.clone();
-        tokio::task::spawn_local(async move { own_nodes.close_idle_spares().await });
-        // Dropping one of these ends its client, unless that has logged in.
-        let mut pending = VecDeque::<oneshot::Sender<()>>::new();
-        let logins = Arc::new(Semaphore::new(MAX_LOGINS));
-        while let Some(socket) = arrivals.recv().await {
-            let permit =
-                logins.clone().acquire_owned().await.expect("nothing closes the semaphore");
-            while sessions.try_join_next().is_some() {}
-            if pending.len() >= 2 * MAX_PENDING_CLIENTS {
-                pending.retain(|place| !place.is_closed());
-                pending.drain(..pending.len().saturating_sub(MAX_PENDING_CLIENTS));
-            }
-            let (place, displaced) = oneshot::channel();
-            pending.push_back(place);
-            sessions.spawn_local(serve(socket, nodes.clone(), displaced, permit));
-        }
-        drop(pending);
-        nodes.stop.begin();
-        _ = timeout(STOP_TIMEOUT, sessions.join_all()).await;
+    runtime.block_on(async {
+        let seed = runtime::process::random();
+        let mut worker = Worker {
+            core: GatewayCore::new(process.gateway.clone(), seed, clock::instant()),
+            process,
+            arrivals: Some(arrivals),
+            conns: FxHashMap::default(),
+            ready: ReadyConns::default(),
+            buffer: vec![0; READ_BYTES],
+            alarm: Box::pin(sleep(std::time::Duration::ZERO)),
+            alarm_us: 0,
+        };
+        // Each connection's room for input bounds a turn. Tokio's own budget would cut it short.
+        tokio::task::unconstrained(poll_fn(|context| worker.take_turn(context))).await;
     });
     Ok(())
 }
 
-/// Whatever goes wrong with a client only closes it.
-async fn serve(
-    socket: TcpStream,
-    nodes: Rc<Nodes>,
-    mut displaced: oneshot::Receiver<()>,
-    login_permit: OwnedSemaphorePermit,
-) -> Option<()> {
-    let admit = async {
-        socket.set_nodelay(true).ok()?;
-        let credentials = nodes.gateway.credentials.borrow().clone();
-        let accept =
-            auth::accept_client(tokio::net::TcpStream::from_std(socket).ok()?, &credentials);
-        Some(Session::new(timeout(LOGIN_TIMEOUT, accept).await.ok()?.ok()?, nodes))
-    };
-    let mut session = tokio::select! {
-        biased;
-        session = admit => session?,
-        _ = &mut displaced => return None,
-    };
-    if session.await_login(LOGIN_TIMEOUT, displaced).await {
-        drop(login_permit);
-        session.run().await;
+struct Worker {
+    core: GatewayCore,
+    process: Arc<GatewayProcess>,
+    /// There are none once the gateway is stopping.
+    arrivals: Option<mpsc::Receiver<TcpStream>>,
+    conns: FxHashMap<ConnId, Conn>,
+    ready: ReadyConns,
+    buffer: Vec<u8>,
+    alarm: Pin<Box<Sleep>>,
+    /// The core's deadline that `alarm` is set for.
+    alarm_us: u64,
+}
+
+impl Worker {
+    /// It is ready once the core has stopped.
+    fn take_turn(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        self.accept_clients(context);
+        for id in self.ready.take(context) {
+            if let Some(conn) = self.conns.get_mut(&id) {
+                conn.serve(&mut self.core, &mut self.buffer);
+            }
+        }
+        let now = clock::instant();
+        self.core.handle_turn(now);
+        while let Some(action) = self.core.poll_action() {
+            self.act(action);
+        }
+        if self.core.has_stopped() {
+            return Poll::Ready(());
+        }
+        let deadline = self.core.deadline();
+        if deadline.0 < self.alarm_us || self.alarm.is_elapsed() {
+            self.alarm.as_mut().reset(Instant::now() + (deadline - now));
+            self.alarm_us = deadline.0;
+        }
+        let can_accept = self.arrivals.as_ref().is_some_and(|it| !it.is_empty() || it.is_closed());
+        if self.alarm.as_mut().poll(context).is_ready()
+            || self.core.has_work()
+            || (can_accept && self.core.wants_clients())
+        {
+            context.waker().wake_by_ref();
+        }
+        Poll::Pending
     }
-    Some(())
+
+    fn accept_clients(&mut self, context: &mut Context<'_>) {
+        for _ in 0..auth::ACCEPTS_PER_TURN {
+            let Some(arrivals) = self.arrivals.as_mut() else { return };
+            if !self.core.wants_clients() && !arrivals.is_closed() {
+                return;
+            }
+            match arrivals.poll_recv(context) {
+                // A client that has gone already is simply dropped.
+                Poll::Ready(Some(socket)) => _ = self.accept(socket),
+                Poll::Ready(None) => {
+                    self.arrivals = None;
+                    self.core.begin_stop(clock::instant());
+                }
+                Poll::Pending => return,
+            }
+        }
+    }
+
+    fn accept(&mut self, socket: TcpStream) -> std::io::Result<()> {
+        socket.set_nodelay(true)?;
+        let credentials = self.process.credentials.borrow().clone();
+        let local = socket.local_addr()?;
+        // A client that has written and then reset its connection has no address any more.
+        let peer = socket.peer_addr().unwrap_or(local);
+        let is_exposed = credentials.require_password(self.process.listen, true).is_err();
+        let socket = tokio::net::TcpStream::from_std(socket)?;
+        let id = self.core.handle_accept(ClientOrigin { peer, local, is_exposed });
+        self.conns.insert(id, Conn::accept(id, socket, credentials, self.ready.add(id)));
+        Ok(())
+    }
+
+    fn act(&mut self, action: IoAction) {
+        match action {
+            IoAction::Dial { conn, address } => {
+                let credentials = self.process.credentials.borrow().clone();
+                let waker = self.ready.add(conn);
+                self.conns.insert(conn, Conn::dial(conn, address, credentials, waker));
+            }
+            IoAction::Write(id) => {
+                if let Some(conn) = self.conns.get_mut(&id) {
+                    conn.begin_writing(&mut self.core);
+                }
+            }
+            IoAction::Read(id) => {
+                if let Some(conn) = self.conns.get_mut(&id) {
+                    conn.read(&mut self.core, &mut self.buffer);
+                }
+            }
+            IoAction::Close(id) => _ = self.conns.remove(&id),
+        }
+    }
 }

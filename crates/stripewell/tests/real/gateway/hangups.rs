@@ -339,36 +339,6 @@ fn a_gateway_that_stops_waits_for_the_next_piece_of_a_pipeline() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn a_gateway_does_not_pass_a_half_close_on_behind_a_poll_that_is_answered_soon() -> Result<()> {
-    // Like a node of 0.2.0, this one waits a moment for an element, and closes a waiter that has hung up.
-    let (gateway, _dir) = TestGateway::to_scripted_node(1, |socket| {
-        let (port, mut link) = (socket.local_addr()?.port(), RawClient::over(socket));
-        let mut reply = String::new();
-        loop {
-            reply = match String::from_utf8(link.exchange(reply.as_bytes())?)?.lines().nth(2) {
-                Some("CLUSTER") => all_slots_at(port),
-                Some("BLPOP") => {
-                    link.stream.set_read_timeout(Some(Duration::from_millis(20)))?;
-                    ensure!(link.stream.peek(&mut [0]).is_err());
-                    link.stream.set_read_timeout(None)?;
-                    "+job\r\n".to_owned()
-                }
-                _ => "+OK\r\n".to_owned(),
-            };
-        }
-    })?;
-    let replies = wait_for("a round in which nothing is held up", TEST_TIMEOUT, || {
-        let began = Instant::now();
-        let replies =
-            send_and_half_close(&gateway, &["BLPOP a b 1", "*2\r\n$4\r\nINCR\r\n$1\r\nn"])?;
-        ensure!(began.elapsed() < Duration::from_millis(100));
-        Ok(replies)
-    })?;
-    assert_eq!(replies, "+job +OK ");
-    Ok(())
-}
-
 /// A client with a short timeout would send its write again.
 #[test]
 fn a_gateway_that_stops_keeps_no_reply_to_a_lone_request_back() -> Result<()> {

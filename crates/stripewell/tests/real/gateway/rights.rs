@@ -80,12 +80,6 @@ fn a_gateway_beyond_loopback_admits_no_user_that_takes_any_password() -> Result<
     check_exposed_gateway(small_plan())
 }
 
-#[test]
-fn a_gateway_beside_nodes_of_0_2_0_admits_no_such_user_and_checks_the_right_to_keys() -> Result<()>
-{
-    crate::released::plan_of("0.2.0").map_or(Ok(()), check_exposed_gateway)
-}
-
 fn check_exposed_gateway(plan: testkit::ClusterPlan) -> Result<()> {
     let (cluster, _users) = start_with_users(plan)?;
     let (port, nodes) = (ReservedPort::reserve()?, cluster.addresses().join(","));

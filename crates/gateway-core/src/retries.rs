@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use cluster::MonoTime;
 use cluster::timeouts::{PAUSE_THRESHOLD, SHORTEST_CLIENT_TIMEOUT};
-use tokio::time::Instant;
 
 use crate::part::{NextTry, Part};
 
@@ -30,14 +30,14 @@ pub struct RetrySchedule {
     open_count: usize,
     fruitless_tries: u32,
     /// Since when the call has been getting nowhere.
-    stuck_since: Option<Instant>,
+    stuck_since: Option<MonoTime>,
     has_tried_unordered: bool,
 }
 
 /// How a try has gone.
 pub struct TryReport {
-    pub began: Instant,
-    pub ended: Instant,
+    pub began: MonoTime,
+    pub ended: MonoTime,
     pub has_skipped: bool,
     pub has_hung_up: bool,
 }
@@ -88,7 +88,7 @@ mod tests {
 
     #[test]
     fn a_blocked_command_gets_its_whole_time_again_at_each_failover() {
-        let (mut schedule, start) = (RetrySchedule::new(1, true), Instant::now());
+        let (mut schedule, start) = (RetrySchedule::new(1, true), MonoTime(0));
         let refused = [Part { next: NextTry::Later, ..Part::new(None, Bytes::new(), true) }];
         let mut after_try = |began_s, ended_s| {
             let [began, ended] = [began_s, ended_s].map(|it| start + Duration::from_secs(it));

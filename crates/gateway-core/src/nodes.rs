@@ -1,22 +1,25 @@
 //! What one thread knows of the cluster: who owns each slot, and the links to those nodes.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cluster::HashSlot;
+use cluster::{HashSlot, MonoTime};
 use rustc_hash::FxHashMap;
-use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Gateway;
+use crate::clock::Clock;
 use crate::deliveries::Deliveries;
 use crate::frames;
 use crate::link::{Identity, Link, LinkFailure, LinkPlan, LinkUse, Replies};
 use crate::process::{Pauses, Stop};
+use crate::random::RandomNumbers;
 use crate::shared_question::SharedQuestion;
+use crate::socket::SocketTable;
+use crate::tasks::Spawner;
 use crate::watch_reports::LeftWatches;
 
 pub const NO_NODE: &str = "CLUSTERDOWN the gateway cannot reach the cluster; nothing was changed";
@@ -46,6 +49,10 @@ pub type Address = Rc<str>;
 
 pub struct Nodes {
     pub gateway: Arc<Gateway>,
+    pub clock: Clock,
+    pub spawner: Spawner,
+    pub sockets: Rc<SocketTable>,
+    pub random: RandomNumbers,
     pub pauses: Rc<Pauses>,
     pub stop: Stop,
     pub left_watches: LeftWatches,
@@ -55,12 +62,12 @@ pub struct Nodes {
     /// Rises whenever a slot is seen to have another owner.
     moves: Cell<u64>,
     /// When the last reading of the map began that has ended.
-    refreshed_at: Cell<Option<Instant>>,
+    refreshed_at: Cell<Option<MonoTime>>,
     reading: SharedQuestion,
     deliveries: RefCell<FxHashMap<Address, Weak<Deliveries>>>,
-    pools: RefCell<HashMap<Identity, Rc<LinkPool>>>,
+    pools: RefCell<BTreeMap<Identity, Rc<LinkPool>>>,
     /// When a node last refused a link that had no password.
-    needed_password_at: Cell<Option<Instant>>,
+    needed_password_at: Cell<Option<MonoTime>>,
     turn: Cell<usize>,
 }
 
@@ -73,16 +80,21 @@ pub struct LinkPool {
     /// Whether the identity's user takes any password, as of the last check that could tell.
     is_open_user: Cell<Option<bool>>,
     /// When the identity was last tried on a new link, and with what outcome.
-    last_check: RefCell<Option<(Instant, Result<(), LinkFailure>)>>,
+    last_check: RefCell<Option<(MonoTime, Result<(), LinkFailure>)>>,
     check: SharedQuestion,
 }
 
 impl LinkPool {
     /// The outcome for a client that began to log in at `since`, if the last check will do for it.
-    fn login_outcome(&self, since: Instant) -> Option<Result<(), LinkFailure>> {
+    fn login_outcome(&self, since: MonoTime) -> Option<Result<(), LinkFailure>> {
         let (at, outcome) = self.last_check.borrow().clone()?;
         let lifetime = if outcome.is_ok() { LOGIN_LIFETIME } else { Duration::ZERO };
         (since < at + lifetime).then_some(outcome)
+    }
+
+    /// Whether the identity's user takes any password, or no node has said.
+    pub fn may_be_open_user(&self) -> bool {
+        self.is_open_user.get().unwrap_or(true)
     }
 
     /// Takes back what [`Nodes::unshared_link`] has given, once all its requests have been answered.
@@ -94,10 +106,14 @@ impl LinkPool {
 }
 
 impl Nodes {
-    pub fn new(gateway: Arc<Gateway>) -> Self {
-        Self {
+    pub fn start(gateway: Arc<Gateway>, seed: [u8; 16], now: MonoTime) -> Rc<Self> {
+        let random = RandomNumbers::new(seed);
+        let nodes = Rc::new(Self {
             gateway,
-            pauses: Pauses::new().into(),
+            clock: Clock::new(now),
+            spawner: Spawner::default(),
+            sockets: Rc::default(),
+            pauses: Pauses::new(now).into(),
             stop: Stop::default(),
             left_watches: LeftWatches::default(),
             owners: RefCell::new(vec![None; HashSlot::COUNT.into()]),
@@ -108,8 +124,14 @@ impl Nodes {
             deliveries: RefCell::default(),
             pools: RefCell::default(),
             needed_password_at: Cell::default(),
-            turn: Cell::new(runtime::process::seed() as u32 as usize),
-        }
+            turn: Cell::new(random.draw() as u32 as usize),
+            random,
+        });
+        let own = nodes.clone();
+        nodes.spawner.spawn(async move {
+            tokio::join!(biased; own.pauses.watch(&own.clock), own.close_idle_spares());
+        });
+        nodes
     }
 
     pub fn owner(&self, slot: HashSlot) -> Option<Address> {
@@ -149,7 +171,7 @@ impl Nodes {
     /// Another node at each call, for a request that any can answer.
     pub fn any_node(&self) -> Address {
         let (masters, turn) = (self.masters.borrow(), self.turn.replace(self.turn.get() + 1));
-        let seeds = &self.gateway.args.at;
+        let seeds = &self.gateway.settings.seeds;
         if masters.is_empty() {
             seeds[turn % seeds.len()].as_str().into()
         } else {
@@ -160,14 +182,14 @@ impl Nodes {
     /// The links of `identity`, once a node has accepted it. Otherwise, the error for the client.
     pub async fn log_in(self: &Rc<Self>, identity: Identity) -> Result<Rc<LinkPool>, LinkFailure> {
         let pool = self.pool_of(identity);
-        let since = Instant::now();
+        let since = self.clock.now();
         loop {
             if let Some(outcome) = pool.login_outcome(since) {
                 break outcome?;
             }
             if let Some(_asking) = pool.check.ask_or_wait().await {
                 let outcome = self.check_login(&pool).await;
-                pool.last_check.replace(Some((Instant::now(), outcome)));
+                pool.last_check.replace(Some((self.clock.now(), outcome)));
             }
         }
         if self.masters.borrow().is_empty() {
@@ -185,29 +207,15 @@ impl Nodes {
         Ok(())
     }
 
-    /// Whether the user of a pool takes any password. A node of 0.2.0 does not say, and so is tried with a random one.
-    pub async fn is_open_user(self: &Rc<Self>, pool: &LinkPool) -> Result<bool, LinkFailure> {
-        if let Some(is_open) = pool.is_open_user.get() {
-            return Ok(is_open);
-        }
-        let mut guess = pool.identity.clone();
-        guess.login.pop();
-        guess.login.push(u128::from_le_bytes(runtime::process::random()).to_string().into());
-        let is_open = match self.log_in(guess).await {
-            Err(LinkFailure::LoginRefused(_)) => false,
-            outcome => outcome.map(|_| true)?,
-        };
-        pool.is_open_user.set(Some(is_open));
-        Ok(is_open)
-    }
-
     /// Whether the nodes need no password.
     pub async fn admits_anyone(self: &Rc<Self>) -> Result<bool, LinkFailure> {
-        if self.needed_password_at.get().is_some_and(|at| at.elapsed() < LOGIN_LIFETIME) {
+        if self.needed_password_at.get().is_some_and(|at| self.clock.now() - at < LOGIN_LIFETIME) {
             return Ok(false);
         }
         match self.log_in(Identity::default()).await {
-            Err(LinkFailure::LoginRefused(_)) => self.needed_password_at.set(Some(Instant::now())),
+            Err(LinkFailure::LoginRefused(_)) => {
+                self.needed_password_at.set(Some(self.clock.now()))
+            }
             outcome => return outcome.map(|_| true),
         }
         Ok(false)
@@ -216,7 +224,7 @@ impl Nodes {
     fn pool_of(&self, identity: Identity) -> Rc<LinkPool> {
         let mut pools = self.pools.borrow_mut();
         if !pools.contains_key(&identity) {
-            let is_recent = |pool: &LinkPool| pool.login_outcome(Instant::now()).is_some();
+            let is_recent = |pool: &LinkPool| pool.login_outcome(self.clock.now()).is_some();
             pools.retain(|_, pool| Rc::strong_count(pool) > 1 || is_recent(pool));
         }
         let pool = pools.entry(identity).or_insert_with_key(|identity| {
@@ -233,12 +241,8 @@ impl Nodes {
     }
 
     /// The first link to `address` that is not held up. Keeping to one lets more requests share each write.
-    pub fn shared_link(
-        self: &Rc<Self>,
-        address: &Address,
-        pool: &Rc<LinkPool>,
-        now: Instant,
-    ) -> Rc<Link> {
+    pub fn shared_link(self: &Rc<Self>, address: &Address, pool: &Rc<LinkPool>) -> Rc<Link> {
+        let now = self.clock.now();
         let mut all_links = pool.links.borrow_mut();
         let links = all_links.entry(address.clone()).or_default();
         links.retain(|link| link.is_usable());
@@ -268,9 +272,9 @@ impl Nodes {
 
     /// Closes the links that a crowd has left behind. It never returns. If that were done at once, the crowd's next
     /// requests would wait for new connections, in a queue that their node cannot see.
-    pub async fn close_idle_spares(&self) {
+    async fn close_idle_spares(&self) {
         loop {
-            tokio::time::sleep(SPARE_REVIEW_INTERVAL).await;
+            self.clock.sleep(SPARE_REVIEW_INTERVAL).await;
             for pool in self.pools.borrow().values() {
                 pool.spares
                     .borrow_mut()
@@ -289,7 +293,7 @@ impl Nodes {
     ) -> Rc<Link> {
         let (nodes, own_pool, node) = (Rc::downgrade(self), Rc::downgrade(pool), address.clone());
         // A node may go by another address in the map than the one that the gateway was started with.
-        let is_seed = self.gateway.args.at.iter().any(|seed| **seed == **address);
+        let is_seed = self.gateway.settings.seeds.iter().any(|seed| **seed == **address);
         let patience = if is_seed { ANY_NODE_TIMEOUT } else { FORMER_OWNERS_SILENCE };
         let missed_at = Cell::new(None);
         let on_silence = move |silence: Duration| {
@@ -303,37 +307,39 @@ impl Nodes {
             // A blocked client's node is silent for as long as it waits, so the suspicion fades.
             nodes.refresh_in_background(&pool, SUSPICIOUS_REFRESH_INTERVAL.max(silence / 4));
             // Nor does that wait count against a node that has only just given its slots away.
-            let since = missed_at.get().unwrap_or_else(Instant::now);
+            let since = missed_at.get().unwrap_or(nodes.clock.now());
             missed_at.set(Some(since).filter(|_| !nodes.is_known(&node)));
-            missed_at.get().is_some_and(|since| since.elapsed() > FORMER_OWNERS_SILENCE)
+            missed_at.get().is_some_and(|since| nodes.clock.now() - since > FORMER_OWNERS_SILENCE)
                 && silence > patience
         };
-        Rc::new(Link::open(LinkPlan {
-            address: address.clone(),
-            identity: pool.identity.clone(),
-            credentials: self.gateway.credentials.borrow().clone(),
-            purpose,
-            pauses: self.pauses.clone(),
-            on_silence: Box::new(on_silence),
-        }))
+        Rc::new(Link::open(
+            self,
+            LinkPlan {
+                address: address.clone(),
+                identity: pool.identity.clone(),
+                purpose,
+                pauses: self.pauses.clone(),
+                on_silence: Box::new(on_silence),
+            },
+        ))
     }
 
     /// Reads the map, unless that is being done, or has been within `interval`.
     pub fn refresh_in_background(self: &Rc<Self>, pool: &Rc<LinkPool>, interval: Duration) {
         if !self.reading.is_open()
-            && self.refreshed_at.get().is_none_or(|at| at.elapsed() >= interval)
+            && self.refreshed_at.get().is_none_or(|at| self.clock.now() - at >= interval)
         {
-            let (nodes, pool, asked_at) = (self.clone(), pool.clone(), Instant::now());
-            tokio::task::spawn_local(async move { nodes.refresh_since(&pool, asked_at).await });
+            let (nodes, pool, asked_at) = (self.clone(), pool.clone(), self.clock.now());
+            self.spawner.spawn(async move { nodes.refresh_since(&pool, asked_at).await });
         }
     }
 
     /// Returns once a reading of the map has ended that began after this call. Many callers share one.
     pub async fn refresh(self: &Rc<Self>, pool: &Rc<LinkPool>) {
-        self.refresh_since(pool, Instant::now()).await;
+        self.refresh_since(pool, self.clock.now()).await;
     }
 
-    async fn refresh_since(self: &Rc<Self>, pool: &Rc<LinkPool>, asked_at: Instant) {
+    async fn refresh_since(self: &Rc<Self>, pool: &Rc<LinkPool>, asked_at: MonoTime) {
         while self.refreshed_at.get() < Some(asked_at) {
             if let Some(_asking) = self.reading.ask_or_wait().await {
                 self.read_map(pool).await;
@@ -346,16 +352,13 @@ impl Nodes {
             .refreshed_at
             .get()
             .map(|at| at + REFRESH_INTERVAL)
-            .filter(|at| *at > Instant::now())
+            .filter(|at| *at > self.clock.now())
         {
-            sleep_until(earliest).await;
+            self.clock.sleep_until(earliest).await;
         }
-        let began = Instant::now();
-        let reply = self
-            .ask_any(&["CLUSTER", "SLOTS"], |address| {
-                self.shared_link(address, pool, Instant::now())
-            })
-            .await;
+        let began = self.clock.now();
+        let reply =
+            self.ask_any(&["CLUSTER", "SLOTS"], |address| self.shared_link(address, pool)).await;
         self.refreshed_at.set(Some(began));
         let Some(owners) = reply.ok().and_then(|reply| parse_owners(&reply)) else { return };
         let mut runs = owners.clone();
@@ -373,14 +376,14 @@ impl Nodes {
         link_to: impl Fn(&Address) -> Rc<Link>,
     ) -> Result<Bytes, LinkFailure> {
         let known = self.masters.borrow().len().min(ASKED_NODES);
-        let seeds = self.gateway.args.at.iter().map(|seed| Address::from(seed.as_str()));
+        let seeds = self.gateway.settings.seeds.iter().map(|seed| Address::from(seed.as_str()));
         let mut candidates = Vec::from_iter((0..known).map(|_| self.any_node()).chain(seeds));
         candidates.sort_by_cached_key(|address| self.is_silent(address));
         for address in candidates {
             let link = link_to(&address);
-            match timeout(ANY_NODE_TIMEOUT, link.ask(words)).await {
-                Ok(Replies { mut replies, failure: None }) => return Ok(replies.remove(0)),
-                Ok(Replies { failure: Some(LinkFailure::LoginRefused(error)), .. })
+            match self.clock.within(ANY_NODE_TIMEOUT, link.ask(words)).await {
+                Some(Replies { mut replies, failure: None }) => return Ok(replies.remove(0)),
+                Some(Replies { failure: Some(LinkFailure::LoginRefused(error)), .. })
                     if is_about_login(&error) =>
                 {
                     return Err(LinkFailure::LoginRefused(error));
@@ -392,7 +395,7 @@ impl Nodes {
     }
 
     fn is_silent(&self, address: &Address) -> bool {
-        let (pools, now) = (self.pools.borrow(), Instant::now());
+        let (pools, now) = (self.pools.borrow(), self.clock.now());
         pools.values().any(|pool| {
             let links = pool.links.borrow();
             links

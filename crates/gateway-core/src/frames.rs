@@ -7,6 +7,8 @@ use resp::{
     RespVersion, encode_request, parse_integer,
 };
 
+use crate::random::RandomNumbers;
+
 pub const OK: Bytes = Bytes::from_static(b"+OK\r\n");
 pub const QUEUED: Bytes = Bytes::from_static(b"+QUEUED\r\n");
 
@@ -14,12 +16,8 @@ pub const QUEUED: Bytes = Bytes::from_static(b"+QUEUED\r\n");
 pub struct OwnPing(String);
 
 impl OwnPing {
-    pub fn new(link: GatewayLinkId) -> Self {
-        Self(format!(
-            "{}{:032x}",
-            link.own_ping_prefix(),
-            u128::from_le_bytes(runtime::process::random())
-        ))
+    pub fn new(link: GatewayLinkId, random: &RandomNumbers) -> Self {
+        Self(format!("{}{:016x}{:016x}", link.own_ping_prefix(), random.draw(), random.draw()))
     }
 
     pub fn request(&self) -> Bytes {

@@ -49,7 +49,7 @@ fn try_once(parts: &mut [Part], runs: &mut Vec<usize>, may_fail: bool, dice: &mu
             part.handle_failure(LinkFailure::Lost);
         } else {
             let replies = [frames::OK, reply];
-            part.handle_replies(&replies[2 - part.reply_count()..], NodeRelease::Current);
+            part.handle_replies(&replies[2 - part.reply_count()..]);
         }
     }
 }
@@ -89,28 +89,15 @@ fn no_write_runs_twice_or_out_of_order_and_every_refusal_is_true() {
 #[test]
 fn a_link_that_may_be_inside_a_transaction_is_given_up_and_its_writes_are_uncertain() {
     let write = || Part::new(None, Bytes::new(), false);
-    let (nested, stopping) =
-        (frames::error("ERR MULTI calls can not be nested"), frames::error("TRYAGAIN x"));
+    let nested = frames::error("ERR MULTI calls can not be nested");
     let cases = [
-        (write(), vec![frames::QUEUED], NodeRelease::Current),
-        (
-            Part::transaction(None, &[&write()]),
-            vec![nested, frames::QUEUED, frames::OK],
-            NodeRelease::Current,
-        ),
-        (
-            Part::transaction(None, &[&write()]),
-            vec![frames::error("NOPERM x"), frames::OK, frames::error("EXECABORT x")],
-            NodeRelease::Old,
-        ),
+        (write(), vec![frames::QUEUED]),
+        (Part::transaction(None, &[&write()]), vec![nested, frames::QUEUED, frames::OK]),
     ];
-    for (mut part, replies, release) in cases {
-        assert_eq!(part.handle_replies(&replies, release), Some(Lesson::LinkInDoubt));
+    for (mut part, replies) in cases {
+        assert_eq!(part.handle_replies(&replies), Some(Lesson::LinkInDoubt));
         assert!(part.reply.starts_with(b"-UNCERTAIN") && !part.is_open());
     }
-    let mut refused = Part::transaction(None, &[&write()]);
-    let lesson = refused.handle_replies(&[frames::OK, frames::QUEUED, stopping], NodeRelease::Old);
-    assert_eq!((lesson, refused.next), (Some(Lesson::LinkInDoubt), NextTry::Later));
 }
 
 #[test]
@@ -137,7 +124,7 @@ fn a_refused_request_is_not_sent_again_behind_a_later_one_unless_both_read() {
 fn a_read_that_has_overtaken_a_long_one_runs_again_behind_it() {
     let mut parts = [1, 1, 2].map(|slot| Part::new(Some(HashSlot(slot)), Bytes::new(), true));
     for (part, reply) in parts.iter_mut().zip(["-LONGREQUEST\r\n", ":1\r\n", ":2\r\n"]) {
-        part.handle_replies(&[reply.into()], NodeRelease::Current);
+        part.handle_replies(&[reply.into()]);
     }
     plan_next_try(&mut parts, |_| false);
     assert_eq!(parts.map(|part| part.is_open()), [true, true, false]);

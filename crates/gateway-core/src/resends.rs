@@ -7,17 +7,18 @@
 //! asks the kernel about the client's other connections that have the same write, before it forwards that (journal/1343).
 
 use std::cell::{LazyCell, OnceCell};
-use std::hash::{BuildHasher, Hash, RandomState};
+use std::hash::{Hash, Hasher};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use cluster::{HashSlot, MonoTime};
 use commands::{AbandonedWrites, AppliedWrites, Fingerprint, MIN_PATIENCE, ResendingLibrary};
 use rustc_hash::FxHashMap;
 
-use crate::client_socket::{ClientSocket, PeerState};
+use crate::client_path::{ClientSocket, PeerState};
+use crate::clock::Clock;
 use crate::frames;
 use crate::part::{NextTry, Part};
 
@@ -33,23 +34,19 @@ pub struct ExpectedRepeats {
     abandoned: Mutex<AbandonedWrites>,
     has_any: AtomicBool,
     clients: Mutex<FxHashMap<u64, Weak<Mutex<Siblings>>>>,
-    hasher: RandomState,
-    started_at: Instant,
+    hash_seed: u64,
 }
 
 impl ExpectedRepeats {
-    pub fn new() -> Self {
-        let (abandoned, has_any, clients, hasher) = Default::default();
-        Self { abandoned, has_any, clients, hasher, started_at: Instant::now() }
+    pub fn new(hash_seed: u64) -> Self {
+        let (abandoned, has_any, clients) = Default::default();
+        Self { abandoned, has_any, clients, hash_seed }
     }
 
-    /// Forgets each repeat in its time. It never returns.
-    pub async fn expire(&self) {
-        loop {
-            tokio::time::sleep(Duration::from_secs(1)).await;
-            self.update(AbandonedWrites::handle_second);
-            lock(&self.clients).retain(|_, siblings| siblings.strong_count() > 0);
-        }
+    /// Forgets each repeat in its time.
+    pub fn handle_second(&self) {
+        self.update(AbandonedWrites::handle_second);
+        lock(&self.clients).retain(|_, siblings| siblings.strong_count() > 0);
     }
 
     fn update<T>(&self, change: impl FnOnce(&mut AbandonedWrites) -> T) -> T {
@@ -66,10 +63,6 @@ impl ExpectedRepeats {
         *entry = Arc::downgrade(&siblings);
         siblings
     }
-
-    fn now(&self) -> MonoTime {
-        MonoTime(0) + self.started_at.elapsed()
-    }
 }
 
 /// Locks are taken in this order: [`Siblings`], one [`Pipeline`], and the abandoned writes.
@@ -84,7 +77,7 @@ struct Pipeline {
     awaits_replies: bool,
     /// Whether its client is known to have been given all the replies in time.
     is_settled: bool,
-    socket: Option<Arc<ClientSocket>>,
+    socket: Option<Arc<dyn ClientSocket>>,
 }
 
 impl Pipeline {
@@ -101,8 +94,7 @@ impl Pipeline {
     }
 
     /// Expects its repeat if the kernel shows that the client has not read its replies.
-    fn review(&mut self, repeats: &ExpectedRepeats) {
-        let now = repeats.now();
+    fn review(&mut self, repeats: &ExpectedRepeats, now: MonoTime) {
         let Some((socket, age)) = self.socket.as_ref().zip(self.applied.age(now)) else { return };
         let lacks_replies = self.awaits_replies || socket.unacknowledged_bytes() > 0;
         let is_abandoned = match socket.peer_state() {
@@ -149,20 +141,23 @@ impl Siblings {
 /// The writes of one connection's latest pipeline that have been forwarded.
 pub struct ForwardedWrites {
     repeats: Arc<ExpectedRepeats>,
+    clock: Clock,
     pipeline: Arc<Mutex<Pipeline>>,
     /// They are known once the client has named a library that sends requests again.
     siblings: OnceCell<Arc<Mutex<Siblings>>>,
 }
 
 impl ForwardedWrites {
-    pub fn new(repeats: Arc<ExpectedRepeats>) -> Self {
-        Self { repeats, pipeline: Arc::default(), siblings: OnceCell::new() }
+    pub fn new(repeats: Arc<ExpectedRepeats>, clock: Clock) -> Self {
+        Self { repeats, clock, pipeline: Arc::default(), siblings: OnceCell::new() }
     }
 
     /// `client` is all that the client's next connection would have in common with this one.
     pub fn handle_library(&self, name: &str, client: impl Hash) {
         let Some(library) = ResendingLibrary::named(name) else { return };
-        let client = self.repeats.hasher.hash_one((name, client));
+        let mut hasher = twox_hash::XxHash3_64::with_seed(self.repeats.hash_seed);
+        (name, client).hash(&mut hasher);
+        let client = hasher.finish();
         lock(&self.pipeline).applied.handle_resending_client(client, library);
         self.siblings.get_or_init(|| {
             let siblings = self.repeats.siblings_of(client);
@@ -172,7 +167,7 @@ impl ForwardedWrites {
     }
 
     /// Takes the connection's socket, if its writes are remembered.
-    pub fn set_socket(&self, socket: impl FnOnce() -> Option<Arc<ClientSocket>>) {
+    pub fn set_socket(&self, socket: impl FnOnce() -> Option<Arc<dyn ClientSocket>>) {
         lock(&self.pipeline).socket = self.siblings.get().and_then(|_| socket());
     }
 
@@ -181,7 +176,7 @@ impl ForwardedWrites {
         let begins_piece = !std::mem::replace(&mut pipeline.awaits_replies, true);
         pipeline.is_settled = false;
         if pipeline.applied.is_kept() {
-            pipeline.applied.handle_input(bytes, begins_piece, self.repeats.now());
+            pipeline.applied.handle_input(bytes, begins_piece, self.clock.now());
         }
     }
 
@@ -202,11 +197,11 @@ impl ForwardedWrites {
         let Some(first) = parts.iter().find(|part| !part.is_repeatable) else { return };
         let first = LazyCell::new(|| fingerprint(first));
         for sibling in
-            lock(siblings).overdue(self.repeats.now()).filter(|it| !Arc::ptr_eq(it, &self.pipeline))
+            lock(siblings).overdue(self.clock.now()).filter(|it| !Arc::ptr_eq(it, &self.pipeline))
         {
             let mut sibling = lock(&sibling);
             if sibling.applied.contains(*first) {
-                sibling.review(&self.repeats);
+                sibling.review(&self.repeats, self.clock.now());
             }
         }
         let applied = &mut lock(&self.pipeline).applied;
@@ -228,7 +223,7 @@ impl ForwardedWrites {
     pub fn handle_pipeline_end(&self) {
         let mut pipeline = lock(&self.pipeline);
         if std::mem::take(&mut pipeline.awaits_replies) && pipeline.applied.is_kept() {
-            pipeline.applied.handle_replies_sent(self.repeats.now());
+            pipeline.applied.handle_replies_sent(self.clock.now());
         }
     }
 
@@ -248,24 +243,24 @@ impl ForwardedWrites {
     /// The client may have left its last replies unread.
     pub fn handle_reset(&self) {
         let applied = &mut lock(&self.pipeline).applied;
-        self.repeats.update(|abandoned| abandoned.handle_reset(applied, self.repeats.now()));
+        self.repeats.update(|abandoned| abandoned.handle_reset(applied, self.clock.now()));
     }
 
     /// Call this once the session has ended. redis-py shuts a connection down before it closes that. So if a reply has
     /// arrived just after its timeout, the reset that shows so comes behind an orderly close.
     pub async fn await_crossed_reset(&self) {
         let may_yet_be_reset = || {
-            let (mut pipeline, now) = (lock(&self.pipeline), self.repeats.now());
+            let (mut pipeline, now) = (lock(&self.pipeline), self.clock.now());
             if !pipeline.applied.follows_slow_reply(now) {
                 return false;
             }
-            pipeline.review(&self.repeats);
+            pipeline.review(&self.repeats, self.clock.now());
             let state = pipeline.socket.as_ref().map(|socket| socket.peer_state());
             pipeline.applied.age(now).is_some()
                 && matches!(state, Some(PeerState::Finished { .. } | PeerState::Reset))
         };
         while may_yet_be_reset() {
-            tokio::time::sleep(LISTING_TIME).await;
+            self.clock.sleep(LISTING_TIME).await;
         }
     }
 }

@@ -1,38 +1,37 @@
 //! One connection to a node. Many clients may share it, and then their requests go out in one write.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::VecDeque;
 use std::future::poll_fn;
-use std::io::ErrorKind;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use auth::{BoxedStream, Credentials};
 use bytes::{Buf, Bytes, BytesMut};
+use cluster::MonoTime;
 use commands::GatewayLinkId;
 use resp::RespVersion;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::{Notify, mpsc, oneshot};
-use tokio::task::AbortHandle;
-use tokio::time::Instant;
 
 use crate::budget::{Account, Holding};
+use crate::clock::Clock;
 use crate::frames::{self, OwnPing, ReplyFramer};
+use crate::nodes::Nodes;
 use crate::process::Pauses;
+use crate::socket::{COPIED_BYTES, InputEnd, Socket};
+use crate::tasks::OwnedTask;
 
-const READ_BYTES: usize = 16 << 10;
-/// A larger buffer for requests is not kept once it is empty.
-const KEPT_OUTPUT_BYTES: usize = 64 << 10;
+/// A longer reply is not copied out of the input.
+const LONG_REPLY_BYTES: usize = 16 << 10;
+/// The most that one turn reads from a link.
+const READ_BYTES: usize = 128 << 10;
 /// How often a link looks at how long its node has been silent.
 const WATCH_INTERVAL: Duration = Duration::from_millis(50);
 const SUBSCRIBER_PING_INTERVAL: Duration = Duration::from_secs(1);
-/// A link ends if the node's kernel acknowledges nothing for this long.
-const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Whom a link logs in as. Only clients with the same identity share a link, so each has exactly its own rights.
-#[derive(Clone, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Identity {
     /// The arguments of `AUTH`, if any.
     pub login: Vec<Vec<u8>>,
@@ -55,15 +54,6 @@ impl Identity {
         ]);
         (!self.login.is_empty()).then_some(auth).into_iter().chain([hello]).collect()
     }
-}
-
-/// Whether a link's node keeps to `commands/src/gateway_link.rs`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum NodeRelease {
-    #[default]
-    Current,
-    /// It is of 0.2.0, as during an upgrade.
-    Old,
 }
 
 /// Why some requests have no replies.
@@ -95,14 +85,13 @@ pub struct Replies {
 /// Dropping a link closes it.
 pub struct Link {
     state: Rc<LinkState>,
-    task: AbortHandle,
+    _task: OwnedTask,
 }
 
 /// What a link is opened with.
 pub struct LinkPlan {
     pub address: Rc<str>,
     pub identity: Identity,
-    pub credentials: Credentials,
     pub purpose: LinkUse,
     pub pauses: Rc<Pauses>,
     /// Is told for how long the node has left requests unanswered, and returns whether to give up on it.
@@ -132,23 +121,22 @@ enum Phase {
     Closed,
 }
 
-#[derive(Default)]
 struct LinkState {
     id: GatewayLinkId,
+    clock: Clock,
     unsent: RefCell<Vec<u8>>,
     waiting: RefCell<VecDeque<Waiter>>,
     /// How many of the last of those are in `unsent`.
     unsent_waiters: Cell<usize>,
     has_unsent: Notify,
     /// Since when somebody has waited without the node sending a byte.
-    silent_since: Cell<Option<Instant>>,
+    silent_since: Cell<Option<MonoTime>>,
     has_waiters: Notify,
     phase: Cell<Phase>,
     /// Whether it shuts down its sending side, once its requests have left.
     is_shut_down: Cell<bool>,
     must_close: Notify,
-    node_release: Cell<NodeRelease>,
-    process: std::cell::OnceCell<Bytes>,
+    process: OnceCell<Bytes>,
     /// Whether a subscriber's link is not being read, since its client is behind.
     is_backed_up: Cell<bool>,
 }
@@ -162,11 +150,12 @@ struct Waiter {
 
 impl Link {
     /// It connects in the background, and takes requests at once.
-    pub fn open(plan: LinkPlan) -> Self {
-        let id = GatewayLinkId(i64::from_le_bytes(runtime::process::random()) & i64::MAX);
-        let state = Rc::new(LinkState { id, ..LinkState::default() });
-        let task = tokio::task::spawn_local(state.clone().run(plan)).abort_handle();
-        Self { state, task }
+    pub fn open(nodes: &Nodes, plan: LinkPlan) -> Self {
+        let id = GatewayLinkId(nodes.random.draw().cast_signed() & i64::MAX);
+        let state = Rc::new(LinkState::new(id, nodes.clock.clone()));
+        let (socket, ping) =
+            (nodes.sockets.dial(plan.address.clone()), OwnPing::new(id, &nodes.random));
+        Self { _task: nodes.spawner.spawn_owned(state.clone().run(socket, plan, ping)), state }
     }
 
     pub fn id(&self) -> GatewayLinkId {
@@ -202,22 +191,14 @@ impl Link {
         self.state.is_shut_down.get()
     }
 
-    /// It is known once the link has brought a reply.
-    pub fn node_release(&self) -> NodeRelease {
-        self.state.node_release.get()
-    }
-
     /// What tells the node's process from any other at its address. It is known once the link has brought a reply.
     pub fn process(&self) -> Option<Bytes> {
         self.state.process.get().cloned()
     }
 
     /// For how long the node has left requests unanswered.
-    pub fn silence(&self, now: Instant) -> Duration {
-        self.state
-            .silent_since
-            .get()
-            .map_or(Duration::ZERO, |since| now.saturating_duration_since(since))
+    pub fn silence(&self, now: MonoTime) -> Duration {
+        self.state.silent_since.get().map_or(Duration::ZERO, |since| now - since)
     }
 
     /// Sends `requests`, with nobody else's among them, and waits for so many replies. Those count as the `account`'s.
@@ -231,7 +212,7 @@ impl Link {
         let pending = PendingReplies {
             replies,
             link: state.clone(),
-            sent_at: Instant::now(),
+            sent_at: state.clock.now(),
             unwanted: 0,
             closes_if_dropped: false,
         };
@@ -263,17 +244,11 @@ impl Link {
     }
 }
 
-impl Drop for Link {
-    fn drop(&mut self) {
-        self.task.abort();
-    }
-}
-
 /// Replies that are on their way.
 pub struct PendingReplies {
     replies: oneshot::Receiver<Replies>,
     link: Rc<LinkState>,
-    sent_at: Instant,
+    sent_at: MonoTime,
     unwanted: usize,
     closes_if_dropped: bool,
 }
@@ -292,7 +267,7 @@ impl PendingReplies {
         self
     }
 
-    pub fn sent_at(&self) -> Instant {
+    pub fn sent_at(&self) -> MonoTime {
         self.sent_at
     }
 
@@ -322,6 +297,24 @@ impl Drop for PendingReplies {
 }
 
 impl LinkState {
+    fn new(id: GatewayLinkId, clock: Clock) -> Self {
+        Self {
+            id,
+            clock,
+            unsent: RefCell::default(),
+            waiting: RefCell::default(),
+            unsent_waiters: Cell::default(),
+            has_unsent: Notify::new(),
+            silent_since: Cell::default(),
+            has_waiters: Notify::new(),
+            phase: Cell::default(),
+            is_shut_down: Cell::default(),
+            must_close: Notify::new(),
+            process: OnceCell::new(),
+            is_backed_up: Cell::default(),
+        }
+    }
+
     fn reset(&self) {
         self.advance_to(Phase::Retired);
         self.must_close.notify_one();
@@ -339,18 +332,19 @@ impl LinkState {
 
     fn expect_reply(&self) {
         if self.silent_since.get().is_none() {
-            self.silent_since.set(Some(Instant::now()));
+            self.silent_since.set(Some(self.clock.now()));
             self.has_waiters.notify_one();
         }
     }
 
-    async fn run(self: Rc<Self>, plan: LinkPlan) {
+    async fn run(self: Rc<Self>, socket: Socket, plan: LinkPlan, ping: OwnPing) {
         let refusal = tokio::select! {
             biased;
             () = self.must_close.notified() => None,
-            refusal = self.converse(&plan) => refusal,
+            refusal = self.converse(&socket, &plan, &ping) => refusal,
             () = self.watch_silence(&plan) => None,
         };
+        drop(socket);
         self.advance_to(Phase::Closed);
         let waiting = self.waiting.take();
         let sent_waiters = waiting.len() - self.unsent_waiters.get();
@@ -365,42 +359,27 @@ impl LinkState {
     }
 
     /// Runs until the connection fails. Returns why, if the node has refused it or its login.
-    async fn converse(&self, plan: &LinkPlan) -> Option<LinkFailure> {
-        let socket = tokio::net::TcpStream::connect(&*plan.address);
-        let socket = match tokio::time::timeout(auth::HANDSHAKE_TIMEOUT, socket).await.ok()? {
-            Ok(socket) => socket,
-            Err(error) => {
-                return (error.kind() == ErrorKind::ConnectionRefused)
-                    .then_some(LinkFailure::NodeGone);
-            }
-        };
-        let options = socket2::SockRef::from(&socket);
-        // With a reset, the kernel stops sending what the gateway has given up on.
-        options.set_linger(Some(Duration::ZERO)).ok()?;
-        options.set_tcp_user_timeout(Some(UNREACHABLE_TIMEOUT)).ok()?;
-        let keepalive = socket2::TcpKeepalive::new()
-            .with_time(UNREACHABLE_TIMEOUT)
-            .with_interval(Duration::from_secs(1));
-        options.set_tcp_keepalive(&keepalive).ok()?;
-        let stream = auth::secure_as_client(socket, &plan.address, &plan.credentials).await;
-        let stream = stream.inspect_err(|error| tracing::debug!("{error:#}")).ok()?;
-
-        let (reader, mut writer) = tokio::io::split(stream);
-        let mut reader =
-            ReplyReader { stream: reader, input: BytesMut::new(), framer: ReplyFramer::default() };
+    async fn converse(
+        &self,
+        socket: &Socket,
+        plan: &LinkPlan,
+        ping: &OwnPing,
+    ) -> Option<LinkFailure> {
+        if let Err(end) = socket.await_open().await {
+            return (end == InputEnd::Refused).then_some(LinkFailure::NodeGone);
+        }
+        let mut reader = ReplyReader { socket, seen_bytes: 0, framer: ReplyFramer::default() };
         // The link is declared once it is logged in, and before it has a name.
         let mut greeting = plan.identity.login_requests();
         let declaration_index = greeting.len() - 1;
         let sharing = if let LinkUse::Shared = plan.purpose { "SHARED" } else { "OWN" };
         greeting.insert(declaration_index, frames::gateway_request(sharing, &[self.id.0]));
-        write(&mut writer, &greeting.concat()).await?;
+        socket.push_copy(&greeting.concat());
+        socket.flush();
         for index in 0..greeting.len() {
             let reply = reader.next(|_| true).await?;
             if frames::is_error(&reply) {
-                if index != declaration_index || !reply.starts_with(b"-ERR unknown subcommand") {
-                    return Some(LinkFailure::LoginRefused(reply));
-                }
-                self.node_release.set(NodeRelease::Old);
+                return Some(LinkFailure::LoginRefused(reply));
             }
             if index == declaration_index {
                 _ = self.process.set(reply);
@@ -408,47 +387,47 @@ impl LinkState {
         }
         let read = async {
             match &plan.purpose {
-                LinkUse::Subscriber(subscription) => self.serve(subscription, reader).await,
+                LinkUse::Subscriber(subscription) => self.serve(subscription, reader, ping).await,
                 LinkUse::Shared | LinkUse::Own => self.read_replies(reader).await,
             }
         };
+        // A link that is seen to have ended gets no further request, whose fate would then be unknown.
         tokio::select! {
             biased;
-            _ = self.write_requests(writer, &plan.pauses) => None,
             _ = read => None,
+            () = self.write_requests(socket, &plan.pauses) => None,
         }
     }
 
-    async fn write_requests(
-        &self,
-        mut writer: WriteHalf<BoxedStream>,
-        pauses: &Pauses,
-    ) -> Option<()> {
-        let mut output = Vec::new();
+    /// It never returns.
+    async fn write_requests(&self, socket: &Socket, pauses: &Pauses) {
         loop {
             self.has_unsent.notified().await;
-            // A write costs more than all the rest of a request. So while the node has others to answer, the clients
-            // whose requests have arrived meanwhile get to add theirs.
-            if self.waiting.borrow().len() > self.unsent_waiters.get() {
-                tokio::task::yield_now().await;
-            }
             // The clients of these requests may have given up meanwhile, and their sessions then close this link.
-            while let Some(until) = pauses.aftermath(Instant::now()) {
-                tokio::time::sleep_until(until).await;
+            while let Some(until) = pauses.aftermath(self.clock.now()) {
+                self.clock.sleep_until(until).await;
             }
-            std::mem::swap(&mut output, &mut *self.unsent.borrow_mut());
-            self.unsent_waiters.set(0);
-            write(&mut writer, &output).await?;
-            output.clear();
-            output.shrink_to(KEPT_OUTPUT_BYTES);
-            if self.is_shut_down.get() && self.unsent.borrow().is_empty() {
-                writer.shutdown().await.ok()?;
+            self.hand_over_unsent(socket);
+            if self.is_shut_down.get() {
+                socket.end_output();
                 return std::future::pending().await;
             }
         }
     }
 
-    async fn read_replies(&self, mut reader: ReplyReader) -> Option<()> {
+    fn hand_over_unsent(&self, socket: &Socket) {
+        let mut unsent = self.unsent.borrow_mut();
+        if unsent.len() < COPIED_BYTES {
+            socket.push_copy(&unsent);
+            unsent.clear();
+        } else {
+            socket.push(std::mem::take(&mut *unsent).into());
+        }
+        self.unsent_waiters.set(0);
+        socket.flush();
+    }
+
+    async fn read_replies(&self, mut reader: ReplyReader<'_>) -> Option<()> {
         loop {
             let reply = reader.next(|partial_bytes| self.handle_progress(partial_bytes)).await?;
             self.handle_reply(reply)?;
@@ -457,8 +436,13 @@ impl LinkState {
 
     /// Passes on all that a subscriber's node sends. A node that hangs says nothing, like one with no messages, so
     /// it is pinged.
-    async fn serve(&self, subscription: &Subscription, mut reader: ReplyReader) -> Option<()> {
-        let (Subscription { frames, account }, ping) = (subscription, OwnPing::new(self.id));
+    async fn serve(
+        &self,
+        subscription: &Subscription,
+        mut reader: ReplyReader<'_>,
+        ping: &OwnPing,
+    ) -> Option<()> {
+        let Subscription { frames, account } = subscription;
         let on_read = |partial_bytes| {
             self.silent_since.set(None);
             account.set(Holding::PartialMessage, partial_bytes);
@@ -467,12 +451,13 @@ impl LinkState {
         let read = async {
             loop {
                 let frame = reader.next(on_read).await?;
-                account.set(Holding::PartialMessage, reader.input.len());
+                account.set(Holding::PartialMessage, reader.socket.input().len());
                 if ping.is_answered_by(&frame) {
                     continue;
                 }
                 // A long message must have been taken before another is read.
-                let awaited_room = if frame.len() < READ_BYTES { 1 } else { frames.max_capacity() };
+                let awaited_room =
+                    if frame.len() < LONG_REPLY_BYTES { 1 } else { frames.max_capacity() };
                 account.add(Holding::Messages, frame.len());
                 frames.try_send(frame).ok()?;
                 self.is_backed_up.set(true);
@@ -482,7 +467,7 @@ impl LinkState {
         };
         let keep_pinging = async {
             loop {
-                tokio::time::sleep(SUBSCRIBER_PING_INTERVAL).await;
+                self.clock.sleep(SUBSCRIBER_PING_INTERVAL).await;
                 if self.silent_since.get().is_none() && !self.is_backed_up.get() {
                     self.queue([&ping.request()[..]].into_iter());
                     self.expect_reply();
@@ -498,12 +483,12 @@ impl LinkState {
 
     /// Returns whether to read on. A reply that is too large to hold can only be escaped by closing the link.
     fn handle_progress(&self, partial_bytes: usize) -> bool {
-        self.silent_since.update(|since| since.map(|_| Instant::now()));
+        self.silent_since.update(|since| since.map(|_| self.clock.now()));
         let waiting = self.waiting.borrow();
         let Some(account) = waiting
             .front()
             .and_then(|it| it.account.as_ref())
-            .filter(|_| partial_bytes > 2 * READ_BYTES)
+            .filter(|_| partial_bytes > 2 * LONG_REPLY_BYTES)
         else {
             return true;
         };
@@ -537,49 +522,58 @@ impl LinkState {
     async fn watch_silence(&self, plan: &LinkPlan) {
         loop {
             match self.silent_since.get() {
-                Some(since) if (plan.on_silence)(since.elapsed()) => return,
+                Some(since) if (plan.on_silence)(self.clock.now() - since) => return,
                 Some(_) => {}
                 None => self.has_waiters.notified().await,
             }
-            tokio::time::sleep(WATCH_INTERVAL).await;
+            self.clock.sleep(WATCH_INTERVAL).await;
         }
     }
 }
 
-struct ReplyReader {
-    stream: ReadHalf<BoxedStream>,
-    input: BytesMut,
+struct ReplyReader<'s> {
+    socket: &'s Socket,
+    /// How much of the input `on_read` has been told of.
+    seen_bytes: usize,
     framer: ReplyFramer,
 }
 
-impl ReplyReader {
-    /// The next reply. After each read, `on_read` is told how much is buffered, and may end the link.
+impl ReplyReader<'_> {
+    /// The next reply. After each read, `on_read` is told how much of a reply is buffered, and may end the link.
     async fn next(&mut self, on_read: impl Fn(usize) -> bool) -> Option<Bytes> {
-        loop {
-            match self.framer.next(&self.input).ok()? {
-                // A short reply that a slow client holds must not keep the whole buffer alive.
-                Some(length @ ..READ_BYTES) => {
-                    let reply = Bytes::copy_from_slice(&self.input[..length]);
-                    self.input.advance(length);
-                    return Some(reply);
-                }
-                // Nor must the link keep a buffer that a long reply has grown.
-                Some(length) => {
-                    let reply = self.input.split_to(length).freeze();
-                    self.input = BytesMut::from(&self.input[..]);
-                    return Some(reply);
-                }
-                None => self.input.reserve(READ_BYTES),
-            }
-            let count = self.stream.read_buf(&mut self.input).await.ok()?;
-            if count == 0 || !on_read(self.input.len()) {
-                return None;
-            }
-        }
+        poll_fn(|_| self.poll_next(&on_read)).await
     }
-}
 
-async fn write(writer: &mut WriteHalf<BoxedStream>, bytes: &[u8]) -> Option<()> {
-    writer.write_all(bytes).await.ok()?;
-    writer.flush().await.ok()
+    /// The socket wakes the link's task.
+    fn poll_next(&mut self, on_read: impl Fn(usize) -> bool) -> Poll<Option<Bytes>> {
+        let mut input = self.socket.input_mut();
+        let Ok(length) = self.framer.next(&input) else { return Poll::Ready(None) };
+        let is_new = std::mem::replace(&mut self.seen_bytes, input.len()) < input.len();
+        if is_new && !on_read(length.unwrap_or(input.len())) {
+            return Poll::Ready(None);
+        }
+        let reply = match length {
+            // A short reply that a slow client holds must not keep the whole buffer alive.
+            Some(length) if length < LONG_REPLY_BYTES.max(input.len() / 2) => {
+                let reply = Bytes::copy_from_slice(&input[..length]);
+                input.advance(length);
+                reply
+            }
+            // Nor must the link keep a buffer that a long reply has grown.
+            Some(length) => {
+                let reply = input.split_to(length).freeze();
+                *input = BytesMut::from(&input[..]);
+                reply
+            }
+            None if self.socket.input_end().is_some() || self.socket.has_write_failed() => {
+                return Poll::Ready(None);
+            }
+            None => {
+                self.socket.set_room(READ_BYTES);
+                return Poll::Pending;
+            }
+        };
+        self.seen_bytes = input.len();
+        Poll::Ready(Some(reply))
+    }
 }

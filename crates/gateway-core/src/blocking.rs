@@ -5,7 +5,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use commands::{Route, slot_of};
 use resp::{RequestArgs, RespReply};
-use tokio::time::{Instant, sleep};
 
 use crate::budget::Holding;
 use crate::caller::{Caller, Via};
@@ -17,8 +16,6 @@ use crate::wait_limit::WaitLimit;
 /// Keys of several slots are polled, first at the one interval and at last at the other.
 const FIRST_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const LAST_POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// The timeout of each poll. Only a node of 0.2.0 waits for it.
-const SHORTEST_TIMEOUT: &[u8] = b"0.001";
 
 /// Whether this is a blocking command whose element is lost if nobody reads its reply. A stream keeps what is read.
 pub fn takes_element(route: &Route) -> bool {
@@ -27,10 +24,10 @@ pub fn takes_element(route: &Route) -> bool {
 
 pub async fn run(caller: &mut Caller, route: &Route, args: RequestArgs<'_>) -> Bytes {
     let is_pop = matches!(route.name, "blpop" | "brpop" | "bzpopmin" | "bzpopmax");
-    if is_pop && route.crosses_slots && caller.nodes.gateway.args.divide != Dividing::Nothing {
+    if is_pop && route.crosses_slots && caller.nodes.gateway.settings.divide != Dividing::Nothing {
         return poll(caller, args).await;
     }
-    let wait_limit = WaitLimit::of(route.name, args, Instant::now()).map(Box::new);
+    let wait_limit = WaitLimit::of(route.name, args, caller.nodes.clock.now()).map(Box::new);
     let request = match route.name {
         "xread" => match with_last_ids(caller, args).await {
             Ok(request) => request,
@@ -80,11 +77,10 @@ fn first_id<'r>(reply: &RespReply<'r>) -> Option<&'r [u8]> {
 async fn poll(caller: &mut Caller, args: RequestArgs<'_>) -> Bytes {
     let (keys, timeout) = (args.slice(1..args.len() - 1), &args[args.len() - 1]);
     let seconds = str::from_utf8(timeout).ok().and_then(|text| text.parse().ok());
-    let patience = seconds.and_then(|it| Duration::try_from_secs_f64(it).ok());
     // The first node refuses a timeout that is no number.
-    let timeout = if patience.is_some() { SHORTEST_TIMEOUT } else { timeout };
+    let patience = seconds.and_then(|it| Duration::try_from_secs_f64(it).ok());
     let patience = patience.filter(|it| !it.is_zero());
-    let (start, mut interval) = (Instant::now(), FIRST_POLL_INTERVAL);
+    let (start, mut interval) = (caller.nodes.clock.now(), FIRST_POLL_INTERVAL);
     loop {
         for key in keys.iter() {
             // As at a node, a client that has hung up takes only what was there when it asked.
@@ -109,12 +105,12 @@ async fn poll(caller: &mut Caller, args: RequestArgs<'_>) -> Bytes {
             }
             caller.account.set(Holding::Replies, 0);
         }
-        let Some(left) =
-            patience.map_or(Some(interval), |patience| patience.checked_sub(start.elapsed()))
-        else {
+        let Some(left) = patience.map_or(Some(interval), |patience| {
+            patience.checked_sub(caller.nodes.clock.now() - start)
+        }) else {
             return frames::reply(caller.pool.identity.protocol(), |reply| reply.null_array());
         };
-        sleep(interval.min(left)).await;
+        caller.nodes.clock.sleep(interval.min(left)).await;
         interval = LAST_POLL_INTERVAL.min(2 * interval);
     }
 }

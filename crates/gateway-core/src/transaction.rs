@@ -14,24 +14,23 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use cluster::HashSlot;
 use cluster::timeouts::WATCH_UNMARK_DELAY;
+use cluster::{HashSlot, MonoTime};
 use commands::{LOST_WATCH_ERROR, Route};
 use resp::RequestArgs;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
 
 use crate::budget::Holding;
 use crate::caller::{Caller, Via};
 use crate::client_io::ClientIo;
 use crate::frames;
 use crate::link::Link;
-use crate::nodes::Address;
+use crate::nodes::{Address, Nodes};
 use crate::part::{NextTry, Part, PartKind, Publishing};
 use crate::retries::RETRY_TIME;
 use crate::split::{Dividing, Effect, Joining, first_error, split};
-use crate::watch_reports::{LeftWatches, RECEIPT, Receipts, report_presence};
+use crate::tasks::OwnedTask;
+use crate::watch_reports::{RECEIPT, Receipts, report_presence};
 
 const CROSS_SLOT: &str = "CROSSSLOT a transaction is all or nothing only within one slot: give its keys one hash tag, \
                           send them in a pipeline with no MULTI, or see the gateway's --divide";
@@ -71,8 +70,9 @@ struct Watch {
     link: (Address, Rc<Link>),
     /// Whether no transaction may run on the link, as when the slot has moved before a later `WATCH`.
     is_broken: bool,
+    is_marked: bool,
     /// If the watch has a mark, the task that reports on its client. It ends with the watch.
-    reporter: Option<JoinSet<()>>,
+    reporter: Option<OwnedTask>,
 }
 
 impl Transaction {
@@ -100,28 +100,29 @@ impl Transaction {
     }
 
     /// Call this once the reply to a request has been added to `io`.
-    pub fn start_reports(&mut self, io: &mut ClientIo, receipts: &mut Receipts) {
+    pub fn start_reports(&mut self, io: &mut ClientIo, receipts: &Receipts, nodes: &Rc<Nodes>) {
         if let Some(link) = self.awaits_receipt.take() {
             match io.reply_position() {
-                Some(position) => receipts.send_at(position, link),
+                Some(position) => receipts.send_at(position, link, nodes),
                 None => link.reset(),
             }
         }
-        if let Some(Watch { link: (_, link), reporter: Some(reporter), .. }) = &mut self.watch
-            && reporter.is_empty()
+        if let Some(Watch { link: (_, link), is_marked: true, reporter: reporter @ None, .. }) =
+            &mut self.watch
             && let Some(socket) = io.shared_socket()
         {
-            reporter.spawn_local(report_presence(socket, link.clone()));
+            let reports = report_presence(socket, link.clone(), nodes.clock.clone());
+            *reporter = Some(nodes.spawner.spawn_owned(reports));
         }
     }
 
     /// The connection has ended.
-    pub fn leave_marked_watch(&mut self, left_watches: &LeftWatches) {
-        if let Some(watch) = self.watch.take_if(|watch| watch.reporter.is_some()) {
-            left_watches.keep(watch.link.1, &["UNWATCH"]);
+    pub fn leave_marked_watch(&mut self, nodes: &Nodes) {
+        if let Some(watch) = self.watch.take_if(|watch| watch.is_marked) {
+            nodes.left_watches.keep(watch.link.1, &["UNWATCH"], nodes);
         }
         if let Some(link) = self.awaits_receipt.take() {
-            left_watches.keep(link, RECEIPT);
+            nodes.left_watches.keep(link, RECEIPT, nodes);
         }
     }
 
@@ -179,7 +180,7 @@ impl Transaction {
         caller: &mut Caller,
         route: &Route,
         args: RequestArgs<'_>,
-        marked_since: Option<Instant>,
+        marked_since: Option<MonoTime>,
     ) -> Bytes {
         if self.is_open() {
             return self.refuse_inner_watch(caller, route, args).await;
@@ -194,9 +195,14 @@ impl Transaction {
                 reply = caller.call(part(), Via::Own).await;
             }
             let link = caller.take_own_link().filter(|_| !frames::is_error(&reply));
-            let reporter = marked_since.map(|_| JoinSet::new());
-            self.watch =
-                link.map(|link| Watch { slot: route.slot, link, is_broken: false, reporter });
+            let is_marked = marked_since.is_some();
+            self.watch = link.map(|link| Watch {
+                slot: route.slot,
+                link,
+                is_broken: false,
+                is_marked,
+                reporter: None,
+            });
             return reply;
         };
         if route.crosses_slots || route.slot != watch.slot {
@@ -258,12 +264,12 @@ impl Transaction {
         self.unwatch(caller).await
     }
 
-    pub async fn execute(&mut self, caller: &mut Caller, marked_since: Option<Instant>) -> Bytes {
+    pub async fn execute(&mut self, caller: &mut Caller, marked_since: Option<MonoTime>) -> Bytes {
         let Some(mut queue) = self.queue.take() else {
             return frames::error("ERR EXEC without MULTI");
         };
         let is_first = !std::mem::replace(&mut self.has_executed, true);
-        let marked_watch = self.watch.as_ref().filter(|watch| watch.reporter.is_some());
+        let marked_watch = self.watch.as_ref().filter(|watch| watch.is_marked);
         let marked_link = marked_watch.map(|watch| watch.link.1.clone());
         let marked_since = marked_since.filter(|_| is_first);
         let reply = queue.execute(caller, &mut self.watch, marked_since).await;
@@ -285,7 +291,7 @@ impl Queue {
         &mut self,
         caller: &mut Caller,
         watch: &mut Option<Watch>,
-        marked_since: Option<Instant>,
+        marked_since: Option<MonoTime>,
     ) -> Bytes {
         if self.is_dirty {
             return frames::error(ABORTED);
@@ -321,7 +327,7 @@ impl Queue {
             None if groups.len() == 1 => {
                 return caller.call(transactions.remove(0), Via::Shared).await;
             }
-            None if !self.may_be_divided(caller.nodes.gateway.args.divide) => {
+            None if !self.may_be_divided(caller.nodes.gateway.settings.divide) => {
                 return frames::error(CROSS_SLOT);
             }
             None if transactions.iter().any(|it| it.publishing == Publishing::Likely) => {
@@ -428,15 +434,15 @@ impl Watch {
     /// had changed, and its client starts again from `WATCH`.
     async fn execute(self, caller: &mut Caller, transaction: Part) -> Bytes {
         let link = self.link;
-        let deadline = Instant::now() + RETRY_TIME;
+        let deadline = caller.nodes.clock.now() + RETRY_TIME;
         let mut transaction = caller.call_over(&link, transaction).await;
         // The node keeps this watch while another is in doubt.
         while transaction.is_open() && transaction.reply == frames::error(LOST_WATCH_ERROR) {
-            if Instant::now() > deadline || caller.has_given_up() {
+            if caller.nodes.clock.now() > deadline || caller.has_given_up() {
                 link.1.ask(&["UNWATCH"]).await;
                 break;
             }
-            sleep(WATCH_UNMARK_DELAY).await;
+            caller.nodes.clock.sleep(WATCH_UNMARK_DELAY).await;
             transaction = caller.call_over(&link, transaction).await;
         }
         if !frames::is_error(&transaction.reply) {

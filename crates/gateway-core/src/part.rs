@@ -10,16 +10,15 @@
 //! `commands/src/gateway_link.rs` tells how a node says so in words that no script can forge.
 
 use bytes::Bytes;
-use cluster::HashSlot;
+use cluster::{HashSlot, MonoTime};
 use commands::{
     LOST_WATCH_ERROR, PublisherStamp, Refusal, Route, SCRIPT_ERROR_PREFIX, refused_exec_error,
 };
 use resp::RequestArgs;
 use rustc_hash::FxHashMap;
-use tokio::time::Instant;
 
 use crate::frames::{self, error_in};
-use crate::link::{LinkFailure, NodeRelease};
+use crate::link::LinkFailure;
 use crate::nodes::{Address, NO_NODE, is_about_login, join_address};
 use crate::scripts::{ScriptBodies, names_publish};
 use crate::wait_limit::WaitLimit;
@@ -53,7 +52,7 @@ pub struct Part {
     pub needs_own_link: bool,
     /// When its client has connected, if it is a `WATCH` that must leave a mark in its lane, or a transaction that
     /// must look for a lost one.
-    pub marked_since: Option<Instant>,
+    pub marked_since: Option<MonoTime>,
     /// Whether a node has said so of this transaction. It may then have run on another connection.
     pub may_have_lost_watch: bool,
     pub publishing: Publishing,
@@ -223,7 +222,7 @@ impl Part {
     }
 
     /// The requests that go before its own in a try at `now`, if there are any.
-    pub fn preface(&self, now: impl FnOnce() -> Instant) -> Option<Bytes> {
+    pub fn preface(&self, now: MonoTime) -> Option<Bytes> {
         if self.preface_count() == 0 {
             return None;
         }
@@ -232,7 +231,7 @@ impl Part {
             requests.extend(frames::gateway_request("STAMP", &[gateway, connection, serial]));
         }
         if let Some(since) = self.marked_since {
-            requests.extend(frames::gateway_request("MARK", &[(now() - since).as_millis() as i64]));
+            requests.extend(frames::gateway_request("MARK", &[(now - since).as_millis() as i64]));
         }
         if self.is_asking() {
             requests.extend(ASKING);
@@ -241,21 +240,17 @@ impl Part {
     }
 
     /// Takes all the replies to one try.
-    pub fn handle_replies(&mut self, replies: &[Bytes], release: NodeRelease) -> Option<Lesson> {
+    pub fn handle_replies(&mut self, replies: &[Bytes]) -> Option<Lesson> {
         let replies = &replies[self.preface_count()..];
         self.reply = replies.last().expect("a part has a reply").clone();
         self.next = NextTry::None;
         match self.kind {
-            PartKind::Transaction { .. } => self.handle_transaction(replies, release),
+            PartKind::Transaction { .. } => self.handle_transaction(replies),
             // On a sound link only a script can say this, as its own result.
-            _ if self.reply == frames::QUEUED
-                && !(self.is_script() && release == NodeRelease::Current) =>
-            {
-                self.handle_lost_step()
-            }
-            PartKind::Eval | PartKind::EvalSha { .. } => self.handle_script(release),
+            _ if self.reply == frames::QUEUED && !self.is_script() => self.handle_lost_step(),
+            PartKind::Eval | PartKind::EvalSha { .. } => self.handle_script(),
             PartKind::Plain | PartKind::Poll if frames::is_error(&self.reply) => {
-                self.handle_error(&self.reply.clone(), release)
+                self.handle_error(&self.reply.clone())
             }
             PartKind::Plain | PartKind::Poll => None,
         }
@@ -294,51 +289,38 @@ impl Part {
         Some(Lesson::LinkInDoubt)
     }
 
-    fn handle_transaction(&mut self, replies: &[Bytes], release: NodeRelease) -> Option<Lesson> {
+    fn handle_transaction(&mut self, replies: &[Bytes]) -> Option<Lesson> {
         if let Some(error) = error_in(&replies[0]) {
-            if release == NodeRelease::Old || !error.starts_with(b"NOPERM") {
+            if !error.starts_with(b"NOPERM") {
                 return self.handle_lost_step();
             }
             self.end(&refused_exec_error(&String::from_utf8_lossy(error)), NextTry::None);
             return None;
         }
-        let is_discarded = error_in(&self.reply)?.starts_with(b"EXECABORT");
+        error_in(&self.reply)?;
         // A transaction is discarded for the first error of a command that was being queued.
         let cause = replies.iter().find(|reply| frames::is_error(reply)).expect("the last is one");
-        let lesson = self.handle_error(cause, release);
-        // A node of 0.2.0 can refuse an `EXEC`, and yet stay in its transaction.
-        if release == NodeRelease::Old && !is_discarded {
-            Some(Lesson::LinkInDoubt)
-        } else {
-            lesson
-        }
+        self.handle_error(cause)
     }
 
-    fn handle_script(&mut self, release: NodeRelease) -> Option<Lesson> {
+    fn handle_script(&mut self) -> Option<Lesson> {
         let (reply, is_eval) = (self.reply.clone(), self.kind == PartKind::Eval);
         let accepted = is_eval.then_some(Lesson::ScriptAccepted);
         let Some(error) = error_in(&reply) else { return accepted };
-        match release {
-            NodeRelease::Current => {
-                if let Some(own) = error.strip_prefix(SCRIPT_ERROR_PREFIX.as_bytes()) {
-                    self.reply = [b"-", own, b"\r\n"].concat().into();
-                    return accepted;
-                }
-            }
-            // The words may be the script's, after it has written.
-            NodeRelease::Old if Refusal::of(error) == Some(Refusal::Unavailable) => return None,
-            NodeRelease::Old => {}
+        if let Some(own) = error.strip_prefix(SCRIPT_ERROR_PREFIX.as_bytes()) {
+            self.reply = [b"-", own, b"\r\n"].concat().into();
+            return accepted;
         }
         // The user may run only the scripts that others have loaded, and the node has lost this one.
         if self.kind == (PartKind::EvalSha { needs_body: true }) && error.starts_with(b"NOPERM") {
             self.end(NO_SCRIPT, NextTry::GivenUp);
             return None;
         }
-        self.handle_error(&reply, release)
+        self.handle_error(&reply)
     }
 
     /// Takes an error that is the node's own.
-    fn handle_error(&mut self, reply: &[u8], release: NodeRelease) -> Option<Lesson> {
+    fn handle_error(&mut self, reply: &[u8]) -> Option<Lesson> {
         let error = error_in(reply)?;
         match Refusal::of(error)? {
             refusal @ (Refusal::Moved | Refusal::Ask) => {
@@ -350,8 +332,7 @@ impl Part {
             }
             Refusal::Unavailable => {
                 self.next = NextTry::Later;
-                // A node of 0.2.0 has the same words for a planned stop as for a cut.
-                return Some(Lesson::Unavailable { is_leaving: release == NodeRelease::Old });
+                return Some(Lesson::Unavailable { is_leaving: false });
             }
             Refusal::Leaving => {
                 self.end(NO_NODE, NextTry::Later);

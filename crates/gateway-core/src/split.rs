@@ -11,7 +11,8 @@ use crate::frames::{self, error_in};
 use crate::part::{Part, Publishing};
 
 /// Which requests on several slots a gateway divides.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(feature = "clap", derive(clap::ValueEnum))]
 pub enum Dividing {
     /// Every request keeps to one slot
     Nothing,
@@ -75,7 +76,7 @@ pub fn split(
     parts: &mut Vec<Part>,
 ) -> Joining {
     let (words_per_key, joining) = match route.name {
-        _ if !route.crosses_slots || gateway.args.divide == Dividing::Nothing => {
+        _ if !route.crosses_slots || gateway.settings.divide == Dividing::Nothing => {
             (0, Joining::Whole)
         }
         "del" | "unlink" | "exists" | "touch" => (1, Joining::Sum),

@@ -3,9 +3,11 @@
 use std::cell::Cell;
 use std::time::Duration;
 
+use cluster::MonoTime;
 use cluster::timeouts::{HEARTBEAT_INTERVAL, REPLACEMENT_TIMEOUT};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+
+use crate::clock::Clock;
 
 /// A thread that has not run for this long has failed, as a node would have. Its clients may have given up on it.
 const MIN_PAUSE: Duration = REPLACEMENT_TIMEOUT;
@@ -14,18 +16,17 @@ const AFTERMATH: Duration = Duration::from_millis(150);
 
 /// Notices that the thread has not run for a while. Whatever it reads next may have been sent long ago.
 pub struct Pauses {
-    ran_at: Cell<Instant>,
-    aftermath_until: Cell<Instant>,
+    ran_at: Cell<MonoTime>,
+    aftermath_until: Cell<MonoTime>,
 }
 
 impl Pauses {
-    pub fn new() -> Self {
-        let now = Instant::now();
+    pub fn new(now: MonoTime) -> Self {
         Self { ran_at: now.into(), aftermath_until: now.into() }
     }
 
     /// When the aftermath ends, if a pause has just ended.
-    pub fn aftermath(&self, now: Instant) -> Option<Instant> {
+    pub fn aftermath(&self, now: MonoTime) -> Option<MonoTime> {
         if now - self.ran_at.replace(now) > MIN_PAUSE {
             self.aftermath_until.set(now + AFTERMATH);
         }
@@ -33,27 +34,27 @@ impl Pauses {
     }
 
     /// Keeps an idle thread from being taken for a paused one.
-    pub async fn watch(&self) {
+    pub async fn watch(&self, clock: &Clock) {
         loop {
-            self.aftermath(Instant::now());
-            sleep(HEARTBEAT_INTERVAL).await;
+            self.aftermath(clock.now());
+            clock.sleep(HEARTBEAT_INTERVAL).await;
         }
     }
 }
 
 #[derive(Default)]
 pub struct Stop {
-    began: Cell<Option<Instant>>,
+    began: Cell<Option<MonoTime>>,
     has_begun: Notify,
 }
 
 impl Stop {
-    pub fn begin(&self) {
-        self.began.set(Some(Instant::now()));
+    pub fn begin(&self, now: MonoTime) {
+        self.began.set(Some(now));
         self.has_begun.notify_waiters();
     }
 
-    pub fn began(&self) -> Option<Instant> {
+    pub fn began(&self) -> Option<MonoTime> {
         self.began.get()
     }
 

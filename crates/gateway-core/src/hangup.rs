@@ -16,8 +16,8 @@
 
 use std::time::Duration;
 
+use cluster::MonoTime;
 use cluster::timeouts::PAUSE_THRESHOLD;
-use tokio::time::Instant;
 
 /// A request that takes this long is held up.
 const MIN_WAIT: Duration = PAUSE_THRESHOLD;
@@ -33,19 +33,19 @@ pub enum Presence {
 }
 
 pub struct Hangup {
-    heard_at: Instant,
+    heard_at: MonoTime,
     /// Since when the running requests have been waiting for the cluster.
-    working_since: Option<Instant>,
+    working_since: Option<MonoTime>,
     /// Set if input was read just after a pause of the gateway. A hangup may be waiting behind it until then.
-    stale_until: Option<Instant>,
+    stale_until: Option<MonoTime>,
     /// Until when input is suspect since the path has been broken.
-    broken_until: Instant,
+    broken_until: MonoTime,
     /// Whether the latest input is suspect, and has had no probe.
     is_suspect: bool,
 }
 
 impl Hangup {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(now: MonoTime) -> Self {
         Self {
             heard_at: now,
             working_since: None,
@@ -56,14 +56,14 @@ impl Hangup {
     }
 
     /// `aftermath` is when that of a pause ends, if one has just ended.
-    pub fn handle_input(&mut self, now: Instant, aftermath: Option<Instant>) {
+    pub fn handle_input(&mut self, now: MonoTime, aftermath: Option<MonoTime>) {
         self.is_suspect = now < self.broken_until;
         self.heard_at = now;
         self.stale_until = self.stale_until.max(aftermath);
     }
 
     /// What the connection brings `until` then may have been held up on its way.
-    pub fn handle_broken_path(&mut self, until: Instant) {
+    pub fn handle_broken_path(&mut self, until: MonoTime) {
         self.broken_until = self.broken_until.max(until);
     }
 
@@ -76,7 +76,7 @@ impl Hangup {
         self.is_suspect = false;
     }
 
-    pub fn stale_until(&self) -> Option<Instant> {
+    pub fn stale_until(&self) -> Option<MonoTime> {
         self.stale_until
     }
 
@@ -84,23 +84,23 @@ impl Hangup {
         self.stale_until = None;
     }
 
-    pub fn set_working_since(&mut self, since: Option<Instant>) {
+    pub fn set_working_since(&mut self, since: Option<MonoTime>) {
         self.working_since = since;
     }
 
     /// From when the running requests count as held up.
-    pub fn held_up_at(&self) -> Option<Instant> {
+    pub fn held_up_at(&self) -> Option<MonoTime> {
         self.working_since.map(|since| since + MIN_WAIT)
     }
 
     /// From when a long pipeline must be read to its end. A hangup that is already there is then found in time not to
     /// count as late.
-    pub fn read_on_at(&self) -> Option<Instant> {
+    pub fn read_on_at(&self) -> Option<MonoTime> {
         self.working_since.map(|since| since + MIN_WAIT / 4)
     }
 
     /// Judges a hangup that has just been read. It `follows_delay` if the gateway or the network has held its input up.
-    pub fn judge(&self, now: Instant, follows_delay: bool) -> Presence {
+    pub fn judge(&self, now: MonoTime, follows_delay: bool) -> Presence {
         let is_held_up = self.held_up_at().is_some_and(|at| at <= now);
         if follows_delay || self.stale_until.is_some() || is_held_up || self.is_suspect {
             Presence::GivenUp
@@ -112,7 +112,7 @@ impl Hangup {
     }
 
     /// Whether the client has lately sent anything, and so may still be sending.
-    pub fn is_talking(&self, now: Instant) -> bool {
+    pub fn is_talking(&self, now: MonoTime) -> bool {
         now - self.heard_at < MIN_WAIT
     }
 }

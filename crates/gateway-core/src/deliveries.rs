@@ -9,7 +9,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::time::sleep;
 
 use crate::frames;
 use crate::link::{LinkFailure, Replies};
@@ -56,7 +55,7 @@ impl Deliveries {
         self.answered.update(|count| count + 1);
         self.has_ended.set(false);
         if !self.is_asking.replace(true) {
-            tokio::task::spawn_local(self.clone().keep_asking(nodes.clone(), pool.clone()));
+            nodes.spawner.spawn(self.clone().keep_asking(nodes.clone(), pool.clone()));
         }
         AnsweredMessage { number: self.answered.get(), at: self }
     }
@@ -66,7 +65,7 @@ impl Deliveries {
         // Nobody else refers to this once its publishers have left.
         while self.delivered.get() < self.answered.get() && Rc::strong_count(&self) > 1 {
             let answered = self.answered.get();
-            let link = nodes.shared_link(&self.node, &pool, tokio::time::Instant::now());
+            let link = nodes.shared_link(&self.node, &pool);
             let Replies { replies, failure } =
                 link.ask(&["STRIPEWELL", "GATEWAY", "DELIVERED"]).await;
             let is_replaced = link.process().is_some_and(|process| process != self.process);
@@ -80,7 +79,7 @@ impl Deliveries {
             } else {
                 interval = (2 * interval).min(20 * QUESTION_INTERVAL);
             }
-            sleep(interval).await;
+            nodes.clock.sleep(interval).await;
         }
         self.is_asking.set(false);
     }

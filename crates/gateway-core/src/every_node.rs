@@ -5,7 +5,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use commands::{Refusal, plain_cursor, slot_of};
 use resp::{RequestArgs, RespReply};
-use tokio::time::{Instant, sleep};
 
 use crate::caller::{Caller, Via, WRITE_PATIENCE};
 use crate::frames::{self, error_in};
@@ -58,7 +57,7 @@ async fn complete_round(
     request: &[u8],
     is_write: bool,
 ) -> Result<Vec<Bytes>, Bytes> {
-    let (deadline, mut has_written) = (Instant::now() + RETRY_TIME, false);
+    let (deadline, mut has_written) = (caller.nodes.clock.now() + RETRY_TIME, false);
     caller.nodes.refresh(&caller.pool).await;
     loop {
         if is_write && caller.has_given_up() {
@@ -76,14 +75,14 @@ async fn complete_round(
         let is_final = |error: &[u8]| Refusal::of(error).is_none() && !is_uncertain(error);
         let is_hopeless =
             (is_write && is_any_lost) || replies.iter().filter_map(|it| error_in(it)).any(is_final);
-        if is_hopeless || Instant::now() > deadline || caller.account.is_evicted() {
+        if is_hopeless || caller.nodes.clock.now() > deadline || caller.account.is_evicted() {
             return Err(if has_written {
                 frames::error(PARTLY_FLUSHED)
             } else {
                 error.unwrap_or(frames::error(UNSETTLED))
             });
         }
-        sleep(ROUND_RETRY_DELAY).await;
+        caller.nodes.clock.sleep(ROUND_RETRY_DELAY).await;
     }
 }
 
@@ -124,7 +123,7 @@ pub async fn flush_scripts(caller: &Caller, args: RequestArgs<'_>) -> Bytes {
 
 pub async fn random_key(caller: &Caller, args: RequestArgs<'_>) -> Bytes {
     let mut replies = ask_masters(caller, &frames::request_of(args), false).await.replies;
-    let first = runtime::process::seed() as usize % replies.len();
+    let first = caller.nodes.random.draw() as usize % replies.len();
     replies.rotate_left(first);
     // A key is the best answer, and the cluster is empty only if no node has failed.
     replies.sort_by_key(|reply| (frames::parse(reply) == RespReply::Null, frames::is_error(reply)));
@@ -153,7 +152,7 @@ async fn scan_step(
 pub async fn scan(caller: &mut Caller, args: RequestArgs<'_>) -> Bytes {
     let number = str::from_utf8(&args[1]).ok().and_then(|text| text.parse::<u64>().ok());
     let mut cursor = number.and_then(plain_cursor::encode);
-    let (options, start) = (Vec::from_iter(args.skip(2).iter()), Instant::now());
+    let (options, start) = (Vec::from_iter(args.skip(2).iter()), caller.nodes.clock.now());
     loop {
         let Some(word) = cursor else { return frames::error("ERR invalid cursor") };
         let (next, keys) = match scan_step(caller, word.as_bytes(), &options).await {
@@ -162,7 +161,7 @@ pub async fn scan(caller: &mut Caller, args: RequestArgs<'_>) -> Bytes {
         };
         let number = next.and_then(|next| plain_cursor::decode(&next)).unwrap_or(0);
         cursor = plain_cursor::encode(number);
-        if number == 0 || !keys.is_empty() || start.elapsed() > EMPTY_SCAN_TIME {
+        if number == 0 || !keys.is_empty() || caller.nodes.clock.now() - start > EMPTY_SCAN_TIME {
             let cursor = frames::reply(caller.pool.identity.protocol(), |reply| {
                 reply.bulk(number.to_string())
             });

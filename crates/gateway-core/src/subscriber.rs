@@ -48,7 +48,7 @@ impl Subscriber {
         let subscription = Subscription { frames: sender, account: account.clone() };
         let link = caller.nodes.open_link(&home, &pool, LinkUse::Subscriber(subscription));
         Self {
-            marker: OwnPing::new(link.id()),
+            marker: OwnPing::new(link.id(), &caller.nodes.random),
             link,
             _first_pool: pool.clone(),
             pool,

@@ -4,23 +4,22 @@
 //! request runs by itself, once the wave before it has been answered.
 
 use std::cell::Cell;
-use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 
-use auth::ClientStream;
 use bytes::Bytes;
 use commands::{MAX_REQUEST_BYTES, NOTHING_POPPED, Route, refused_exec_error};
 use resp::{OwnedArgs, ParseLimits, ParseProgress, ParsedRequest, RequestArgs, RequestParser};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep_until};
 
 use crate::budget::{Account, Holding};
 use crate::caller::{Caller, Via};
-use crate::client_io::{ClientIo, Reading};
+use crate::client_io::{ClientIo, Dropped, Reading};
+use crate::client_path::ClientOrigin;
 use crate::connection::{self, Connection};
 use crate::nodes::Nodes;
 use crate::part::{Part, Publishing};
+use crate::socket::Socket;
 use crate::split::{Joining, split};
 use crate::subscriber::{Delivery, Subscriber};
 use crate::transaction::Transaction;
@@ -85,18 +84,17 @@ enum NextStep {
 }
 
 impl Session {
-    pub fn new(stream: Box<dyn ClientStream>, nodes: Rc<Nodes>) -> Self {
+    pub fn new(socket: Socket, origin: ClientOrigin, nodes: Rc<Nodes>) -> Self {
         let (account, presence) =
             (Rc::new(Account::open(&nodes.gateway.budget)), Rc::<Cell<_>>::default());
-        let host = stream.socket().peer_addr().ok().map(|address| address.ip());
-        let connection = Connection::new(nodes.clone(), account.clone(), presence.clone(), host);
+        let connection = Connection::new(nodes.clone(), account.clone(), presence.clone(), origin);
         Self {
             io: ClientIo::new(
-                stream,
+                socket,
                 account.clone(),
                 presence,
-                nodes.pauses.clone(),
                 connection.forwarded.clone(),
+                &nodes,
             ),
             nodes,
             pipeline_requests: 0,
@@ -131,7 +129,8 @@ impl Session {
         if beside_transfers(&mut self.io, Reading::Ahead, without_password).await.is_err() {
             return false;
         }
-        let mut expulsion = std::pin::pin!(tokio::time::timeout(time, displaced));
+        let clock = self.nodes.clock.clone();
+        let mut expulsion = std::pin::pin!(clock.until(clock.now() + time, displaced));
         while self.commands.connection.caller.is_none() {
             let Ok(reading) = self.run_requests().await else { return false };
             if self.commands.connection.caller.is_some() {
@@ -163,7 +162,7 @@ impl Session {
         // The node must not go on counting a subscriber that is only being read to its end.
         self.subscriber = None;
         let nodes = self.nodes.clone();
-        self.commands.transaction.leave_marked_watch(&nodes.left_watches);
+        self.commands.transaction.leave_marked_watch(&nodes);
         self.commands.transaction = Transaction::default();
         if outcome.is_ok() {
             _ = self.io.close().await;
@@ -171,17 +170,19 @@ impl Session {
         let (receipts, forwarded) =
             (std::mem::take(&mut self.receipts), self.commands.connection.forwarded.clone());
         drop(self);
-        receipts.finish(&nodes.left_watches).await;
+        receipts.finish(&nodes.clock).await;
         forwarded.await_crossed_reset().await;
     }
 
-    async fn serve(&mut self) -> io::Result<()> {
+    async fn serve(&mut self) -> Result<(), Dropped> {
         let nodes = self.nodes.clone();
         let mut stop = std::pin::pin!(nodes.stop.wait());
         let stop_deadline = || nodes.stop.began().map(|began| began + STOP_GRACE);
-        while !self.is_closing && stop_deadline().is_none_or(|deadline| Instant::now() < deadline) {
+        while !self.is_closing
+            && stop_deadline().is_none_or(|deadline| nodes.clock.now() < deadline)
+        {
             let Some(reading) = self.run_requests().await? else { continue };
-            let is_idle = self.io.input().is_empty() && !self.commands.transaction.is_under_way();
+            let is_idle = !self.io.has_input() && !self.commands.transaction.is_under_way();
             match stop_deadline() {
                 None => tokio::select! {
                     biased;
@@ -198,7 +199,8 @@ impl Session {
                 }
                 Some(_) if is_idle => break,
                 Some(deadline) => tokio::select! {
-                    () = sleep_until(deadline) => {}
+                    biased;
+                    () = nodes.clock.sleep_until(deadline) => {}
                     outcome = self.await_event(reading) => outcome?,
                 },
             }
@@ -207,7 +209,7 @@ impl Session {
     }
 
     /// Runs a wave, or else one request by itself. Returns what to wait for, unless more can be run at once.
-    async fn run_requests(&mut self) -> io::Result<Option<Reading>> {
+    async fn run_requests(&mut self) -> Result<Option<Reading>, Dropped> {
         self.io.settle_doubt().await?;
         if self.io.is_output_full() {
             return Ok(Some(Reading::Ahead));
@@ -220,7 +222,7 @@ impl Session {
             NextStep::RunWave => self.run_wave().await?,
             NextStep::Read if self.io.has_hung_up() => self.is_closing = true,
             NextStep::Read => {
-                if self.io.input().is_empty() {
+                if !self.io.has_input() {
                     if self.pipeline_requests > 0 {
                         self.was_pipelining = self.pipeline_requests > 1;
                     }
@@ -259,11 +261,11 @@ impl Session {
 
     /// Whether the latest request came by itself, so that a library that tries it again repeats nothing else.
     fn is_lone_request(&self) -> bool {
-        self.pipeline_requests == 1 && self.io.input().is_empty()
+        self.pipeline_requests == 1 && !self.io.has_input()
     }
 
     /// Waits for the client, or for a message to it.
-    async fn await_event(&mut self, reading: Reading) -> io::Result<()> {
+    async fn await_event(&mut self, reading: Reading) -> Result<(), Dropped> {
         let Some(subscriber) = self.subscriber.as_mut().filter(|_| !self.io.is_output_full())
         else {
             return self.io.transfer(reading).await;
@@ -349,12 +351,13 @@ impl Session {
             let joining = split(&route, args, request, &self.nodes.gateway, &mut wave.parts);
             wave.requests.push((joining, wave.parts.len() - part_count));
         };
+        drop(input);
         io.consume(used);
         self.account.set(Holding::Replies, used);
         next
     }
 
-    async fn run_wave(&mut self) -> io::Result<()> {
+    async fn run_wave(&mut self) -> Result<(), Dropped> {
         let caller = self.commands.connection.caller.as_mut().expect("the client has logged in");
         beside_transfers(
             &mut self.io,
@@ -379,7 +382,7 @@ impl Session {
         Ok(())
     }
 
-    async fn run_alone(&mut self, route: &Route, args: RequestArgs<'_>) -> io::Result<()> {
+    async fn run_alone(&mut self, route: &Route, args: RequestArgs<'_>) -> Result<(), Dropped> {
         let (Self { io, commands, .. }, name) = (&mut *self, route.name);
         if commands.connection.caller.is_none()
             && !matches!(name, "auth" | "hello" | "quit" | "reset")
@@ -438,7 +441,7 @@ impl Session {
         } else {
             self.io.push(reply);
         }
-        self.commands.transaction.start_reports(&mut self.io, &mut self.receipts);
+        self.commands.transaction.start_reports(&mut self.io, &self.receipts, &self.nodes);
         if name == "client|setinfo" {
             self.commands.connection.forwarded.set_socket(|| self.io.shared_socket());
         }
@@ -450,7 +453,7 @@ impl Session {
         &mut self,
         route: &Route,
         args: RequestArgs<'_>,
-    ) -> io::Result<Bytes> {
+    ) -> Result<Bytes, Dropped> {
         let Self { io, commands, subscriber, is_closing, .. } = self;
         let subscriber = subscriber.as_mut().expect("the client has subscribed");
         let mut wait = std::pin::pin!(commands.run(route, args));
@@ -478,7 +481,7 @@ impl Session {
         }
     }
 
-    async fn run_as_subscriber(&mut self, args: RequestArgs<'_>) -> io::Result<()> {
+    async fn run_as_subscriber(&mut self, args: RequestArgs<'_>) -> Result<(), Dropped> {
         let caller = self.commands.connection.caller.as_mut().expect("the client has logged in");
         let subscriber = match self.subscriber.take() {
             Some(subscriber) => subscriber,
@@ -488,7 +491,7 @@ impl Session {
         self.await_end_of_command().await
     }
 
-    async fn await_end_of_command(&mut self) -> io::Result<()> {
+    async fn await_end_of_command(&mut self) -> Result<(), Dropped> {
         let subscriber = self.subscriber.as_mut().expect("it has been sent a command");
         loop {
             while self.io.is_output_full() {
@@ -567,7 +570,7 @@ async fn beside_transfers<T>(
     io: &mut ClientIo,
     reading: Reading,
     work: impl Future<Output = T>,
-) -> io::Result<T> {
+) -> Result<T, Dropped> {
     let mut work = std::pin::pin!(work);
     io.set_working(true);
     loop {

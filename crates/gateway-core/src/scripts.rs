@@ -1,7 +1,7 @@
 //! The bodies of the scripts that the nodes may have accepted. A client of one server expects `EVALSHA` to work
 //! for any key from then on, so the gateway sends the body to a node that lacks it.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Mutex, MutexGuard};
 
 use bytes::Bytes;
@@ -19,7 +19,7 @@ pub struct ScriptBodies(Mutex<ScriptTable>);
 
 #[derive(Default)]
 struct ScriptTable {
-    by_digest: HashMap<Vec<u8>, Bytes>,
+    by_digest: BTreeMap<Vec<u8>, Bytes>,
     oldest_first: VecDeque<Vec<u8>>,
     bytes: usize,
 }

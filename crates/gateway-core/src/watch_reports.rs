@@ -3,20 +3,22 @@
 //! A node sees only a link, which stays open while the gateway hangs or its client is cut off. So the node assumes the
 //! worst, and the gateway reports only good news: that the client is still there, and that it has its reply to `EXEC`.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cluster::MonoTime;
 use cluster::timeouts::{
     HEARTBEAT_INTERVAL, LOST_WATCH_MEMORY, SHORTEST_CLIENT_TIMEOUT, WATCH_UNMARK_DELAY,
 };
-use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
 
-use crate::client_socket::{ClientSocket, PeerState};
+use crate::client_path::{ClientSocket, PeerState};
+use crate::clock::Clock;
 use crate::link::Link;
+use crate::nodes::Nodes;
 use crate::retries::RETRY_TIME;
+use crate::socket::SocketState;
 
 /// The kernel counts a connection's silence in ticks of up to this length.
 const KERNEL_TICK: Duration = Duration::from_millis(10);
@@ -34,67 +36,63 @@ pub const RECEIPT: &[&str] = &["STRIPEWELL", "GATEWAY", "RECEIPT"];
 
 /// The end of the replies that a client has been given so far.
 pub struct ReplyPosition {
-    pub socket: Arc<ClientSocket>,
-    /// How many bytes of replies the kernel has taken, now and later.
-    pub flushed_bytes: Rc<Cell<u64>>,
+    pub socket: Arc<dyn ClientSocket>,
+    pub output: Rc<SocketState>,
     pub end_bytes: u64,
 }
 
 impl ReplyPosition {
     /// TLS adds to the unacknowledged bytes, which can only make this late.
     pub fn has_arrived(&self) -> bool {
-        self.flushed_bytes.get().saturating_sub(self.socket.unacknowledged_bytes())
+        self.output.flushed_bytes().saturating_sub(self.socket.unacknowledged_bytes())
             >= self.end_bytes
     }
 }
 
-/// One client's receipts that have yet to be sent. To drop them resets their links, so that their marks count as lost.
+/// One client's receipts that have yet to be sent.
 #[derive(Default)]
 pub struct Receipts {
-    /// Each returns its link if the reply has not arrived by `deadline`.
-    tasks: JoinSet<Option<Rc<Link>>>,
-    deadline: Rc<Cell<Option<Instant>>>,
+    /// It is set once the client's connection has ended. The task of each receipt has a clone.
+    deadline: Rc<Cell<Option<MonoTime>>>,
 }
 
 impl Receipts {
-    pub fn send_at(&mut self, position: ReplyPosition, link: Rc<Link>) {
-        while self.tasks.try_join_next().is_some() {}
-        let deadline = self.deadline.clone();
-        self.tasks.spawn_local(async move {
+    pub fn send_at(&self, position: ReplyPosition, link: Rc<Link>, nodes: &Rc<Nodes>) {
+        let (deadline, own_nodes) = (self.deadline.clone(), nodes.clone());
+        nodes.spawner.spawn(async move {
+            let clock = &own_nodes.clock;
             while !position.has_arrived() && link.is_usable() {
-                if deadline.get().is_some_and(|deadline| Instant::now() > deadline) {
-                    return Some(link);
+                if deadline.get().is_some_and(|deadline| clock.now() > deadline) {
+                    return own_nodes.left_watches.keep(link, RECEIPT, &own_nodes);
                 }
-                sleep(WATCH_UNMARK_DELAY).await;
+                clock.sleep(WATCH_UNMARK_DELAY).await;
             }
+            drop(position);
             link.ask(RECEIPT).await;
-            None
         });
     }
 
     /// The client's connection has ended.
-    pub async fn finish(mut self, left_watches: &LeftWatches) {
-        self.deadline.set(Some(Instant::now() + LAST_RECEIPT_TIME));
-        let keep_unreceived = async {
-            while let Some(Ok(unreceived)) = self.tasks.join_next().await {
-                unreceived.into_iter().for_each(|link| left_watches.keep(link, RECEIPT));
-            }
-        };
+    pub async fn finish(self, clock: &Clock) {
+        let deadline = clock.now() + LAST_RECEIPT_TIME;
+        self.deadline.set(Some(deadline));
         // A node that does not answer a receipt must not hold up the gateway's stop.
-        _ = timeout(2 * LAST_RECEIPT_TIME, keep_unreceived).await;
+        while Rc::strong_count(&self.deadline) > 1 && clock.now() < deadline + LAST_RECEIPT_TIME {
+            clock.sleep(WATCH_UNMARK_DELAY).await;
+        }
     }
 }
 
 /// Reports each sign of life of the client whose watch is on `link`. It never returns.
-pub async fn report_presence(socket: Arc<ClientSocket>, link: Rc<Link>) {
+pub async fn report_presence(socket: Arc<dyn ClientSocket>, link: Rc<Link>, clock: Clock) {
     // Nearly every watch has ended by then.
-    sleep(HEARTBEAT_INTERVAL).await;
+    clock.sleep(HEARTBEAT_INTERVAL).await;
     loop {
         link.ask(&["STRIPEWELL", "GATEWAY", "HEARD"]).await;
-        let answered_at = Instant::now();
+        let answered_at = clock.now();
         loop {
-            sleep(HEARTBEAT_INTERVAL).await;
-            let elapsed = answered_at.elapsed();
+            clock.sleep(HEARTBEAT_INTERVAL).await;
+            let elapsed = clock.now() - answered_at;
             if matches!(socket.peer_state(), PeerState::Connected { silence, .. } if silence + KERNEL_TICK < elapsed)
             {
                 break;
@@ -106,17 +104,17 @@ pub async fn report_presence(socket: Arc<ClientSocket>, link: Rc<Link>) {
 /// The watches of connections that have ended, in whatever way. Each stays at its node for as long as its transaction
 /// could still come. The node then knows its keys, which it would not of a lost mark.
 #[derive(Default)]
-pub struct LeftWatches(RefCell<JoinSet<()>>);
+pub struct LeftWatches(Rc<()>);
 
 impl LeftWatches {
     /// `ending` is the request that ends the watch or its mark.
-    pub fn keep(&self, link: Rc<Link>, ending: &'static [&str]) {
-        let mut watches = self.0.borrow_mut();
-        while watches.try_join_next().is_some() {}
-        if watches.len() < MAX_LEFT_WATCHES {
-            watches.spawn_local(async move {
-                sleep(LEFT_WATCH_TIME).await;
+    pub fn keep(&self, link: Rc<Link>, ending: &'static [&str], nodes: &Nodes) {
+        if Rc::strong_count(&self.0) <= MAX_LEFT_WATCHES {
+            let (place, wait) = (self.0.clone(), nodes.clock.sleep(LEFT_WATCH_TIME));
+            nodes.spawner.spawn(async move {
+                wait.await;
                 link.ask(ending).await;
+                drop(place);
             });
         }
     }

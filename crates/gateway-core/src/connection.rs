@@ -1,17 +1,17 @@
 //! Commands about the client's own connection. A node cannot answer them, since it sees only the gateway's links.
 
 use std::cell::Cell;
-use std::net::IpAddr;
 use std::rc::Rc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
+use cluster::MonoTime;
 use commands::ResendingLibrary;
 use resp::{RequestArgs, RespVersion};
-use tokio::time::Instant;
 
 use crate::budget::Account;
 use crate::caller::{Caller, Via};
+use crate::client_path::ClientOrigin;
 use crate::frames;
 use crate::hangup::Presence;
 use crate::link::{Identity, LinkFailure};
@@ -34,10 +34,9 @@ pub struct Connection {
     account: Rc<Account>,
     presence: Rc<Cell<Presence>>,
     pub forwarded: Rc<ForwardedWrites>,
-    /// The address of the client's machine.
-    host: Option<IpAddr>,
+    origin: ClientOrigin,
     id: u64,
-    opened_at: Instant,
+    opened_at: MonoTime,
     name: Option<Vec<u8>>,
     /// What the client has called its library, if anything.
     library: String,
@@ -50,18 +49,19 @@ impl Connection {
         nodes: Rc<Nodes>,
         account: Rc<Account>,
         presence: Rc<Cell<Presence>>,
-        host: Option<IpAddr>,
+        origin: ClientOrigin,
     ) -> Self {
-        let forwarded = Rc::new(ForwardedWrites::new(nodes.gateway.repeats.clone()));
+        let forwarded =
+            Rc::new(ForwardedWrites::new(nodes.gateway.repeats.clone(), nodes.clock.clone()));
         let id = nodes.gateway.connections.fetch_add(1, Ordering::Relaxed) + 1;
         Self {
+            opened_at: nodes.clock.now(),
             nodes,
             account,
             presence,
             forwarded,
-            host,
+            origin,
             id,
-            opened_at: Instant::now(),
             name: None,
             library: String::new(),
             caller: None,
@@ -78,7 +78,7 @@ impl Connection {
 
     /// When the client has connected, if it may send a transaction on another connection than its `WATCH`. `args` are
     /// those of either.
-    pub fn marked_since(&self, args: RequestArgs<'_>) -> Option<Instant> {
+    pub fn marked_since(&self, args: RequestArgs<'_>) -> Option<MonoTime> {
         commands::can_lose_watch(&self.library, self.protocol(), &args[0]).then_some(self.opened_at)
     }
 
@@ -110,13 +110,11 @@ impl Connection {
         }
         let pool = self.nodes.log_in(identity).await.map_err(explain)?;
         // The cluster may rely on being out of reach, or on certificates. The gateway must not be a way around either.
-        let gateway = &self.nodes.gateway;
-        let is_exposed =
-            gateway.credentials.borrow().require_password(gateway.args.listen, true).is_err();
+        let is_exposed = self.origin.is_exposed;
         if is_exposed && self.nodes.admits_anyone().await.map_err(explain)? {
             return Err(frames::error(EXPOSED));
         }
-        if is_exposed && self.nodes.is_open_user(&pool).await.map_err(explain)? {
+        if is_exposed && pool.may_be_open_user() {
             return Err(frames::error(EXPOSED_USER));
         }
         match &mut self.caller {
@@ -231,8 +229,10 @@ impl Connection {
             "client|setinfo" if args[2].eq_ignore_ascii_case(b"lib-name") => {
                 self.library =
                     String::from_utf8_lossy(&args[3]).chars().take(MAX_NAME_BYTES).collect();
-                self.forwarded
-                    .handle_library(&self.library, (self.host, self.identity(), &self.name));
+                self.forwarded.handle_library(
+                    &self.library,
+                    (self.origin.peer.ip(), self.identity(), &self.name),
+                );
                 frames::OK
             }
             "client|setinfo" | "client|no-evict" => frames::OK,

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use cluster::MonoTime;
 use resp::RequestArgs;
-use tokio::time::Instant;
 
 use crate::frames::{self, with_args};
 
@@ -15,12 +15,12 @@ pub struct WaitLimit {
     /// Which word of the request is its timeout.
     index: usize,
     is_in_milliseconds: bool,
-    deadline: Instant,
+    deadline: MonoTime,
 }
 
 impl WaitLimit {
     /// There is none if the command waits for ever, or if a node will refuse its timeout.
-    pub fn of(name: &str, args: RequestArgs<'_>, now: Instant) -> Option<Self> {
+    pub fn of(name: &str, args: RequestArgs<'_>, now: MonoTime) -> Option<Self> {
         let block_option = || {
             let mut at = 1;
             while !args.get(at)?.eq_ignore_ascii_case(b"block") {
@@ -41,11 +41,15 @@ impl WaitLimit {
         let number: f64 = str::from_utf8(args.get(index)?).ok()?.parse().ok()?;
         let seconds = if is_in_milliseconds { number / 1000.0 } else { number };
         let timeout = Duration::try_from_secs_f64(seconds).ok().filter(|it| !it.is_zero())?;
-        Some(Self { index, is_in_milliseconds, deadline: now.checked_add(timeout)? })
+        Some(Self {
+            index,
+            is_in_milliseconds,
+            deadline: MonoTime(now.0.checked_add(timeout.as_micros().try_into().ok()?)?),
+        })
     }
 
     /// The same request, with the time that is left.
-    pub fn shorten(&self, request: &[u8], now: Instant) -> Bytes {
+    pub fn shorten(&self, request: &[u8], now: MonoTime) -> Bytes {
         let left = (self.deadline - now).max(SHORTEST_WAIT);
         let timeout = if self.is_in_milliseconds {
             left.as_millis().to_string()

@@ -13,14 +13,13 @@ use bytes::Bytes;
 use cluster::HashSlot;
 use commands::PublisherStamp;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::time::{Instant, timeout_at};
 
 use crate::budget::{Account, Holding};
 use crate::deliveries::AnsweredMessage;
 use crate::frames;
 use crate::hangup::Presence;
 use crate::link::{Link, LinkFailure, LinkUse, PendingReplies, Replies};
-use crate::nodes::{Address, LinkPool, NO_NODE, Nodes};
+use crate::nodes::{Address, LinkPool, Nodes};
 use crate::part::{
     Lesson, NextTry, Part, PartKind, Publishing, plan_next_try, refuse_messages, refuse_writes,
 };
@@ -194,19 +193,20 @@ impl Caller {
             if self.last_message.as_ref().is_some_and(AnsweredMessage::may_be_lost) {
                 self.must_close |= refuse_messages(parts);
             }
-            let began = Instant::now();
+            let began = self.nodes.clock.now();
             if is_retry && let [Part { request, wait_limit: Some(limit), .. }] = parts {
                 *request = limit.shorten(request, began);
             }
             is_retry = true;
-            self.try_once(parts, via, retry != Retry::Unordered, began).await;
+            self.try_once(parts, via, retry != Retry::Unordered).await;
             if !parts.iter().any(Part::is_open) || self.account.is_evicted() {
                 return;
             }
             let scripts = &self.nodes.gateway.scripts;
             let has_skipped = plan_next_try(parts, |part| scripts.has_body_for(&part.request));
             let has_hung_up = self.has_hung_up();
-            let report = TryReport { began, ended: Instant::now(), has_skipped, has_hung_up };
+            let report =
+                TryReport { began, ended: self.nodes.clock.now(), has_skipped, has_hung_up };
             retry = schedule.next(parts, &report);
         }
         // On a new connection the client's messages can go to another node.
@@ -240,11 +240,11 @@ impl Caller {
         }
     }
 
-    async fn try_once(&mut self, parts: &mut [Part], via: Via, keeps_order: bool, now: Instant) {
+    async fn try_once(&mut self, parts: &mut [Part], via: Via, keeps_order: bool) {
         let mut body_bytes = 0;
         let mut sent = Vec::new();
         for shipment in self.plan_shipments(parts) {
-            let link = self.link_for(&shipment, via, now);
+            let link = self.link_for(&shipment, via);
             if shipment.indexes.iter().any(|&index| parts[index].is_message)
                 && let failure @ Some(_) = self.bar_to_messages(&shipment.node, &link).await
             {
@@ -261,9 +261,7 @@ impl Caller {
         let mut sent = sent.into_iter();
         while let Some((shipment, link, pending)) = sent.next() {
             let replies = if may_wait {
-                // A node of 0.2.0 would close a sound poll's link too.
-                let grace = if via == Via::Blocking { Duration::ZERO } else { WRITE_PATIENCE };
-                self.await_blocked(&link, pending, grace).await
+                self.await_blocked(&link, pending).await
             } else {
                 let later = sent.as_slice().iter().map(|it| &it.2);
                 self.await_replies(pending, later, WRITE_PATIENCE).await
@@ -299,8 +297,8 @@ impl Caller {
             return replies;
         }
         let deadline = pending.sent_at() + patience;
-        if let Ok(replies) =
-            timeout_at(deadline, poll_fn(|context| pending.poll_receive(context))).await
+        if let Some(replies) =
+            self.nodes.clock.until(deadline, poll_fn(|context| pending.poll_receive(context))).await
         {
             return replies;
         }
@@ -310,13 +308,8 @@ impl Caller {
     }
 
     /// Only the node knows whether it has popped an element. So a wait is ended by passing the hangup on, and
-    /// whatever the node then answers goes to the client. The request first gets `grace` to be answered.
-    async fn await_blocked(
-        &self,
-        link: &Link,
-        mut pending: PendingReplies,
-        grace: Duration,
-    ) -> Replies {
+    /// whatever the node then answers goes to the client.
+    async fn await_blocked(&self, link: &Link, mut pending: PendingReplies) -> Replies {
         let mut stop = pin!(self.nodes.stop.wait());
         let while_waiting = poll_fn(|context| {
             if self.may_not_wait() || stop.as_mut().poll(context).is_ready() {
@@ -327,15 +320,8 @@ impl Caller {
         if let Some(replies) = while_waiting.await {
             return replies;
         }
-        let held_at = pending.sent_at() + grace;
-        if !grace.is_zero()
-            && let Ok(replies) =
-                timeout_at(held_at, poll_fn(|context| pending.poll_receive(context))).await
-        {
-            return replies;
-        }
         link.shut_down();
-        let patience = pending.sent_at().elapsed() + POP_PATIENCE;
+        let patience = (self.nodes.clock.now() - pending.sent_at()) + POP_PATIENCE;
         self.await_replies(pending, std::iter::empty(), patience).await
     }
 
@@ -366,15 +352,10 @@ impl Caller {
         shipments
     }
 
-    fn link_for(
-        &mut self,
-        Shipment { node, needs_own_link, .. }: &Shipment,
-        via: Via,
-        now: Instant,
-    ) -> Rc<Link> {
+    fn link_for(&mut self, Shipment { node, needs_own_link, .. }: &Shipment, via: Via) -> Rc<Link> {
         match via {
             Via::Shared if *needs_own_link => self.nodes.unshared_link(node, &self.pool),
-            Via::Shared => self.nodes.shared_link(node, &self.pool, now),
+            Via::Shared => self.nodes.shared_link(node, &self.pool),
             Via::Own | Via::Blocking => {
                 let own =
                     if via == Via::Own { &mut self.own_link } else { &mut self.blocking_link };
@@ -410,8 +391,9 @@ impl Caller {
         if is_batch {
             headers.push(frames::gateway_request("BATCH", &[reply_count as i64]));
         }
-        let prefaces =
-            indexes.iter().filter_map(|&index| Some((index, parts[index].preface(Instant::now)?)));
+        let prefaces = indexes
+            .iter()
+            .filter_map(|&index| Some((index, parts[index].preface(self.nodes.clock.now())?)));
         let prefaces = FxHashMap::from_iter(prefaces);
 
         // A node keeps the script of an `EVAL`, so it needs each body only once.
@@ -454,7 +436,7 @@ impl Caller {
         for &index in indexes {
             let part = &mut parts[index];
             let lesson = match replies.split_off(..part.reply_count()) {
-                Some(own) => part.handle_replies(own, link.node_release()),
+                Some(own) => part.handle_replies(own),
                 None => {
                     replies = &[];
                     part.handle_failure(failure.clone().expect("a reply is missing for a reason"))
@@ -503,16 +485,8 @@ impl Caller {
         self.call(Part::new(slot, check, true), Via::Shared).await
     }
 
-    /// The error that the user's rules give a request, if they forbid it. The request must change nothing.
-    /// The owner of `slot` is asked.
+    /// The error that the user's rules give a request, if they forbid it. The owner of `slot` is asked.
     pub async fn denial_of(&mut self, slot: Option<HashSlot>, words: &[&[u8]]) -> Option<Bytes> {
-        let reply = self.check_rights(slot, words).await;
-        if !reply.starts_with(b"-ERR") {
-            return Some(reply).filter(frames::is_error);
-        }
-        // A node of 0.2.0 does not know the question, and so gets the request itself.
-        let reply = self.call(Part::new(slot, frames::request(words), true), Via::Shared).await;
-        Some(reply)
-            .filter(|reply| reply.starts_with(b"-NOPERM") || *reply == frames::error(NO_NODE))
+        Some(self.check_rights(slot, words).await).filter(frames::is_error)
     }
 }

@@ -1,0 +1,79 @@
+//! Takes new clients in, and bounds those that have yet to log in.
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tokio::sync::oneshot;
+
+use crate::client_path::ClientOrigin;
+use crate::nodes::Nodes;
+use crate::session::Session;
+use crate::socket::Socket;
+
+/// How long a client may take to log in, once the cluster has asked it to. One that sends nothing may stay.
+const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
+/// How many of a thread's clients may be waiting to log in. A newer one displaces the oldest.
+const MAX_PENDING_CLIENTS: usize = 2048;
+/// Those that wait for the cluster cannot be displaced. With this many in all, the thread takes no new client.
+const MAX_LOGINS: usize = 4 * MAX_PENDING_CLIENTS;
+
+#[derive(Default)]
+pub struct Admission {
+    /// Dropping one of these ends its client, unless that has logged in.
+    pending: VecDeque<oneshot::Sender<()>>,
+    /// Each client has a clone of the one until it has logged in, and of the other until its session ends.
+    logins: Rc<()>,
+    sessions: Rc<()>,
+}
+
+impl Admission {
+    pub fn has_room(&self) -> bool {
+        Rc::strong_count(&self.logins) <= MAX_LOGINS
+    }
+
+    pub fn has_sessions(&self) -> bool {
+        Rc::strong_count(&self.sessions) > 1
+    }
+
+    pub fn admit(&mut self, socket: Socket, origin: ClientOrigin, nodes: &Rc<Nodes>) {
+        if self.pending.len() >= 2 * MAX_PENDING_CLIENTS {
+            self.pending.retain(|place| !place.is_closed());
+            self.pending.drain(..self.pending.len().saturating_sub(MAX_PENDING_CLIENTS));
+        }
+        let (place, displaced) = oneshot::channel();
+        self.pending.push_back(place);
+        let (login, session) = (self.logins.clone(), self.sessions.clone());
+        let own_nodes = nodes.clone();
+        nodes.spawner.spawn(async move {
+            serve(socket, origin, own_nodes, displaced, login).await;
+            drop(session);
+        });
+    }
+
+    /// Ends the clients that have yet to log in.
+    pub fn displace_all(&mut self) {
+        self.pending.clear();
+    }
+}
+
+/// Whatever goes wrong with a client only closes it.
+async fn serve(
+    socket: Socket,
+    origin: ClientOrigin,
+    nodes: Rc<Nodes>,
+    mut displaced: oneshot::Receiver<()>,
+    login: Rc<()>,
+) -> Option<()> {
+    tokio::select! {
+        biased;
+        outcome = nodes.clock.within(LOGIN_TIMEOUT, socket.await_open()) => outcome?.ok()?,
+        _ = &mut displaced => return None,
+    };
+    let mut session = Session::new(socket, origin, nodes);
+    if session.await_login(LOGIN_TIMEOUT, displaced).await {
+        drop(login);
+        session.run().await;
+    }
+    Some(())
+}

@@ -1,0 +1,408 @@
+//! A client's socket, with what has been read from it and what waits to be written.
+
+use std::cell::{Cell, Ref};
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::{Buf, Bytes, BytesMut};
+use cluster::MonoTime;
+use cluster::timeouts::{ACKNOWLEDGE_SLACK, MAX_PROBE_TIME};
+
+use crate::budget::{Account, Holding};
+use crate::client_path::{ClientPath, ClientSocket, PeerState};
+use crate::clock::{Clock, Sleep};
+use crate::hangup::{Hangup, Presence};
+use crate::nodes::Nodes;
+use crate::process::Pauses;
+use crate::resends::ForwardedWrites;
+use crate::socket::{COPIED_BYTES, InputEnd, Socket, UNREPORTED_OUTPUT_BYTES};
+use crate::watch_reports::ReplyPosition;
+
+/// The most that one turn reads from a client.
+const READ_BYTES: usize = 64 << 10;
+/// The most input, and the most output, that a client has waiting before it has logged in.
+const STRANGER_BYTES: usize = UNREPORTED_OUTPUT_BYTES;
+/// No request runs while this much waits to be written.
+const MAX_OUTPUT_BYTES: usize = 256 << 10;
+/// How far the input is read ahead of the running requests, to see a hangup.
+const READ_AHEAD_BYTES: usize = 256 << 10;
+/// Some clients send a whole pipeline before they read, and would wait for ever if it were not taken.
+const MAX_PIPELINE_BYTES: usize = 64 << 20;
+/// How long a client that is still sending gets to read its last replies.
+const LINGER_TIME: Duration = Duration::from_secs(2);
+/// TCP doubles what it sends in each round trip, so a few of them bring a long pipeline.
+const MAX_PROBE_ROUNDS: usize = 8;
+/// How long a client that has hung up gets to acknowledge its replies, and how often the kernel is asked.
+const LAST_ACKNOWLEDGEMENT_TIME: Duration = Duration::from_secs(2);
+const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_millis(1);
+
+/// The client has gone after a wait, or holds too much. Nothing more of it may run.
+pub struct Dropped;
+
+pub struct ClientIo {
+    socket: Socket,
+    path: Box<dyn ClientPath>,
+    clock: Clock,
+    /// How much of the socket's input has been judged, and so may run.
+    input_bytes: usize,
+    /// The most that the input has held since it was last allocated.
+    peak_input_bytes: usize,
+    /// How much had been written when the last transfer ended.
+    written_bytes: u64,
+    shared_socket: Option<Arc<dyn ClientSocket>>,
+    is_logged_in: bool,
+    account: Rc<Account>,
+    presence: Rc<Cell<Presence>>,
+    hangup: Hangup,
+    /// When to look at the path to the client.
+    next_look: Sleep,
+    has_input_ended: bool,
+    /// Whether a request or a reply has been held up, and the client had hung up by the end of that wait.
+    has_left_a_wait: bool,
+    /// Whether the client reads no more. What it has sent still runs, unless it has given up on that.
+    is_reset: bool,
+    pauses: Rc<Pauses>,
+    forwarded: Rc<ForwardedWrites>,
+}
+
+/// Why more input is read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reading {
+    /// The next request is not complete. Its parser bounds it.
+    ForRequest,
+    Ahead,
+    /// A request is blocked. An element would be lost if a hangup stayed unseen behind a long pipeline.
+    BehindWait,
+    /// The client may have given up on the input, and its hangup would be behind that.
+    InDoubt,
+}
+
+impl ClientIo {
+    pub fn new(
+        socket: Socket,
+        account: Rc<Account>,
+        presence: Rc<Cell<Presence>>,
+        forwarded: Rc<ForwardedWrites>,
+        nodes: &Nodes,
+    ) -> Self {
+        let path = socket.take_path().expect("an open connection of a client has a path");
+        Self {
+            socket,
+            next_look: nodes.clock.sleep(path.first_look_in()),
+            path,
+            clock: nodes.clock.clone(),
+            input_bytes: 0,
+            peak_input_bytes: 0,
+            written_bytes: 0,
+            shared_socket: None,
+            is_logged_in: false,
+            account,
+            presence,
+            hangup: Hangup::new(nodes.clock.now()),
+            has_input_ended: false,
+            has_left_a_wait: false,
+            is_reset: false,
+            pauses: nodes.pauses.clone(),
+            forwarded,
+        }
+    }
+
+    /// Until then the client can make the gateway hold next to nothing.
+    pub fn handle_login(&mut self) {
+        self.is_logged_in = true;
+    }
+
+    pub fn input(&self) -> Ref<'_, [u8]> {
+        Ref::map(self.socket.input(), |input| &input[..self.input_bytes])
+    }
+
+    pub fn has_input(&self) -> bool {
+        self.input_bytes > 0
+    }
+
+    pub fn consume(&mut self, bytes: usize) {
+        let mut input = self.socket.input_mut();
+        input.advance(bytes);
+        self.input_bytes -= bytes;
+        if input.is_empty() && std::mem::take(&mut self.peak_input_bytes) > COPIED_BYTES {
+            *input = BytesMut::new();
+        }
+    }
+
+    pub fn has_hung_up(&self) -> bool {
+        self.has_input_ended
+    }
+
+    pub fn is_output_full(&self) -> bool {
+        let most_bytes = if self.is_logged_in { MAX_OUTPUT_BYTES } else { STRANGER_BYTES };
+        self.socket.output_bytes() > most_bytes
+    }
+
+    /// There is none if the process is out of files.
+    pub fn shared_socket(&mut self) -> Option<Arc<dyn ClientSocket>> {
+        if self.shared_socket.is_none() {
+            self.shared_socket = self.path.share();
+        }
+        self.shared_socket.clone()
+    }
+
+    /// There is none if the replies so far cannot be seen to arrive.
+    pub fn reply_position(&mut self) -> Option<ReplyPosition> {
+        let socket = self.shared_socket().filter(|_| !self.is_reset)?;
+        let (output, end_bytes) = (self.socket.state().clone(), self.socket.end_bytes());
+        Some(ReplyPosition { socket, output, end_bytes })
+    }
+
+    pub fn push(&mut self, reply: Bytes) {
+        self.socket.push(reply);
+    }
+
+    /// Says whether requests are waiting for the cluster.
+    pub fn set_working(&mut self, is_working: bool) {
+        self.has_left_a_wait |=
+            self.has_hung_up() && self.hangup.held_up_at().is_some_and(|at| at <= self.clock.now());
+        self.hangup.set_working_since(is_working.then(|| self.clock.now()));
+    }
+
+    /// The client is about to be closed, so its blocking commands end as after a hangup.
+    pub fn end_waits(&self) {
+        self.presence.update(|presence| presence.max(Presence::HungUp));
+    }
+
+    /// Whether the next reply may reach nobody. A client that has closed, and not only half-closed, answers the earlier
+    /// replies with a reset. A load balancer hides that, so a hangup during a wait counts too, as at a node (journal/1932).
+    pub async fn may_be_gone(&mut self) -> Result<bool, Dropped> {
+        // The hangup may have arrived together with the last reply of a node.
+        _ = poll_fn(|context| Poll::Ready(self.poll_transfer(context, Reading::Ahead))).await?;
+        if self.presence.get() == Presence::Present {
+            return Ok(false);
+        }
+        let Some(position) = self.reply_position() else { return Ok(true) };
+        let deadline = self.clock.now() + LAST_ACKNOWLEDGEMENT_TIME;
+        while !self.has_left_a_wait && !matches!(position.socket.peer_state(), PeerState::Reset) {
+            if position.has_arrived() {
+                return Ok(false);
+            }
+            let until = self.clock.now() + ACKNOWLEDGEMENT_INTERVAL;
+            self.transfer_until(until, Reading::Ahead).await?;
+            self.has_left_a_wait = self.clock.now() > deadline;
+        }
+        Ok(true)
+    }
+
+    /// Writes and reads what it can, and returns once it has done some of either, or the client's [`Presence`] may have
+    /// changed. It fails if the client has gone after a wait or holds too much, and then nothing more of it may run.
+    pub async fn transfer(&mut self, reading: Reading) -> Result<(), Dropped> {
+        let (presence, is_backed_up) = (self.presence.get(), self.input_bytes >= READ_AHEAD_BYTES);
+        let deadline = match presence {
+            Presence::Present if is_backed_up && !self.must_read_on() => self.hangup.read_on_at(),
+            Presence::HungUpLate => self.hangup.held_up_at(),
+            _ => None,
+        };
+        let mut alarm = deadline.map(|deadline| self.clock.sleep_until(deadline));
+        let transfer =
+            poll_fn(|context| match (self.poll_transfer(context, reading), &mut alarm) {
+                (Poll::Pending, Some(alarm)) => Pin::new(alarm).poll(context).map(|()| None),
+                (outcome, _) => outcome.map(Some),
+            });
+        if let Some(outcome) = transfer.await {
+            return outcome;
+        }
+        if presence == Presence::HungUpLate {
+            self.presence.set(Presence::GivenUp);
+            self.forwarded.abandon();
+        }
+        Ok(())
+    }
+
+    /// Returns whether the transfer has ended by `deadline`.
+    async fn transfer_until(
+        &mut self,
+        deadline: MonoTime,
+        reading: Reading,
+    ) -> Result<bool, Dropped> {
+        let outcome = self.clock.clone().until(deadline, self.transfer(reading)).await;
+        outcome.transpose().map(|it| it.is_some())
+    }
+
+    fn must_read_on(&self) -> bool {
+        self.is_output_full() || self.hangup.read_on_at().is_some_and(|at| at <= self.clock.now())
+    }
+
+    /// Returns once the input may run. After a pause, every session first gets time to find that its client has gone.
+    #[inline]
+    pub async fn settle_doubt(&mut self) -> Result<(), Dropped> {
+        if self.account.is_evicted() {
+            return Err(Dropped);
+        }
+        if let Some(until) = self.hangup.stale_until() {
+            self.read_until(until).await?;
+            self.hangup.handle_aftermath_end();
+        }
+        Ok(())
+    }
+
+    /// Whether a write must wait for [`Self::probe`].
+    #[inline]
+    pub fn is_suspect(&self) -> bool {
+        self.hangup.is_suspect()
+    }
+
+    /// Has the input acknowledged at once, and waits for a hangup that the client's kernel may have kept back.
+    pub async fn probe(&mut self) -> Result<(), Dropped> {
+        let ends_at = self.clock.now() + MAX_PROBE_TIME;
+        for _ in 0..MAX_PROBE_ROUNDS {
+            let round_trip = self.path.acknowledge();
+            let until = ends_at.min(self.clock.now() + 2 * round_trip + ACKNOWLEDGE_SLACK);
+            let input_bytes = self.input_bytes;
+            self.read_until(until).await?;
+            // A hangup would be behind any further input.
+            if self.has_hung_up() || self.input_bytes == input_bytes {
+                break;
+            }
+        }
+        self.hangup.handle_probe_end();
+        Ok(())
+    }
+
+    async fn read_until(&mut self, until: MonoTime) -> Result<(), Dropped> {
+        while self.transfer_until(until, Reading::InDoubt).await? {}
+        Ok(())
+    }
+
+    fn watch_path(&mut self, context: &mut Context<'_>) {
+        while Pin::new(&mut self.next_look).poll(context).is_ready() {
+            let (report, now) = (self.path.look(), self.clock.now());
+            self.hangup.handle_broken_path(now + report.suspect_for.unwrap_or_default());
+            self.next_look = self.clock.sleep(report.next_look_in.max(ACKNOWLEDGEMENT_INTERVAL));
+        }
+    }
+
+    /// Writes nothing, and returns whether more input or a hangup has come within `time`.
+    pub async fn read_within(&mut self, time: Duration) -> Result<bool, Dropped> {
+        let clock = self.clock.clone();
+        let read = poll_fn(|_| match self.take_input(Reading::ForRequest) {
+            Ok(false) => Poll::Pending,
+            outcome => Poll::Ready(outcome),
+        });
+        clock.within(time, read).await.unwrap_or(Ok(false))
+    }
+
+    /// Writes the last replies. To close on unread input would reset the connection, and could take them back.
+    pub async fn close(&mut self) -> Result<(), Dropped> {
+        while !self.socket.check_is_flushed() {
+            poll_fn(|context| match self.poll_transfer(context, Reading::Ahead) {
+                Poll::Pending if self.socket.check_is_flushed() => Poll::Ready(Ok(())),
+                outcome => outcome,
+            })
+            .await?;
+        }
+        let may_be_sending =
+            !self.socket.input().is_empty() || self.hangup.is_talking(self.clock.now());
+        if self.is_logged_in && may_be_sending && !self.has_hung_up() {
+            self.socket.end_output();
+            self.input_bytes = 0;
+            let discard = poll_fn(|_| {
+                self.socket.input_mut().clear();
+                self.socket.set_room(READ_BYTES);
+                self.socket.input_end().map_or(Poll::Pending, Poll::Ready)
+            });
+            self.clock.within(LINGER_TIME, discard).await;
+        }
+        Ok(())
+    }
+
+    /// The socket wakes the session's task.
+    fn poll_transfer(
+        &mut self,
+        context: &mut Context<'_>,
+        reading: Reading,
+    ) -> Poll<Result<(), Dropped>> {
+        self.watch_path(context);
+        self.socket.flush();
+        let written_bytes = self.socket.written_bytes();
+        let has_written = std::mem::replace(&mut self.written_bytes, written_bytes) < written_bytes;
+        let is_newly_reset = self.socket.has_write_failed() && !self.is_reset;
+        if is_newly_reset {
+            self.handle_reset()?;
+        }
+        let has_read = self.take_input(reading)?;
+        self.account.set(Holding::Input, self.peak_input_bytes + self.forwarded.held_bytes());
+        self.account.set(Holding::Output, self.socket.output_bytes());
+        self.account.wake_at_eviction(context.waker());
+        if self.account.is_evicted() {
+            return Poll::Ready(Err(Dropped));
+        }
+        if has_written || has_read || is_newly_reset { Poll::Ready(Ok(())) } else { Poll::Pending }
+    }
+
+    fn handle_hangup(&mut self) {
+        let now = self.clock.now();
+        let follows_pause = self.pauses.aftermath(now).is_some();
+        if self.presence.get() == Presence::Present {
+            let was_held_up = self.path.has_repeated_input();
+            self.presence.set(self.hangup.judge(now, follows_pause || was_held_up));
+        }
+        if self.presence.get() >= Presence::HungUpLate {
+            if self.path.has_unacknowledged_output() {
+                self.forwarded.handle_lost_replies();
+            }
+            self.forwarded.abandon();
+        }
+        // The hangup is older than the replies that have been sent since the pause.
+        if follows_pause {
+            self.forwarded.handle_reset();
+        }
+    }
+
+    /// A client may write and close without reading, and its first reply then brings a reset.
+    fn handle_reset(&mut self) -> Result<(), Dropped> {
+        self.handle_hangup();
+        self.forwarded.handle_reset();
+        if self.presence.get() >= Presence::HungUpLate {
+            self.presence.set(Presence::GivenUp);
+            return Err(Dropped);
+        }
+        self.is_reset = true;
+        self.socket.abandon_output();
+        Ok(())
+    }
+
+    /// Judges what has arrived, and says how much more may. Returns whether there was input, or its end.
+    fn take_input(&mut self, reading: Reading) -> Result<bool, Dropped> {
+        let (arrived_bytes, now) = (self.socket.input().len(), self.clock.now());
+        let count = arrived_bytes - std::mem::replace(&mut self.input_bytes, arrived_bytes);
+        let most_bytes = match reading {
+            Reading::ForRequest => usize::MAX,
+            _ if !self.is_logged_in => STRANGER_BYTES,
+            // The client's account bounds this.
+            Reading::BehindWait => usize::MAX,
+            Reading::InDoubt => MAX_PIPELINE_BYTES,
+            Reading::Ahead if arrived_bytes >= READ_AHEAD_BYTES && self.must_read_on() => {
+                MAX_PIPELINE_BYTES
+            }
+            Reading::Ahead => READ_AHEAD_BYTES,
+        };
+        let turn_bytes = if self.is_logged_in { READ_BYTES } else { STRANGER_BYTES };
+        self.socket.set_room(if arrived_bytes < most_bytes { turn_bytes } else { 0 });
+        if count > 0 {
+            self.peak_input_bytes = self.peak_input_bytes.max(arrived_bytes);
+            self.forwarded.handle_input(count);
+            self.hangup.handle_input(now, self.pauses.aftermath(now));
+            return Ok(true);
+        }
+        let Some(end) = self.socket.input_end().filter(|_| !self.has_input_ended) else {
+            return Ok(false);
+        };
+        self.has_input_ended = true;
+        match end {
+            InputEnd::Finished => self.handle_hangup(),
+            InputEnd::Broken | InputEnd::Refused => self.handle_reset()?,
+        }
+        Ok(true)
+    }
+}
