@@ -7,12 +7,17 @@ use crate::index::overflows_for;
 use crate::index_layout::{IndexBlockId, IndexLevel};
 use crate::maintenance::SHRINK_BYTES;
 use crate::memory::TxnAbort;
+use crate::receipts::ReceiptTable;
 use crate::table::{HashTable, OVERLOOKED_RATIO};
 
 impl HashTable<'_> {
     pub fn check(&mut self) -> Result<(), TxnAbort> {
         let header = self.heap.header;
-        assert_eq!(header.keys == 0, header.buckets == 0, "only keys have an index");
+        assert!(header.keys == 0 || header.buckets > 0, "keys have an index");
+        assert!(
+            header.keys > 0 || header.buckets == 0 || self.heap.has_receipt_root()?,
+            "only keys and receipts have an index"
+        );
 
         let compression = header.compression.without_records();
         let KeyspaceHeader {
@@ -41,6 +46,7 @@ impl HashTable<'_> {
             records.extend(own_records);
         }
         self.heap.check_collections(&records, &mut blocks, &mut counted)?;
+        self.check_receipts(&mut blocks, &mut counted)?;
         assert_eq!(counted, header);
         for slot in DictionarySlot::all() {
             let is_needed =
@@ -52,6 +58,32 @@ impl HashTable<'_> {
         }
         self.check_free_map(blocks);
         self.check_bulky_keys(&records)
+    }
+
+    fn check_receipts(
+        &mut self,
+        blocks: &mut Vec<ByteRange>,
+        counted: &mut KeyspaceHeader,
+    ) -> Result<(), TxnAbort> {
+        let (receipts, mut bytes) = (ReceiptTable::open(&mut self.heap, 0)?, 0);
+        for bucket in receipts.all_buckets()? {
+            for placed in receipts.used_slots(bucket)? {
+                let found = match placed.slot.is_earlier() {
+                    true => receipts.find_earlier(placed.slot.id())?,
+                    false => receipts.find_latest(placed.slot.id())?,
+                };
+                assert_eq!(found.map(|it| it.offset), Some(placed.offset), "each slot is found");
+            }
+            for span in receipts.blocks_of(bucket)? {
+                let block = receipts.heap.block(span.end)?;
+                assert!(matches!(block.content, BlockContent::Receipts { .. }) && block.span == span);
+                bytes += span.size();
+                blocks.push(span);
+            }
+        }
+        assert_eq!(bytes, receipts.root.bytes(), "the root counts the blocks of receipts");
+        counted.index_bytes += bytes;
+        Ok(())
     }
 
     fn check_bulky_keys(&mut self, records: &[HeapRecord]) -> Result<(), TxnAbort> {
@@ -124,7 +156,7 @@ impl HashTable<'_> {
             BlockContent::Index(index_block) => {
                 assert_eq!(self.heap.start_of(index_block)?, span.start)
             }
-            BlockContent::Node(_) => panic!("the index leads to {block:?}"),
+            BlockContent::Node(_) | BlockContent::Receipts { .. } => panic!("the index leads to {block:?}"),
         }
         counted.index_bytes += span.size();
         Ok(())

@@ -24,9 +24,11 @@ pub const FAN_OUT: u32 = 256;
 pub const ROOT_COUNT: u32 = 3 * ROOTS_PER_LEVEL;
 /// The last so many of those point to nothing. Their bytes hold the [marks of watches](crate::WatchMarks).
 pub const UNUSED_ROOTS: u32 = 6;
-/// The most buckets that the directory can address. That is enough for 380 million keys, which no lane has room for.
+/// So many before them hold the root of the lane's receipts.
+pub const RECEIPT_ROOTS: u32 = 10;
+/// The most buckets to which the index grows. That is enough for 230 million keys, beyond which its chains get longer.
 pub const MAX_BUCKETS: u32 =
-    (ROOTS_PER_LEVEL - UNUSED_ROOTS) * FAN_OUT * FAN_OUT * BUCKETS_PER_SEGMENT;
+    (ROOTS_PER_LEVEL - UNUSED_ROOTS - RECEIPT_ROOTS) * FAN_OUT * FAN_OUT * BUCKETS_PER_SEGMENT;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IndexLevel {

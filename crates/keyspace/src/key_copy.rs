@@ -9,6 +9,7 @@ use crate::collection::MemberUpdate;
 use crate::memory::{TrimmedRange, TxnAbort};
 use crate::meter::{Unmetered, ValueError};
 use crate::operations::Keyspace;
+use crate::receipt_copy::ReceiptCopy;
 use crate::sequence_copy::{SequenceLag, SequencePatch, SequenceProgress};
 use crate::value::{Value, ValuePiece};
 use crate::watch_marks::{MarkSet, WatchMarks};
@@ -49,12 +50,20 @@ enum CopyStep {
     /// A sorted set has lost this range.
     #[serde(with = "wire::AddedVariant::<3>")]
     Trim(TrimmedRange),
+    /// Something of the source's receipts. This step has no key, and goes to every target.
+    #[serde(with = "wire::AddedVariant::<4>")]
+    Receipt(ReceiptCopy),
 }
 
 impl KeyCopy {
     /// The step that follows a [`KeyChange::Trimmed`](crate::KeyChange::Trimmed).
     pub fn of_trim(key: Vec<u8>, range: TrimmedRange) -> Self {
         Self { key, step: CopyStep::Trim(range) }
+    }
+
+    /// The step that carries a copy of receipts.
+    pub fn of_receipt(copy: ReceiptCopy) -> Self {
+        Self { key: Vec::new(), step: CopyStep::Receipt(copy) }
     }
 
     /// Whether this is a trim, which must wait for [`Keyspace::sweep_copy`].
@@ -70,6 +79,7 @@ impl KeyCopy {
             CopyStep::Remove | CopyStep::LostWatches { .. } => 0,
             CopyStep::Sequence(patch) => patch.items().map(|it| ITEM_BYTES + it.len()).sum(),
             CopyStep::Trim(range) => range.size_bytes(),
+            CopyStep::Receipt(copy) => copy.size_bytes(),
             CopyStep::Piece { value, .. } => value_bytes(value),
             CopyStep::Members { present, absent, .. } => {
                 value_bytes(present) + absent.iter().map(|it| ITEM_BYTES + it.len()).sum::<usize>()
@@ -177,6 +187,7 @@ impl Keyspace<'_> {
         match &copy.step {
             CopyStep::Sequence(patch) => patch.apply(self, key)?,
             CopyStep::Trim(range) => range.apply(self, key)?,
+            CopyStep::Receipt(copy) => self.apply_receipt_copy(copy)?,
             CopyStep::Remove => _ = self.remove(key)?,
             CopyStep::LostWatches { bits, expires_at_s } => {
                 let stored = self.watch_marks()?;

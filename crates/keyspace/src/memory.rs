@@ -5,6 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::free_map::FreeMap;
+use crate::receipt_layout::ReceiptId;
 
 /// Why a transaction cannot go on. Pass it up with `?`, and the memory's owner will roll back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,6 +106,8 @@ pub enum KeyChange {
     /// This key held a large sorted set, which has lost every member of this range. The entry is right only if its
     /// transaction commits, and a copy must follow it before it takes anything later.
     Trimmed(Vec<u8>, TrimmedRange),
+    /// What the lane knows of this ticket has changed.
+    Receipt(ReceiptId),
     /// Every key may have been removed.
     All,
 }
@@ -185,6 +188,11 @@ pub trait TxnMemory {
 
     /// Says whether the writes that follow lead to memory being freed, and so may take a little beyond its limit.
     fn allow_overdraft(&mut self, _is_allowed: bool) {}
+
+    /// Whether such writes have made the memory longer than its limit.
+    fn is_overdrawn(&self) -> bool {
+        false
+    }
 
     /// Fails if a page that the transaction has accessed is corrupt, and has that page repaired.
     fn verify(&mut self) -> Result<(), TxnAbort> {

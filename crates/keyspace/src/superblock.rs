@@ -14,8 +14,14 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 const MAGIC: [u8; 8] = *b"stripewl";
 
 /// The newest layout of lanes. Raise it with any change that an older release would misread, such as a new
-/// kind of record. Format 3 only adds kinds to format 2. The tests named `golden` pin both.
-pub const LANE_FORMAT: u32 = 3;
+/// kind of record. Each format only adds to the one before. The tests named `golden` pin them all.
+pub const LANE_FORMAT: u32 = FORMAT_WITH_RECEIPTS;
+
+/// The first format with lists, streams, long strings and drafts.
+pub(crate) const FORMAT_WITH_SEQUENCES: u32 = 3;
+/// The first format with receipts. A lane gets it with its first ticket, which needs cluster version 4.
+pub(crate) const FORMAT_WITH_RECEIPTS: u32 = 4;
+pub(crate) const FORMAT_OFFSET: u32 = std::mem::offset_of!(Superblock, format) as u32;
 
 /// The oldest layout that this release reads. A lane keeps it until it is given a record that needs a later
 /// one, so an older release refuses exactly the lanes that it would misread.
@@ -52,9 +58,18 @@ impl Superblock {
         Self { magic: MAGIC, format: OLDEST_LANE_FORMAT, first_slot, last_slot, hash_seed }
     }
 
-    /// The same lane, once it has had a record that needs the newest format.
-    pub(crate) fn in_newest_format(self) -> Self {
-        Self { format: LANE_FORMAT, ..self }
+    /// The same lane, once it has had something that needs this format.
+    pub(crate) fn in_format(self, format: u32) -> Self {
+        Self { format, ..self }
+    }
+
+    /// Whether `stored` is this superblock, in any format that this release reads.
+    #[inline(always)]
+    pub(crate) fn is_stored_as(&self, stored: &[u8]) -> bool {
+        Self::read_from_bytes(stored).is_ok_and(|found| {
+            (OLDEST_LANE_FORMAT..=LANE_FORMAT).contains(&found.format)
+                && found == self.in_format(found.format)
+        })
     }
 
     /// The superblock at the start of a lane's bytes.

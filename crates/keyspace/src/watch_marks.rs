@@ -5,13 +5,12 @@
 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::header::{DICTIONARY_TABLE_OFFSET, HEAP_START, KeyspaceHeader};
+use crate::header::{HEAP_START, KeyspaceHeader, WATCH_MARKS_OFFSET};
 use crate::index_layout::UNUSED_ROOTS;
 use crate::memory::{KeyAccess, TxnAbort, TxnMemory};
 use crate::superblock::Superblock;
 
 const MARKS_BYTES: u32 = size_of::<WatchMarks>() as u32;
-const MARKS_OFFSET: u32 = DICTIONARY_TABLE_OFFSET - MARKS_BYTES;
 /// The marks count as a key with this hash, so that a reply can wait until they are saved.
 const MARKS_HASH: u64 = 0;
 
@@ -67,7 +66,7 @@ impl WatchMarks {
         if memory.length() == 0 {
             return Ok(Self::default());
         }
-        let bytes = memory.read(MARKS_OFFSET, MARKS_BYTES)?;
+        let bytes = memory.read(WATCH_MARKS_OFFSET, MARKS_BYTES)?;
         Ok(Self::read_from_bytes(bytes).expect("a read is as long as was asked"))
     }
 
@@ -86,7 +85,7 @@ impl WatchMarks {
             memory.write(0, &[superblock.as_bytes(), KeyspaceHeader::EMPTY.as_bytes()].concat())?;
         }
         memory.record_access(KeyAccess::Changed(MARKS_HASH));
-        memory.write(MARKS_OFFSET, self.as_bytes())
+        memory.write(WATCH_MARKS_OFFSET, self.as_bytes())
     }
 
     pub(crate) fn is_empty_at(self, now_ms: u64) -> bool {

@@ -6,6 +6,7 @@ use crate::entry::ValueKind;
 use crate::header::KeyspaceHeader;
 use crate::heap::Heap;
 use crate::memory::TxnAbort;
+use crate::superblock::FORMAT_WITH_SEQUENCES;
 use crate::tree::{PlainKeys, Scratch};
 
 impl Heap<'_> {
@@ -33,7 +34,7 @@ impl Heap<'_> {
         for &record in records {
             anchored.extend(self.anchored_by(record)?);
             assert!(
-                record.meta.kind.is_in_oldest_format() || self.is_in_newest_format()?,
+                record.meta.kind.is_in_oldest_format() || self.format()? >= FORMAT_WITH_SEQUENCES,
                 "an older release refuses a lane that it would misread"
             );
             if record.meta.kind.is_large() {

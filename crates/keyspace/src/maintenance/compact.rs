@@ -11,6 +11,7 @@ use crate::header::HEAP_START;
 use crate::heap::HoleSide;
 use crate::index_layout::{IndexBlockId, IndexLevel};
 use crate::memory::TxnAbort;
+use crate::receipts::ReceiptTable;
 use crate::table::HashTable;
 
 /// With more than one byte in this many free, the topmost block moves if a hole fits it.
@@ -194,6 +195,12 @@ impl HashTable<'_> {
             }
             BlockContent::Index(IndexBlockId { level: IndexLevel::Overflow, number }) => {
                 self.heap.pointer_to_overflow(number, span.start)?
+            }
+            BlockContent::Receipts { part, .. } => {
+                let moved = self.heap.relocate(span, hole, side)?;
+                let mut receipts = ReceiptTable::open(&mut self.heap, 0)?;
+                receipts.handle_move(part, moved)?;
+                return receipts.close();
             }
             BlockContent::Dictionary { slot, .. } => DictionaryEntry::offset(slot),
             BlockContent::Index(index_block) => self.heap.pointer_to(index_block)?,

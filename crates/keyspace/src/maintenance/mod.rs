@@ -12,6 +12,7 @@ pub use self::expiry_sample::ExpirySample;
 pub use self::repack::RepackState;
 use crate::index::Crowding;
 use crate::memory::TxnAbort;
+use crate::receipts::ReceiptTable;
 use crate::table::HashTable;
 use crate::watch_marks::WatchMarks;
 
@@ -28,6 +29,8 @@ pub struct MaintenanceState {
     expiry: expire::ExpiryScan,
     /// How far the sweep of the bulky hash that is due first has got.
     bulky_sweep_rank: usize,
+    /// The next bucket of receipts to be swept.
+    receipt_cursor: u32,
     survey: rebuild_free_map::FreeMapSurvey,
     compaction: compact::CompactionState,
     /// The task under way. It tells, after an abort, which one failed.
@@ -70,16 +73,18 @@ enum MaintenanceTask {
     ExpireBulky,
     Expire,
     FreeDeleted,
+    SweepReceipts,
     Survey,
     ResizeIndex,
     Compact,
 }
 
 impl MaintenanceTask {
-    const ALL: [Self; 6] = [
+    const ALL: [Self; 7] = [
         Self::ExpireBulky,
         Self::Expire,
         Self::FreeDeleted,
+        Self::SweepReceipts,
         Self::Survey,
         Self::ResizeIndex,
         Self::Compact,
@@ -168,6 +173,9 @@ impl HashTable<'_> {
                     budget.spend(StepBudget::CHANGE_COST + blocks * StepBudget::READ_COST);
                 }
             }
+            MaintenanceTask::SweepReceipts => {
+                self.sweep_receipts(&mut maintenance.receipt_cursor, budget)?
+            }
             MaintenanceTask::Survey => self.rebuild_free_map(&mut maintenance.survey, budget)?,
             MaintenanceTask::ResizeIndex => self.resize_index(budget)?,
             MaintenanceTask::Compact => {
@@ -180,6 +188,21 @@ impl HashTable<'_> {
                     && self.compact(state, strictness, budget)?
                 {}
             }
+        }
+        Ok(())
+    }
+
+    /// Looks at one bucket of receipts, or at more while their table shrinks.
+    fn sweep_receipts(&mut self, cursor: &mut u32, budget: &mut StepBudget) -> Result<(), TxnAbort> {
+        let mut receipts = ReceiptTable::open(&mut self.heap, self.now_ms * 1000)?;
+        while receipts.root.has_table() && !budget.is_spent() && receipts.sweep(cursor)? {
+            budget.spend(StepBudget::CHANGE_COST);
+        }
+        let has_table = receipts.root.has_table();
+        receipts.close()?;
+        // The index has outlived the last key only for the table's sake.
+        if !has_table && self.heap.header.keys == 0 && self.heap.header.buckets > 0 {
+            self.heap.free_all();
         }
         Ok(())
     }
@@ -206,7 +229,7 @@ impl HashTable<'_> {
 
     fn should_reclaim(&self, maintenance: &mut MaintenanceState) -> bool {
         let strictness = self.strictness(maintenance);
-        self.heap.header.keys == 0
+        self.heap.header.buckets == 0
             || self.heap.free_bytes() > maintenance.tolerated_bytes / strictness
     }
 
@@ -215,8 +238,9 @@ impl HashTable<'_> {
         let (top, length) = (self.heap.free_map().top(), self.heap.memory.length());
         let mut shorter = length.saturating_sub(SHRINK_BYTES).max(top);
         // A client may be watching a key that does not exist.
-        if self.heap.header.keys == 0
+        if self.heap.header.buckets == 0
             && shorter == top
+            && !self.heap.has_receipt_root()?
             && WatchMarks::read(self.heap.memory)?.is_empty_at(self.now_ms)
         {
             shorter = 0;

@@ -4,12 +4,15 @@ use super::StepBudget;
 use crate::block::{ByteRange, HeapRecord, TreeId, TreeRole};
 use crate::header::HEAP_START;
 use crate::memory::TxnAbort;
+use crate::receipts::ReceiptTable;
 use crate::table::HashTable;
 
 /// How far the survey has come.
 #[derive(Clone, Debug, Default)]
 pub struct FreeMapSurvey {
     bucket_cursor: u32,
+    /// The next bucket of receipts. Each pass over the index is followed by one over those.
+    receipt_cursor: Option<u32>,
     /// The trees whose anchors the survey has met, and which it has yet to finish. The last is next.
     trees: Vec<TreeId>,
     /// Where the survey goes on in that tree.
@@ -57,8 +60,17 @@ impl HashTable<'_> {
             }
             return Ok(blocks);
         }
+        if let Some(cursor) = survey.receipt_cursor.take()
+            && let receipts = ReceiptTable::open(&mut self.heap, 0)?
+            && receipts.root.has_table()
+        {
+            let bucket;
+            (bucket, survey.receipt_cursor) = receipts.walk(cursor)?;
+            return receipts.blocks_of(bucket);
+        }
         let bucket;
         (bucket, survey.bucket_cursor) = self.heap.bucket_at(survey.bucket_cursor);
+        survey.receipt_cursor = (survey.bucket_cursor == 0).then_some(0);
         let (records, blocks) = self.blocks_of(bucket)?;
         for record in records {
             // The header has counted it already.
@@ -84,7 +96,7 @@ impl HashTable<'_> {
     }
 
     /// The records of `bucket`, and the blocks of those and of its part of the index. Every block but
-    /// a node belongs to exactly one bucket, and the dictionaries to the first.
+    /// a node or one of receipts belongs to exactly one bucket, and the dictionaries to the first.
     pub fn blocks_of(&self, bucket: u32) -> Result<(Vec<HeapRecord>, Vec<ByteRange>), TxnAbort> {
         let contents = self.heap.bucket_contents(bucket)?;
         let mut blocks = self.heap.index_blocks_of(bucket, &contents.overflows)?;

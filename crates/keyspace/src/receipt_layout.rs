@@ -1,0 +1,312 @@
+//! How a lane stores its receipts. The `receipts` module has the rules.
+//!
+//! The table is an extendible hash table. Its root lies in the lane's first page, and its blocks in the heap.
+//!
+//! ```text
+//! directory | start of a bucket: 4 | ...                           | size: 4 | tag |
+//! bucket    | slot: 48 | ... | first hash: 4 | depth: 4            | size: 4 | tag |
+//! reply     | client: 8 | number: 8 | a reply too long for its slot | size: 4 | tag |
+//! ```
+
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
+
+use crate::header::WATCH_MARKS_OFFSET;
+use crate::index_layout::RECEIPT_ROOTS;
+
+pub const ROOT_BYTES: u32 = size_of::<ReceiptRoot>() as u32;
+pub const ROOT_OFFSET: u32 = WATCH_MARKS_OFFSET - ROOT_BYTES;
+pub const SLOTS_PER_BUCKET: usize = 21;
+pub const SLOT_BYTES: u32 = size_of::<Slot>() as u32;
+pub const BUCKET_SLOTS_BYTES: u32 = SLOTS_PER_BUCKET as u32 * SLOT_BYTES;
+pub const TRAILER_BYTES: u32 = 5;
+pub const BUCKET_BYTES: u32 = BUCKET_SLOTS_BYTES + size_of::<HashRange>() as u32 + TRAILER_BYTES;
+pub const REPLY_HEAD_BYTES: u32 = size_of::<ReceiptId>() as u32;
+/// Every reply ends with these bytes, so they are not stored.
+pub const LINE_END: &[u8] = b"\r\n";
+/// This is enough for any integer, and for the id of a stream's entry.
+pub const INLINE_REPLY_BYTES: usize = 22;
+
+const _: () = assert!(ROOT_BYTES == 4 * RECEIPT_ROOTS && SLOT_BYTES == 48 && BUCKET_BYTES <= 1024);
+
+/// Which request a receipt is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, FromBytes, Immutable, IntoBytes)]
+#[repr(C)]
+pub struct ReceiptId {
+    /// A keyed hash of the user and of the number that the client has chosen for itself.
+    pub client: u64,
+    /// The request's number, which is about the Unix time in microseconds at which it was made.
+    pub number: u64,
+}
+
+impl ReceiptId {
+    /// Where the slot of the client's latest request is.
+    #[inline]
+    pub(crate) fn latest_hash(self) -> u32 {
+        (self.client >> 32) as u32
+    }
+
+    /// Where this request's slot is, once it is not the latest.
+    #[inline]
+    pub(crate) fn earlier_hash(self) -> u32 {
+        const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
+        let mixed = (self.client ^ self.number).wrapping_mul(ODD);
+        ((mixed ^ mixed >> 32).wrapping_mul(ODD) >> 32) as u32
+    }
+}
+
+/// The numbers whose receipts the lane may have forgotten. No request with such a number begins.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, Immutable, IntoBytes)]
+#[repr(C)]
+pub struct ReceiptFloors {
+    /// The highest such number of any client. It follows the clock, so it refuses no new request.
+    pub common: u64,
+    /// The same for the clients in `fast_clients`, whose numbers were ahead of the clock.
+    pub fast: u64,
+    /// A bit for each 64th of all clients.
+    pub fast_clients: u64,
+}
+
+impl ReceiptFloors {
+    #[inline]
+    pub fn of(self, client: u64) -> u64 {
+        let is_fast = self.fast_clients & bit_of(client) != 0;
+        if is_fast { self.common.max(self.fast) } else { self.common }
+    }
+
+    /// Raises the floor of one client, and of as few others as possible whose numbers are still to come.
+    pub fn cover(&mut self, id: ReceiptId, now_us: u64) {
+        if id.number <= now_us {
+            self.common = self.common.max(id.number);
+        } else {
+            self.merge(Self { common: 0, fast: id.number, fast_clients: bit_of(id.client) }, now_us);
+        }
+    }
+
+    pub fn merge(&mut self, other: Self, now_us: u64) {
+        if self.fast <= now_us {
+            *self = Self { common: self.common.max(self.fast), fast: 0, fast_clients: 0 };
+        }
+        self.common = self.common.max(other.common);
+        self.fast = self.fast.max(other.fast);
+        self.fast_clients |= other.fast_clients;
+    }
+}
+
+fn bit_of(client: u64) -> u64 {
+    1 << (client % 64)
+}
+
+/// What the lane's first page says of its receipts. It is valid only from lane format 4 on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, Immutable, IntoBytes)]
+#[repr(C)]
+pub struct ReceiptRoot {
+    pub floors: ReceiptFloors,
+    /// Where the directory starts, or 0 if the lane has no table.
+    pub directory: u32,
+    /// How many of a hash's top bits choose a pointer of the directory.
+    pub depth: u32,
+    pub buckets: u32,
+    /// The bytes of the blocks of long replies.
+    pub reply_bytes: u32,
+}
+
+impl ReceiptRoot {
+    #[inline]
+    pub fn has_table(&self) -> bool {
+        self.directory != 0
+    }
+
+    /// Where the directory points to the bucket of `hash`.
+    #[inline]
+    pub fn pointer_to(&self, hash: u32) -> u32 {
+        self.directory.wrapping_add(4 * hash.unbounded_shr(32_u32.wrapping_sub(self.depth)))
+    }
+
+    pub fn directory_bytes(&self) -> u32 {
+        if self.has_table() { (4 << self.depth) + TRAILER_BYTES } else { 0 }
+    }
+
+    /// The bytes of all the table's blocks.
+    pub fn bytes(&self) -> u32 {
+        self.directory_bytes() + self.buckets * BUCKET_BYTES + self.reply_bytes
+    }
+}
+
+/// The hashes that one bucket has: those that share their top `depth` bits with `first`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, Immutable, IntoBytes)]
+#[repr(C)]
+pub struct HashRange {
+    pub first: u32,
+    pub depth: u32,
+}
+
+impl HashRange {
+    pub const ALL: Self = Self { first: 0, depth: 0 };
+
+    pub fn last(self) -> u32 {
+        self.first | u32::MAX >> self.depth
+    }
+
+    pub fn halves(self) -> [Self; 2] {
+        [0, 1 << (31 - self.depth)].map(|bit| Self { first: self.first | bit, depth: self.depth + 1 })
+    }
+
+    /// The range of which this is the upper half, if it is one.
+    pub fn parent_if_upper(self) -> Option<Self> {
+        let depth = self.depth.checked_sub(1)?;
+        let bit = 1 << (31 - depth);
+        (self.first & bit != 0).then_some(Self { first: self.first ^ bit, depth })
+    }
+}
+
+/// What a client has said of its own earlier requests, or what the lane has forgotten of them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ClientMarks {
+    /// The receipts of lower numbers may be gone.
+    pub kept_from: u64,
+    /// Whether the lane has raised `kept_from`, so that the client may still wait for a lower number.
+    pub is_forced: bool,
+    /// No request up to this number begins.
+    pub fence: u64,
+}
+
+impl ClientMarks {
+    #[inline]
+    pub fn merged(self, other: Self) -> Self {
+        let rank = |marks: Self| (marks.kept_from, !marks.is_forced);
+        let higher = if rank(other) > rank(self) { other } else { self };
+        Self { fence: self.fence.max(other.fence), ..higher }
+    }
+}
+
+/// What a slot has of its request's reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StoredReply {
+    /// The slot only holds its client's marks.
+    Absent,
+    /// The request is a blocking command that has not run yet.
+    Waiting,
+    /// The request has run, but its reply was not kept.
+    Dropped,
+    Inline([u8; INLINE_REPLY_BYTES], u8),
+    Block { start: u32, size: u32 },
+}
+
+/// A client's latest request is in a slot that is found by the client alone, and which also has the client's marks.
+/// So most writes use one slot. Each earlier request that the client still waits for has a slot of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, Immutable, IntoBytes, KnownLayout)]
+#[repr(C, packed)]
+pub struct Slot {
+    client: u64,
+    number: u64,
+    /// In a latest slot, how far its two marks are below `number`. In an earlier slot, the first is the Unix time
+    /// in seconds until which the slot outlasts the floors, or 0.
+    details: [u32; 2],
+    role: u8,
+    /// The length of `reply`, or one of the forms below.
+    reply_form: u8,
+    reply: [u8; INLINE_REPLY_BYTES],
+}
+
+impl Slot {
+    const LATEST: u8 = 1;
+    const LATEST_WITH_FORCED_MARK: u8 = 2;
+    const EARLIER: u8 = 3;
+
+    const ABSENT: u8 = 252;
+    const WAITING: u8 = 253;
+    const DROPPED: u8 = 254;
+    const BLOCK: u8 = 255;
+
+    pub fn unused() -> Self {
+        Self::new_zeroed()
+    }
+
+    /// Marks that are over an hour below the number are rounded up, which only makes the lane forget more.
+    #[inline]
+    pub fn latest(id: ReceiptId, marks: ClientMarks, reply: StoredReply) -> Self {
+        let lag = |mark: u64| u32::try_from(id.number.saturating_sub(mark)).unwrap_or(u32::MAX);
+        let details = [lag(marks.kept_from), lag(marks.fence)];
+        let is_forced = marks.is_forced || details[0] == u32::MAX;
+        let role = if is_forced { Self::LATEST_WITH_FORCED_MARK } else { Self::LATEST };
+        Self { client: id.client, number: id.number, details, role, ..Self::unused() }.with(reply)
+    }
+
+    #[inline]
+    pub fn earlier(id: ReceiptId, pinned_until_s: u32, reply: StoredReply) -> Self {
+        let (details, role) = ([pinned_until_s, 0], Self::EARLIER);
+        Self { client: id.client, number: id.number, details, role, ..Self::unused() }.with(reply)
+    }
+
+    #[inline]
+    pub fn with(self, stored: StoredReply) -> Self {
+        let mut reply = [0; INLINE_REPLY_BYTES];
+        let reply_form = match stored {
+            StoredReply::Absent => Self::ABSENT,
+            StoredReply::Waiting => Self::WAITING,
+            StoredReply::Dropped => Self::DROPPED,
+            StoredReply::Inline(reply, reply_form) => return Self { reply, reply_form, ..self },
+            StoredReply::Block { start, size } => {
+                reply[..8].copy_from_slice([start, size].as_bytes());
+                Self::BLOCK
+            }
+        };
+        Self { reply, reply_form, ..self }
+    }
+
+    #[inline]
+    pub fn id(&self) -> ReceiptId {
+        ReceiptId { client: self.client, number: self.number }
+    }
+
+    #[inline]
+    pub fn is_used(&self) -> bool {
+        self.role != 0
+    }
+
+    #[inline]
+    pub fn is_earlier(&self) -> bool {
+        self.role == Self::EARLIER
+    }
+
+    #[inline]
+    pub fn is_latest_of(&self, client: u64) -> bool {
+        self.client == client && self.is_used() && !self.is_earlier()
+    }
+
+    pub fn hash(&self) -> u32 {
+        if self.is_earlier() { self.id().earlier_hash() } else { self.id().latest_hash() }
+    }
+
+    #[inline]
+    pub fn pinned_until_s(&self) -> u32 {
+        if self.is_earlier() { self.details[0] } else { 0 }
+    }
+
+    /// The marks of a latest slot.
+    #[inline]
+    pub fn marks(&self) -> ClientMarks {
+        let [kept_lag, fence_lag] = self.details;
+        ClientMarks {
+            kept_from: self.number - u64::from(kept_lag),
+            is_forced: self.role == Self::LATEST_WITH_FORCED_MARK,
+            // So low a fence is under `kept_from` anyway.
+            fence: if fence_lag == u32::MAX { 0 } else { self.number - u64::from(fence_lag) },
+        }
+    }
+
+    #[inline]
+    pub fn reply(&self) -> StoredReply {
+        match self.reply_form {
+            Self::ABSENT => StoredReply::Absent,
+            Self::WAITING => StoredReply::Waiting,
+            Self::DROPPED => StoredReply::Dropped,
+            Self::BLOCK => {
+                let ([start, size], _) =
+                    <[u32; 2]>::read_from_prefix(&self.reply).expect("a slot has room for both");
+                StoredReply::Block { start, size }
+            }
+            length => StoredReply::Inline(self.reply, length),
+        }
+    }
+}

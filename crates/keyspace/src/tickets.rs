@@ -1,0 +1,68 @@
+//! What a transaction may do with [receipts](crate::receipts).
+
+use crate::memory::{KeyAccess, TxnAbort};
+use crate::operations::Keyspace;
+use crate::receipt_layout::{ClientMarks, ReceiptId};
+use crate::receipts::{
+    LaneTicket, RECEIPT_RETENTION_US, Receipt, ReceiptTable, ReceiptUpdate, TicketStatus,
+};
+
+/// All receipts count as one key with this hash, so that a write which changes no other key is still a write.
+const RECEIPTS_HASH: u64 = 1;
+
+impl Keyspace<'_> {
+    /// What the lane knows of a ticket. Numbers up to `shut_out_to` count as forgotten, unless they have receipts.
+    ///
+    /// Any answer that keeps the request from running waits until the lane has saved all that it knows.
+    #[inline]
+    pub fn ticket_status(
+        &mut self,
+        id: ReceiptId,
+        shut_out_to: u64,
+    ) -> Result<TicketStatus, TxnAbort> {
+        let status = ReceiptTable::open(&mut self.open()?.heap, 0)?.status(id, shut_out_to)?;
+        if status != TicketStatus::Fresh && probes::follows_rule(probes::Rule::RepeatWaits) {
+            self.depend_on_all();
+        }
+        Ok(status)
+    }
+
+    /// Remembers a request whose status is fresh or waiting. The receipt of a blocking command `is_pinned`: it lasts
+    /// from now, and not from its number.
+    ///
+    /// Returns false if the table is full and the number is ahead of the clock. The transaction must then be rolled back.
+    #[inline]
+    pub fn save_receipt(
+        &mut self,
+        ticket: LaneTicket,
+        receipt: Receipt<'_>,
+        is_pinned: bool,
+        now_us: u64,
+    ) -> Result<bool, TxnAbort> {
+        let LaneTicket { id, oldest, fence } = ticket;
+        assert!(oldest <= id.number && fence < id.number, "a ticket is above its own marks");
+        assert!(is_pinned || receipt != Receipt::Waiting, "only a pinned receipt waits");
+        let until_s = ((now_us + RECEIPT_RETENTION_US) / 1_000_000) as u32;
+        let update = ReceiptUpdate {
+            id,
+            marks: ClientMarks { kept_from: oldest, is_forced: false, fence },
+            receipt: Some(receipt),
+            pinned_until_s: if is_pinned { until_s } else { 0 },
+        };
+        self.change_receipts(now_us, |table| table.update(update))
+    }
+
+    #[inline]
+    pub(crate) fn change_receipts<T>(
+        &mut self,
+        now_us: u64,
+        change: impl FnOnce(&mut ReceiptTable<'_, '_>) -> Result<T, TxnAbort>,
+    ) -> Result<T, TxnAbort> {
+        self.memory.record_access(KeyAccess::Changed(RECEIPTS_HASH));
+        self.with_table(|table| {
+            let mut receipts = ReceiptTable::open(&mut table.heap, now_us)?;
+            let outcome = change(&mut receipts)?;
+            receipts.close().map(|()| outcome)
+        })
+    }
+}
