@@ -87,7 +87,7 @@ impl CommandEngine {
             let Ok(Some(ParsedRequest { args, length })) = parsed else {
                 return ControlFlow::Continue(());
             };
-            let mut flow = ControlFlow::Continue(());
+            let (args, mut flow) = (args.split_ticket().1, ControlFlow::Continue(()));
             if !args.is_empty()
                 && let Ok(command) = COMMAND_TABLE.resolve(args)
             {

@@ -225,6 +225,12 @@ impl CommandEngine {
         (link.map(|link| link.id), link.and_then(|link| link.stamp))
     }
 
+    /// Whether a client has sent a write or a `WATCH` with a ticket, and so repeats no write without saying so.
+    #[inline]
+    pub fn uses_tickets(&self, client: ClientId) -> bool {
+        self.shared.sessions.get(&client).is_some_and(|session| session.uses_tickets)
+    }
+
     /// Whether a client is between `MULTI` and `EXEC`.
     pub fn is_queueing(&self, client: ClientId) -> bool {
         self.shared.sessions.get(&client).is_some_and(|session| session.queue.is_some())

@@ -18,7 +18,7 @@
 //!    `sweep_guard`, `scan_progress`, `cluster_cursor`, `blocked`, `relayed_reads`, `watch`, `lost_watches`, `slowlog`, `cost`, `topology`, `glob`,
 //!    `resends`, `hot_keys`, `slot_traffic`, `score` and `long_double`: state and algorithms that know of no command.
 //! 6. `meter`: the time and memory of the running request.
-//! 7. `unsupported`, `arg`, `failure`, `host`, `settings`, `category`, `client_id`, `gateway_link`, `slot` and
+//! 7. `unsupported`, `arg`, `failure`, `host`, `settings`, `category`, `client_id`, `gateway_link`, `ticket`, `slot` and
 //!    `random`: the basic types.
 
 mod acl;
@@ -71,6 +71,7 @@ mod slot_traffic;
 mod slowlog;
 mod statistics;
 mod sweep_guard;
+mod ticket;
 mod topology;
 mod tracking;
 mod typed_keyspace;
@@ -110,4 +111,8 @@ pub use screening::ScreeningResult;
 pub use script_source::MAX_SCRIPT_BYTES;
 pub use settings::{CommandSettings, MAX_REQUEST_BYTES, REDIS_VERSION, RequestLimits};
 pub use slot::{slot_of, tag_of};
+pub use ticket::{
+    AHEAD_PREFIX, DONE, FORGOTTEN_PREFIX, INVALID_TICKET, SUPERSEDED, TICKET_VERSION,
+    TICKETS_NEED_UPGRADE, Ticket,
+};
 pub use tracking::{InvalidationTracker, NULL_INVALIDATION};

@@ -40,7 +40,7 @@ impl CommandEngine {
     ) -> Option<usize> {
         let Self { lookahead, meter, shared, .. } = self;
         let session = shared.sessions.get_mut(&client)?;
-        let PreparedRequest { args, length, command, only_key } =
+        let PreparedRequest { args, length, command, only_key, .. } =
             lookahead.first(&session.preparsed_requests, input)?;
         let (command, (slot, key)) = (command?, only_key?);
         let answer = command.lone_read?;

@@ -14,6 +14,7 @@ use crate::groups::COMMAND_TABLE;
 use crate::request::{CommandSpec, KeySpec};
 use crate::settings::MAX_REQUEST_BYTES;
 use crate::slot::slot_of;
+use crate::ticket::Ticket;
 
 pub const AUTHENTICATED_LIMITS: ParseLimits =
     ParseLimits { bytes: MAX_REQUEST_BYTES as u32, words: 1 << 20 };
@@ -54,6 +55,8 @@ struct KeptRequest {
     command: &'static CommandSpec,
     words: Range<usize>,
     length: usize,
+    /// Whether `words` begin with `ONCE` and a ticket. Those are left out if the command ignores tickets.
+    has_ticket: bool,
     /// The slot and hash of a command's only key, and that key's index among the words.
     only_key: Option<(HashSlot, SeededHash, u8)>,
 }
@@ -61,6 +64,7 @@ struct KeptRequest {
 /// A request that is ready to run, with whatever was worked out ahead of its turn.
 pub struct PreparedRequest<'a> {
     pub args: RequestArgs<'a>,
+    pub ticket: Option<&'a [u8]>,
     pub length: usize,
     pub command: Option<&'static CommandSpec>,
     pub only_key: Option<(HashSlot, LookupKey<'a>)>,
@@ -84,9 +88,10 @@ impl Lookahead {
         for _ in 0..MAX_LOOKAHEAD_REQUESTS {
             let rest = &input[examined_bytes..];
             let parsed = parser.parse(rest, &mut ParseProgress::default(), AUTHENTICATED_LIMITS);
-            let Ok(Some(resp::ParsedRequest { args, length })) = parsed else { break };
+            let Ok(Some(resp::ParsedRequest { args: all_args, length })) = parsed else { break };
             let request_offset = examined_bytes as u32;
             examined_bytes += length;
+            let (ticket, args) = all_args.split_ticket();
             let command = (!args.is_empty()).then(|| COMMAND_TABLE.resolve(args));
             let Some(Ok(command)) = command else {
                 is_keeping = false;
@@ -108,10 +113,12 @@ impl Lookahead {
             };
             // The words of an inline request are unquoted into the parser, and are not in `input`.
             is_keeping &= rest[0] == b'*' && args.len() <= MAX_KEPT_WORDS;
+            let has_ticket = ticket.is_some() && command.heeds_ticket();
+            is_keeping &= has_ticket || ticket.is_none_or(|word| Ticket::parse(word).is_some());
             if is_keeping {
-                let words = self.words.push(args);
+                let words = self.words.push(if has_ticket { all_args } else { args });
                 let only_key = only_key.map(|(key, index)| (key.slot, key.hash, index));
-                self.requests.push(KeptRequest { command, words, length, only_key });
+                self.requests.push(KeptRequest { command, words, length, has_ticket, only_key });
                 self.unanswered += 1;
             }
             let flow = match only_key {
@@ -130,11 +137,13 @@ impl Lookahead {
     pub fn first<'a>(&'a self, kept: &Range<u64>, input: &'a [u8]) -> Option<PreparedRequest<'a>> {
         let request = &self.requests[self.index_of_first(kept)?];
         let args = self.words.get(request.words.clone(), input);
+        let (ticket, args) =
+            if request.has_ticket { (args.get(1), args.skip(2)) } else { (None, args) };
         let only_key = request.only_key.and_then(|(slot, hash, index)| {
             Some((slot, LookupKey::with_hash(args.get(index.into())?, hash)))
         });
         let (length, command) = (request.length, Some(request.command));
-        Some(PreparedRequest { args, length, command, only_key })
+        Some(PreparedRequest { args, ticket, length, command, only_key })
     }
 
     /// Notes that a client's next request has been answered, whether or not it was kept.

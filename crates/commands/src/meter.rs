@@ -306,6 +306,11 @@ impl RequestMeter {
         self.charge(added_us as usize * 1000)
     }
 
+    /// Whether a transaction may change so many bytes.
+    pub fn may_change(&self, bytes: usize) -> bool {
+        bytes <= self.limits.bytes.min(MAX_CHANGED_BYTES)
+    }
+
     /// Fails if something that the request holds has grown to this size.
     #[inline]
     pub fn check_size(&self, bytes: usize) -> CommandResult {

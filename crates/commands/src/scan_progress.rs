@@ -89,7 +89,7 @@ impl CursorTag {
     }
 }
 
-const _: () = assert!(keyspace::MAX_BUCKETS <= 1 << 25);
+const _: () = assert!(keyspace::ADDRESSABLE_BUCKETS <= 1 << 25);
 
 /// A position among the keys of all lanes. With its tag it fits in 53 bits, for clients that keep it in
 /// a float.

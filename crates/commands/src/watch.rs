@@ -13,6 +13,7 @@ use crate::lost_watches::{SessionMarks, WatchKind};
 
 /// About what one watch costs, beside its key.
 const OVERHEAD_BYTES: usize = 128;
+const TICKET_BYTES: usize = 16;
 
 /// `None` for a missing key, and otherwise when it or one of its fields next expires.
 pub type KeyState = Option<Option<u64>>;
@@ -31,6 +32,8 @@ pub struct SessionWatches {
     by_key: BTreeMap<Box<[u8]>, KeyWatch>,
     key_bytes: usize,
     marks: SessionMarks,
+    /// The numbers of the tickets of the `WATCH`es.
+    pub tickets: BTreeSet<u64>,
 }
 
 impl SessionWatches {
@@ -55,7 +58,7 @@ impl SessionWatches {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.key_bytes + self.by_key.len() * OVERHEAD_BYTES
+        self.key_bytes + self.by_key.len() * OVERHEAD_BYTES + self.tickets.len() * TICKET_BYTES
     }
 }
 

@@ -26,6 +26,9 @@ pub const ROOT_COUNT: u32 = 3 * ROOTS_PER_LEVEL;
 pub const UNUSED_ROOTS: u32 = 6;
 /// So many before them hold the root of the lane's receipts.
 pub const RECEIPT_ROOTS: u32 = 10;
+/// The most buckets that a lane of any release has.
+pub const ADDRESSABLE_BUCKETS: u32 =
+    (ROOTS_PER_LEVEL - UNUSED_ROOTS) * FAN_OUT * FAN_OUT * BUCKETS_PER_SEGMENT;
 /// The most buckets to which the index grows. That is enough for 230 million keys, beyond which its chains get longer.
 pub const MAX_BUCKETS: u32 =
     (ROOTS_PER_LEVEL - UNUSED_ROOTS - RECEIPT_ROOTS) * FAN_OUT * FAN_OUT * BUCKETS_PER_SEGMENT;

@@ -66,6 +66,11 @@ impl KeyCopy {
         Self { key: Vec::new(), step: CopyStep::Receipt(copy) }
     }
 
+    /// Whether this is such a step, which every target needs.
+    pub fn is_receipt(&self) -> bool {
+        matches!(self.step, CopyStep::Receipt(_))
+    }
+
     /// Whether this is a trim, which must wait for [`Keyspace::sweep_copy`].
     pub fn is_trim(&self) -> bool {
         matches!(self.step, CopyStep::Trim(_))

@@ -52,6 +52,17 @@ impl<'a> RequestArgs<'a> {
         Self { spans: self.spans.get(count..).unwrap_or_default(), ..self }
     }
 
+    /// The ticket and the command, if the words are `ONCE ticket command ...`. Otherwise they are all the command's.
+    #[inline]
+    pub fn split_ticket(self) -> (Option<&'a [u8]>, Self) {
+        match self.spans {
+            [name, ticket, _, ..] if name.of(self.bytes).eq_ignore_ascii_case(b"once") => {
+                (Some(ticket.of(self.bytes)), self.skip(2))
+            }
+            _ => (None, self),
+        }
+    }
+
     /// The words in a range.
     #[inline]
     pub fn slice(self, range: Range<usize>) -> Self {

@@ -76,11 +76,12 @@ fn attempt(
     }
     // A push calls its waiters before it is saved. One that was ordered before the push would sleep on.
     context.host.forbid_look_back();
-    while let Err(failure) = context.transact(slot, |txn| {
+    while let Err(failure) = context.try_transact_once(slot, &mut |txn| {
         let attempt = txn.keys.observers.blocked.attempt.as_mut().expect("it has just begun");
         attempt.request = None;
         attempt.fewer_entries = None;
-        txn.run(command, args)
+        txn.run(command, args)?;
+        Ok(txn.keys.observers.blocked.attempt.as_ref().is_some_and(|it| it.request.is_none()))
     }) {
         let attempt = context.shared.observers.blocked.attempt.as_mut().expect("it has just begun");
         attempt.most_entries = attempt.fewer_entries.take();

@@ -23,6 +23,7 @@ mod lcs;
 mod lists;
 mod lone_reads;
 mod object;
+mod once;
 mod pause;
 mod pubsub;
 mod relaying;
@@ -51,7 +52,7 @@ pub use pause::is_held_by_pause;
 pub use pubsub::intercept_while_subscribed;
 pub use relaying::{has_relative_ids, reader_of};
 pub use tracking::end_caching_override;
-pub use transactions::{conclude_exec, end_transaction, enqueue, mark_dirty};
+pub use transactions::{conclude_exec, end_transaction, enqueue, mark_dirty, slot_of_queue};
 
 use crate::request::{CommandGroup, CommandTable};
 
@@ -86,7 +87,7 @@ static GROUPS: &[CommandGroup] = &[
             object::COMMANDS,
         ],
     },
-    CommandGroup { title: "Transactions", group: "transactions", parts: &[transactions::COMMANDS] },
+    CommandGroup { title: "Transactions", group: "transactions", parts: &[transactions::COMMANDS, once::COMMANDS] },
     CommandGroup { title: "Scripts", group: "scripting", parts: &[scripting::COMMANDS] },
     CommandGroup { title: "Publish and subscribe", group: "pubsub", parts: &[pubsub::COMMANDS] },
     CommandGroup {

@@ -85,8 +85,8 @@ impl Slice<'_, '_> {
         sources: &[Source],
         result: Option<(&StoreTarget, usize)>,
     ) -> SliceResult<u64> {
-        let (command, args) = (self.command, self.args);
-        self.transact(|txn, draft| {
+        let (command, args, draft) = (self.command, self.args, self.draft);
+        let body = |txn: &mut CommandTxn| -> CommandResult<Option<u64>> {
             for source in sources.iter().filter(|source| source.length > 0) {
                 if !txn.keys.exists(&source.key)? {
                     return Ok(None);
@@ -99,7 +99,14 @@ impl Slice<'_, '_> {
             }
             let link = |txn: &mut CommandTxn| result.map_or(Ok(()), |it| store(txn, draft, it));
             txn.run_as(command, args, link).map(|()| Some(txn.keys.drafts().now_ms()))
-        })
+        };
+        // A repeat that finds a receipt here counts as stale, and gets that receipt as it starts again.
+        let mut now_ms = None;
+        self.context.try_transact_once(Some(self.slot), &mut |txn| {
+            now_ms = body(txn)?;
+            Ok(now_ms.is_some() && result.is_some())
+        })?;
+        now_ms.ok_or(Interruption::Stale)
     }
 }
 

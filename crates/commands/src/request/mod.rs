@@ -7,12 +7,14 @@
 
 mod context;
 mod key_events;
+mod once;
 mod rights;
 mod session;
 mod spec;
 mod table;
 
 pub use context::{ClientPause, CommandTxn, RequestContext, SharedState};
+pub use once::RequestTicket;
 pub use rights::{authorize, missing_right};
 pub use session::{ClientSession, MultiQueue, ReplyMode};
 pub use spec::{

@@ -29,6 +29,8 @@ pub struct ClientSession {
     pub user: Option<Arc<AclUser>>,
     /// Whether the session runs a read for another node, so that its user is in no table.
     pub is_relayed: bool,
+    /// Whether the client has sent a write or a `WATCH` with a ticket.
+    pub uses_tickets: bool,
     pub wrong_passwords: u8,
     pub gateway_link: Option<Box<GatewayLink>>,
     /// Whether the client has closed its side of the connection.

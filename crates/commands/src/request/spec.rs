@@ -322,6 +322,13 @@ impl CommandSpec {
             || (self.keys == KeySpec::SCRIPT && !self.has_flag(CommandFlag::Read))
     }
 
+    /// Whether a ticket makes any difference to the command.
+    #[inline]
+    pub fn heeds_ticket(&self) -> bool {
+        let writes_in_one_slot = self.may_write() && matches!(self.handler, CommandHandler::Data(_));
+        writes_in_one_slot || matches!(self.name, "exec" | "watch")
+    }
+
     /// The one slot of the request's keys, if it has any.
     #[inline]
     pub fn slot(&self, args: RequestArgs<'_>) -> CommandResult<Option<HashSlot>> {

@@ -28,6 +28,7 @@ mod scripts;
 mod sessions;
 mod slot_stats;
 mod small_nodes;
+mod tickets;
 mod topology;
 mod tracking;
 mod transactions;

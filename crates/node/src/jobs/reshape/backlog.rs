@@ -6,6 +6,7 @@ use std::ops::Bound;
 use keyspace::{DraftKey, KeyChange, KeyCopy, SequenceChange, SequenceLag};
 use probes::{Rule, follows_rule};
 
+use super::receipts::ReceiptBacklog;
 use super::sequences::{FollowedSequences, Urgency};
 use crate::lanes::{LaneHandle, TxnDenial, TxnOptions};
 
@@ -57,6 +58,7 @@ pub struct CopyBacklog {
     deferred: BTreeSet<Name>,
     /// The lane's drafts. They are not copied, since a long request starts again in its new lane.
     drafts: BTreeSet<Name>,
+    receipts: ReceiptBacklog,
     is_closed: bool,
 }
 
@@ -106,6 +108,7 @@ impl CopyBacklog {
             bulky: BTreeSet::new(),
             deferred: BTreeSet::new(),
             drafts: BTreeSet::new(),
+            receipts: ReceiptBacklog::default(),
             is_closed: false,
         }
     }
@@ -117,11 +120,19 @@ impl CopyBacklog {
 
     /// The memory that the list of changes takes.
     pub fn stale_bytes(&self) -> usize {
-        self.stale_bytes + self.sequences.size_bytes()
+        self.stale_bytes + self.sequences.size_bytes() + self.receipts.stale_bytes()
     }
 
     pub fn has_stale_keys(&self) -> bool {
-        !self.trims.is_empty() || !self.stale.is_empty() || !self.unfinished_stale.is_empty()
+        !self.trims.is_empty()
+            || !self.stale.is_empty()
+            || !self.unfinished_stale.is_empty()
+            || self.receipts.has_stale()
+            || self.owes_floors()
+    }
+
+    fn owes_floors(&self) -> bool {
+        self.is_closed && self.receipts.lacks_only_floors()
     }
 
     pub fn is_amid_a_stale_key(&self) -> bool {
@@ -134,12 +145,14 @@ impl CopyBacklog {
             || !self.scanned.is_empty()
             || !self.unfinished.is_empty()
             || self.sequences.next_in_bulk().is_some()
+            || self.receipts.has_bulk()
     }
 
     /// Notes a change to one key. [reshape-follows-writes]
     pub fn note(&mut self, change: KeyChange) {
         match change {
             _ if !follows_rule(Rule::ReshapeFollowsWrites) => {}
+            KeyChange::Receipt(id) => self.receipts.note(id),
             KeyChange::All => unreachable!("a flush ends the copy"),
             KeyChange::Whole(key)
             | KeyChange::Members(key, _)
@@ -196,6 +209,12 @@ impl CopyBacklog {
         if let Some(trim) = self.take_trim() {
             return Ok(Some(trim));
         }
+        if self.receipts.has_stale() {
+            return self.receipts.take_stale(lane, options);
+        }
+        if self.owes_floors() {
+            return self.receipts.take_floors(lane, options);
+        }
         if self.stale.is_empty() {
             return take_next_piece(&mut self.unfinished_stale, lane, options);
         }
@@ -245,7 +264,8 @@ impl CopyBacklog {
                 .take_first_piece(&key, Urgency::Bulk, lane, options)
                 .inspect_err(|_| self.scanned.push(key));
         }
-        let Some(cursor) = self.scan_cursor else { return Ok(None) };
+        // A table's room depends on its lane's size, so the receipts follow the keys.
+        let Some(cursor) = self.scan_cursor else { return self.receipts.take_bulk(lane, options) };
         let (found, next) = lane
             .run_for_copy(options, |keys| Ok(keys.list_keys_and_drafts(cursor, KEYS_PER_SCAN)?))?;
         self.scan_cursor = next;

@@ -4,6 +4,7 @@
 //! of this. Until the map switches their slots, the sources have every saved write, and the targets can be thrown away.
 
 mod backlog;
+mod receipts;
 mod sequences;
 mod source;
 mod target;

@@ -303,6 +303,11 @@ impl SourceCopy {
             // The step may itself have deleted expired keys.
             self.note_changes(lane.data_mut(), limits);
             let Some(copy) = copy else { continue };
+            if copy.is_receipt() {
+                bytes += copy.size_bytes() * self.targets.len();
+                (0..self.targets.len()).for_each(|it| parts.entry(it).or_default().push(copy.clone()));
+                continue;
+            }
             let slot = commands::slot_of(&copy.key);
             let target = self.targets.partition_point(|(range, _)| range.last < slot);
             if self.targets.get(target).is_none_or(|(range, _)| slot < range.first) {

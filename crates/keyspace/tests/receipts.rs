@@ -1,0 +1,338 @@
+//! The table of receipts: no ticket runs twice, whatever is forgotten, and a healthy client is never refused.
+
+use std::collections::BTreeMap;
+
+use stripewell_keyspace::{
+    ChangeLog, FreeMap, KeyChange, KeyCopy, KeyEntry, Keyspace, LaneTicket, MaintenanceBacklog,
+    MaintenanceState, PlainMemory, RECEIPT_RETENTION_US, Receipt, ReceiptId, Superblock,
+    TicketStatus, TxnMemory, ValueKind,
+};
+
+const SEED: u64 = 7;
+const START_US: u64 = 1_800_000_000_000_000;
+const SECOND_US: u64 = 1_000_000;
+const GOLDEN_LANE: &[u8] = include_bytes!("golden/receipts-4.lane");
+
+struct Lane {
+    memory: PlainMemory,
+    maintenance: MaintenanceState,
+    now_us: u64,
+}
+
+fn ticket(client: u64, number: u64, oldest: u64, fence: u64) -> LaneTicket {
+    LaneTicket { id: ReceiptId::new("default", client, number, SEED), oldest, fence }
+}
+
+/// The ticket of a client that waits for nothing else.
+fn lone(client: u64, number: u64) -> LaneTicket {
+    ticket(client, number, number, 0)
+}
+
+fn reply(length: usize, number: u64) -> Vec<u8> {
+    format!("+{:x>length$}\r\n", number % 1000).into_bytes()
+}
+
+fn answered(reply: &[u8]) -> TicketStatus {
+    TicketStatus::Answered(Some(reply.to_vec()))
+}
+
+impl Lane {
+    fn new() -> Self {
+        Self { memory: Default::default(), maintenance: Default::default(), now_us: START_US }
+    }
+
+    fn run<T>(&mut self, work: impl FnOnce(&mut Keyspace<'_>) -> T) -> T {
+        self.run_at(self.now_us / 1000, work)
+    }
+
+    fn run_at<T>(&mut self, now_ms: u64, work: impl FnOnce(&mut Keyspace<'_>) -> T) -> T {
+        let superblock = Superblock::new(0..=99, SEED);
+        let outcome = work(&mut Keyspace::new(&mut self.memory, superblock, now_ms));
+        self.memory.commit();
+        outcome
+    }
+
+    fn status(&mut self, ticket: LaneTicket) -> TicketStatus {
+        self.run(|keys| keys.ticket_status(ticket.id, 0).unwrap())
+    }
+
+    /// Returns whether the lane has taken the ticket.
+    fn save(&mut self, ticket: LaneTicket, receipt: Receipt<'_>, is_pinned: bool) -> bool {
+        let (superblock, now_us) = (Superblock::new(0..=99, SEED), self.now_us);
+        let mut keys = Keyspace::new(&mut self.memory, superblock, now_us / 1000);
+        let is_taken = keys.save_receipt(ticket, receipt, is_pinned, now_us).unwrap();
+        if is_taken { self.memory.commit() } else { self.memory.roll_back() }
+        is_taken
+    }
+
+    #[track_caller]
+    fn write(&mut self, ticket: LaneTicket, reply: &[u8]) {
+        assert_eq!(self.status(ticket), TicketStatus::Fresh);
+        assert!(self.save(ticket, Receipt::Reply(reply), false));
+    }
+
+    fn maintain(&mut self) -> MaintenanceBacklog {
+        let mut state = std::mem::take(&mut self.maintenance);
+        let backlog = self.run(|keys| keys.maintain(&mut state).unwrap());
+        self.maintenance = state;
+        backlog
+    }
+
+    fn settle(&mut self) {
+        for _ in 0..500 {
+            while self.maintain() == MaintenanceBacklog::Urgent {}
+        }
+        self.run(|keys| keys.check().unwrap());
+    }
+
+    fn receipt_bytes(&mut self) -> u64 {
+        self.run(|keys| keys.usage().unwrap().receipt_bytes)
+    }
+
+    fn copy_to(&mut self, id: ReceiptId, target: &mut Lane) {
+        let copy = KeyCopy::of_receipt(self.run(|keys| keys.copy_receipt(id).unwrap()));
+        target.run_at(0, |keys| keys.apply_copy(&copy).unwrap());
+    }
+}
+
+/// A reshape of the lane, which takes a step now and then.
+struct Copying {
+    target: Lane,
+    cursor: Option<u32>,
+}
+
+impl Copying {
+    /// Returns whether the target has everything but the floors.
+    fn step(&mut self, source: &mut Lane) -> bool {
+        for change in source.memory.changes.as_mut().unwrap().take() {
+            if let KeyChange::Receipt(id) = change {
+                source.copy_to(id, &mut self.target);
+            }
+        }
+        let Some(cursor) = self.cursor else { return true };
+        let ids;
+        (ids, self.cursor) = source.run(|keys| keys.list_receipts(cursor).unwrap());
+        ids.into_iter().for_each(|id| source.copy_to(id, &mut self.target));
+        false
+    }
+
+    fn finish(mut self, source: &mut Lane) -> Lane {
+        if let Some(floors) = source.run(|keys| keys.copy_receipt_floors().unwrap()) {
+            self.target.run_at(0, |keys| keys.apply_copy(&KeyCopy::of_receipt(floors)).unwrap());
+        }
+        Lane { now_us: source.now_us, ..self.target }
+    }
+}
+
+/// In a `is_harsh` run, clocks are wrong, and the lane is flushed and has little room.
+fn run_model(seed: u64, is_harsh: bool) {
+    let random = &mut fastrand::Rng::with_seed(seed);
+    probes::shrink_bounds(is_harsh && random.bool());
+    let (mut lane, mut copying) = (Lane::new(), None::<Copying>);
+    lane.memory.limit = (is_harsh && random.u8(..4) == 0).then(|| random.u32(700..20_000));
+    let clients = [1, 3, 40, 400][random.usize(..4)];
+    // Each ticket with its reply, once it has run.
+    let mut sent = Vec::<(u64, LaneTicket, Option<Vec<u8>>)>::new();
+    // The marks of each client that have come with a write.
+    let mut marks = BTreeMap::<u64, (u64, u64)>::new();
+    for step in 0..3000 {
+        lane.now_us += random.u64(1..[100, 10_000, 300_000][seed as usize % 3]);
+        if sent.is_empty() || random.bool() {
+            let client = random.u64(..clients);
+            let skew_us = if is_harsh && client % 3 == 1 { random.u64(..200 * SECOND_US) } else { 0 };
+            let number = (lane.now_us + skew_us - skew_us.min(1) * 100 * SECOND_US) / 4096 * 4096 + step;
+            let most_lag_us = [1, 50_000, 50 * SECOND_US][random.usize(..3)];
+            let oldest = number - random.u64(..most_lag_us);
+            let fence = if random.u8(..8) == 0 { number - random.u64(1..50_000) } else { 0 };
+            sent.push((client, ticket(client, number, oldest, fence), None));
+        }
+        let most_age = sent.len().min([2, 20, 2000][random.usize(..3)]);
+        let age = random.usize(..most_age);
+        let index = sent.len() - 1 - age;
+        let (client, ticket, first_reply) = &mut sent[index];
+        let (oldest, fence) = marks.get(client).copied().unwrap_or_default();
+        let number = ticket.id.number;
+        let is_young = number + RECEIPT_RETENTION_US - 2 * SECOND_US > lane.now_us;
+        let status = lane.status(*ticket);
+        match &status {
+            TicketStatus::Fresh | TicketStatus::Waiting { .. } => {
+                assert_eq!(*first_reply, None, "seed {seed}: a ticket runs twice");
+                let is_pinned = status != TicketStatus::Fresh || random.u8(..10) == 0;
+                assert!((number >= oldest && number > fence) || status != TicketStatus::Fresh);
+                let reply = reply([3, 21, 22, 900][random.usize(..4)], number);
+                let waits = is_pinned && random.bool();
+                let receipt = if waits { Receipt::Waiting } else { Receipt::Reply(&reply) };
+                if lane.save(*ticket, receipt, is_pinned) {
+                    marks.insert(*client, (oldest.max(ticket.oldest), fence.max(ticket.fence)));
+                    *first_reply = (!waits).then_some(reply);
+                }
+            }
+            TicketStatus::Answered(None) => assert!(is_harsh && first_reply.is_some()),
+            TicketStatus::Answered(reply) => assert_eq!(reply, first_reply, "seed {seed}"),
+            TicketStatus::Superseded => {
+                assert!(number < oldest || (number <= fence && first_reply.is_none()), "seed {seed}")
+            }
+            TicketStatus::Forgotten { .. } => assert!(is_harsh || !is_young, "seed {seed}"),
+        }
+        match random.u16(..1000) {
+            0..200 => {
+                let (key, value) = ([random.u8(..1 + seed as u8 % 9)], vec![1; random.usize(..3000)]);
+                let entry = KeyEntry { kind: ValueKind::String, expires_at_ms: None, value: &value };
+                let mut keys = Keyspace::new(&mut lane.memory, Superblock::new(0..=99, SEED), 1);
+                let outcome = if random.bool() { keys.put(&key, entry) } else { keys.remove(&key).map(drop) };
+                if outcome.is_ok() { lane.memory.commit() } else { lane.memory.roll_back() }
+            }
+            200..400 => _ = lane.maintain(),
+            400..420 => lane.run(|keys| keys.check().unwrap()),
+            420..423 => (*lane.memory.free_map(), lane.maintenance) = (FreeMap::default(), Default::default()),
+            423 if is_harsh && copying.is_none() => lane.run(|keys| keys.clear().unwrap()),
+            424..428 if copying.is_none() => {
+                lane.memory.changes = Some(ChangeLog::default());
+                copying = Some(Copying { target: Lane::new(), cursor: Some(0) });
+            }
+            500..700 => {
+                if let Some(done) = copying.take_if(|it| it.step(&mut lane)) {
+                    lane = done.finish(&mut lane);
+                }
+            }
+            _ => {}
+        }
+    }
+    lane.run(|keys| keys.check().unwrap());
+    lane.now_us += 3 * RECEIPT_RETENTION_US;
+    lane.settle();
+    assert_eq!(lane.receipt_bytes(), 0, "seed {seed}: an idle lane frees its table");
+    probes::shrink_bounds(false);
+}
+
+#[test]
+fn healthy_clients_get_their_receipts_through_upkeep_and_copies() {
+    (0..30).for_each(|seed| run_model(seed, false));
+}
+
+#[test]
+fn no_ticket_runs_twice_with_wrong_clocks_flushes_and_full_tables() {
+    (0..90).for_each(|seed| run_model(seed, true));
+}
+
+#[test]
+fn a_flood_is_bounded_and_shuts_out_no_other_client() {
+    let floods: [fn(u64, u64) -> LaneTicket; 3] = [
+        |_, now_us| ticket(0, now_us, START_US, 0),
+        |step, now_us| lone(1000 + step, now_us),
+        |step, now_us| lone(1000 + step, now_us + 100 * SECOND_US),
+    ];
+    for (rank, flood) in floods.into_iter().enumerate() {
+        let (mut lane, waiting) = (Lane::new(), lone(1, START_US));
+        lane.write(waiting, b":1\r\n");
+        for step in 0..30_000 {
+            lane.now_us += 10;
+            lane.save(flood(step, lane.now_us), Receipt::Reply(b"+OK\r\n"), false);
+            if step % 100 == 0 {
+                lane.write(lone(2 + step % 700, lane.now_us + 1), b"+OK\r\n");
+            }
+        }
+        assert!(lane.receipt_bytes() < 270 << 10);
+        // One client's flood costs only that client its receipts.
+        assert_eq!(lane.status(waiting) == answered(b":1\r\n"), rank == 0);
+    }
+}
+
+#[test]
+fn a_flush_shuts_out_a_fast_client_and_not_the_others() {
+    let (mut lane, fast) = (Lane::new(), lone(1, START_US + 100 * SECOND_US));
+    lane.write(fast, b":1\r\n");
+    lane.run(|keys| keys.clear().unwrap());
+    lane.settle();
+    assert_eq!(lane.status(fast), TicketStatus::Forgotten { floor: fast.id.number });
+    assert_eq!(lane.status(lone(2, START_US - 1)), TicketStatus::Forgotten { floor: START_US });
+    let is_fresh = |client: &u64| lane.status(lone(*client, START_US + 1)) == TicketStatus::Fresh;
+    assert!((2..1002).filter(is_fresh).count() > 950);
+}
+
+#[test]
+fn a_node_with_a_wrong_clock_refuses_no_new_ticket() {
+    for node_us in [START_US - 60 * SECOND_US, START_US + 3600 * SECOND_US] {
+        let mut lane = Lane { now_us: node_us, ..Lane::new() };
+        for step in 0..5000 {
+            lane.write(lone(step % 1000, START_US + step), b"+OK\r\n");
+            lane.maintain();
+        }
+    }
+}
+
+#[test]
+fn a_blocked_request_outlasts_the_floor_and_so_does_its_receipt() {
+    let (mut lane, blocked) = (Lane::new(), lone(1, START_US));
+    for step in 0..20 {
+        assert!(lane.save(blocked, Receipt::Waiting, true));
+        lane.now_us += RECEIPT_RETENTION_US / 2;
+        lane.write(lone(2 + step, lane.now_us), b"+OK\r\n");
+        lane.settle();
+        assert!(matches!(lane.status(blocked), TicketStatus::Waiting { .. }));
+    }
+    assert!(lane.save(blocked, Receipt::Reply(&reply(100, 1)), true));
+    lane.now_us += RECEIPT_RETENTION_US / 2;
+    lane.settle();
+    assert_eq!(lane.status(blocked), answered(&reply(100, 1)));
+}
+
+#[test]
+fn old_long_replies_make_room_for_new_ones() {
+    let (mut lane, long) = (Lane::new(), reply(60_000, 1));
+    for client in 0..200 {
+        lane.now_us += SECOND_US / 2;
+        lane.write(lone(client, lane.now_us), &long);
+        assert_eq!(lane.status(lone(client, lane.now_us)), answered(&long));
+    }
+    assert!(lane.receipt_bytes() < 5 << 20);
+    assert_eq!(lane.status(lone(0, START_US + SECOND_US / 2)), TicketStatus::Answered(None));
+}
+
+#[test]
+fn a_lane_that_has_seen_no_ticket_has_no_bytes_and_its_old_format() {
+    let mut lane = Lane::new();
+    assert_eq!(lane.status(lone(1, START_US)), TicketStatus::Fresh);
+    lane.run(|keys| keys.clear().unwrap());
+    assert_eq!(lane.memory.length(), 0);
+    lane.write(lone(1, START_US), b"+OK\r\n");
+    assert_eq!((lane.memory.bytes()[8], lane.run(|keys| keys.usage().unwrap().keys)), (4, 0));
+}
+
+fn golden_receipts() -> impl Iterator<Item = (LaneTicket, Vec<u8>)> {
+    (1..=30).map(|step| {
+        let number = START_US + step;
+        (ticket(step % 20, number, START_US, START_US - 5), reply(4 * step as usize, number))
+    })
+}
+
+/// See `golden.rs` before changing this.
+#[test]
+fn the_same_receipts_give_the_golden_bytes() {
+    let mut lane = Lane::new();
+    lane.write(lone(99, START_US + SECOND_US), b"+OK\r\n");
+    lane.run(|keys| keys.clear().unwrap());
+    golden_receipts().for_each(|(ticket, reply)| lane.write(ticket, &reply));
+    lane.save(lone(50, START_US + 50), Receipt::Waiting, true);
+    lane.save(lone(51, START_US + 51), Receipt::Done, false);
+    if lane.memory.bytes() != GOLDEN_LANE {
+        let path = concat!(env!("CARGO_TARGET_TMPDIR"), "/receipts.lane");
+        std::fs::write(path, lane.memory.bytes()).unwrap();
+        panic!("the lane differs from the golden one; it is in {path}");
+    }
+}
+
+#[test]
+fn the_golden_lane_is_read_as_its_receipts() {
+    let mut lane = Lane::new();
+    lane.memory.resize(GOLDEN_LANE.len() as u32).unwrap();
+    lane.memory.write(0, GOLDEN_LANE).unwrap();
+    lane.settle();
+    for (ticket, reply) in golden_receipts() {
+        assert_eq!(lane.status(ticket), answered(&reply));
+    }
+    assert!(matches!(lane.status(lone(50, START_US + 50)), TicketStatus::Waiting { .. }));
+    assert_eq!(lane.status(lone(51, START_US + 51)), TicketStatus::Answered(None));
+    let floor = START_US + SECOND_US;
+    assert_eq!(lane.status(lone(99, floor)), TicketStatus::Forgotten { floor });
+}
