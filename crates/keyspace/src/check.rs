@@ -76,7 +76,9 @@ impl HashTable<'_> {
             }
             for span in receipts.blocks_of(bucket)? {
                 let block = receipts.heap.block(span.end)?;
-                assert!(matches!(block.content, BlockContent::Receipts { .. }) && block.span == span);
+                assert!(
+                    matches!(block.content, BlockContent::Receipts { .. }) && block.span == span
+                );
                 bytes += span.size();
                 blocks.push(span);
             }
@@ -156,7 +158,9 @@ impl HashTable<'_> {
             BlockContent::Index(index_block) => {
                 assert_eq!(self.heap.start_of(index_block)?, span.start)
             }
-            BlockContent::Node(_) | BlockContent::Receipts { .. } => panic!("the index leads to {block:?}"),
+            BlockContent::Node(_) | BlockContent::Receipts { .. } => {
+                panic!("the index leads to {block:?}")
+            }
         }
         counted.index_bytes += span.size();
         Ok(())

@@ -26,7 +26,11 @@ enum CopiedContent {
         reply: CopiedReply,
         pinned_until_s: u32,
     },
-    Floors { common: u64, fast: u64, fast_clients: u64 },
+    Floors {
+        common: u64,
+        fast: u64,
+        fast_clients: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,7 +46,9 @@ impl ReceiptCopy {
     pub fn size_bytes(&self) -> usize {
         const FIXED_BYTES: usize = 48;
         match &self.content {
-            CopiedContent::Ticket { reply: CopiedReply::Kept(reply), .. } => FIXED_BYTES + reply.len(),
+            CopiedContent::Ticket { reply: CopiedReply::Kept(reply), .. } => {
+                FIXED_BYTES + reply.len()
+            }
             _ => FIXED_BYTES,
         }
     }
@@ -51,7 +57,10 @@ impl ReceiptCopy {
 impl Keyspace<'_> {
     /// Lists some of the lane's receipts from `cursor`, which starts at 0. Also returns the next cursor, if there is
     /// more. A receipt that the list misses is in the change log.
-    pub fn list_receipts(&mut self, cursor: u32) -> Result<(Vec<ReceiptId>, Option<u32>), TxnAbort> {
+    pub fn list_receipts(
+        &mut self,
+        cursor: u32,
+    ) -> Result<(Vec<ReceiptId>, Option<u32>), TxnAbort> {
         let mut heap = self.open()?.heap;
         let table = ReceiptTable::open(&mut heap, 0)?;
         if !table.root.has_table() {
@@ -66,7 +75,8 @@ impl Keyspace<'_> {
         let (now_us, mut heap) = (self.now_ms * 1000, self.open()?.heap);
         let table = ReceiptTable::open(&mut heap, now_us)?;
         let latest = table.find_latest(id)?.map(|it| it.slot).filter(|slot| slot.id() == id);
-        let marks = latest.map(|slot| slot.marks()).map(|it| (it.kept_from, it.is_forced, it.fence));
+        let marks =
+            latest.map(|slot| slot.marks()).map(|it| (it.kept_from, it.is_forced, it.fence));
         let slot = table.find_reply(id)?.map(|it| it.slot);
         let reply = match slot.map(|it| it.reply()) {
             None => CopiedReply::Absent,
@@ -109,9 +119,10 @@ impl Keyspace<'_> {
                 if receipt.is_none() && marks.is_none() {
                     return Ok(());
                 }
-                let marks = marks.map_or_else(ClientMarks::default, |(kept_from, is_forced, fence)| {
-                    ClientMarks { kept_from, is_forced, fence }
-                });
+                let marks = marks
+                    .map_or_else(ClientMarks::default, |(kept_from, is_forced, fence)| {
+                        ClientMarks { kept_from, is_forced, fence }
+                    });
                 // A full table has raised its floor for the receipt, which is all that can be done for it.
                 table.update(ReceiptUpdate { id, marks, receipt, pinned_until_s }).map(drop)
             }

@@ -78,7 +78,10 @@ impl ReceiptFloors {
         if id.number <= now_us {
             self.common = self.common.max(id.number);
         } else {
-            self.merge(Self { common: 0, fast: id.number, fast_clients: bit_of(id.client) }, now_us);
+            self.merge(
+                Self { common: 0, fast: id.number, fast_clients: bit_of(id.client) },
+                now_us,
+            );
         }
     }
 
@@ -148,7 +151,8 @@ impl HashRange {
     }
 
     pub fn halves(self) -> [Self; 2] {
-        [0, 1 << (31 - self.depth)].map(|bit| Self { first: self.first | bit, depth: self.depth + 1 })
+        [0, 1 << (31 - self.depth)]
+            .map(|bit| Self { first: self.first | bit, depth: self.depth + 1 })
     }
 
     /// The range of which this is the upper half, if it is one.
@@ -189,7 +193,10 @@ pub enum StoredReply {
     /// The request has run, but its reply was not kept.
     Dropped,
     Inline([u8; INLINE_REPLY_BYTES], u8),
-    Block { start: u32, size: u32 },
+    Block {
+        start: u32,
+        size: u32,
+    },
 }
 
 /// A client's latest request is in a slot that is found by the client alone, and which also has the client's marks.

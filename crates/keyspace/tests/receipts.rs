@@ -61,7 +61,11 @@ impl Lane {
         let (superblock, now_us) = (Superblock::new(0..=99, SEED), self.now_us);
         let mut keys = Keyspace::new(&mut self.memory, superblock, now_us / 1000);
         let is_taken = keys.save_receipt(ticket, receipt, is_pinned, now_us).unwrap();
-        if is_taken { self.memory.commit() } else { self.memory.roll_back() }
+        if is_taken {
+            self.memory.commit()
+        } else {
+            self.memory.roll_back()
+        }
         is_taken
     }
 
@@ -139,8 +143,10 @@ fn run_model(seed: u64, is_harsh: bool) {
         lane.now_us += random.u64(1..[100, 10_000, 300_000][seed as usize % 3]);
         if sent.is_empty() || random.bool() {
             let client = random.u64(..clients);
-            let skew_us = if is_harsh && client % 3 == 1 { random.u64(..200 * SECOND_US) } else { 0 };
-            let number = (lane.now_us + skew_us - skew_us.min(1) * 100 * SECOND_US) / 4096 * 4096 + step;
+            let skew_us =
+                if is_harsh && client % 3 == 1 { random.u64(..200 * SECOND_US) } else { 0 };
+            let number =
+                (lane.now_us + skew_us - skew_us.min(1) * 100 * SECOND_US) / 4096 * 4096 + step;
             let most_lag_us = [1, 50_000, 50 * SECOND_US][random.usize(..3)];
             let oldest = number - random.u64(..most_lag_us);
             let fence = if random.u8(..8) == 0 { number - random.u64(1..50_000) } else { 0 };
@@ -156,7 +162,7 @@ fn run_model(seed: u64, is_harsh: bool) {
         let status = lane.status(*ticket);
         match &status {
             TicketStatus::Fresh | TicketStatus::Waiting { .. } => {
-                assert_eq!(*first_reply, None, "seed {seed}: a ticket runs twice");
+                assert!(first_reply.is_none(), "seed {seed}: a ticket runs twice");
                 let is_pinned = status != TicketStatus::Fresh || random.u8(..10) == 0;
                 assert!((number >= oldest && number > fence) || status != TicketStatus::Fresh);
                 let reply = reply([3, 21, 22, 900][random.usize(..4)], number);
@@ -170,21 +176,30 @@ fn run_model(seed: u64, is_harsh: bool) {
             TicketStatus::Answered(None) => assert!(is_harsh && first_reply.is_some()),
             TicketStatus::Answered(reply) => assert_eq!(reply, first_reply, "seed {seed}"),
             TicketStatus::Superseded => {
-                assert!(number < oldest || (number <= fence && first_reply.is_none()), "seed {seed}")
+                assert!(
+                    number < oldest || (number <= fence && first_reply.is_none()),
+                    "seed {seed}"
+                )
             }
             TicketStatus::Forgotten { .. } => assert!(is_harsh || !is_young, "seed {seed}"),
         }
         match random.u16(..1000) {
             0..200 => {
-                let (key, value) = ([random.u8(..1 + seed as u8 % 9)], vec![1; random.usize(..3000)]);
-                let entry = KeyEntry { kind: ValueKind::String, expires_at_ms: None, value: &value };
+                let (key, value) =
+                    ([random.u8(..1 + seed as u8 % 9)], vec![1; random.usize(..3000)]);
+                let entry =
+                    KeyEntry { kind: ValueKind::String, expires_at_ms: None, value: &value };
                 let mut keys = Keyspace::new(&mut lane.memory, Superblock::new(0..=99, SEED), 1);
-                let outcome = if random.bool() { keys.put(&key, entry) } else { keys.remove(&key).map(drop) };
+                let outcome =
+                    if random.bool() { keys.put(&key, entry) } else { keys.remove(&key).map(drop) };
                 if outcome.is_ok() { lane.memory.commit() } else { lane.memory.roll_back() }
             }
             200..400 => _ = lane.maintain(),
             400..420 => lane.run(|keys| keys.check().unwrap()),
-            420..423 => (*lane.memory.free_map(), lane.maintenance) = (FreeMap::default(), Default::default()),
+            420..423 => {
+                (*lane.memory.free_map(), lane.maintenance) =
+                    (FreeMap::default(), Default::default())
+            }
             423 if is_harsh && copying.is_none() => lane.run(|keys| keys.clear().unwrap()),
             424..428 if copying.is_none() => {
                 lane.memory.changes = Some(ChangeLog::default());
@@ -207,12 +222,12 @@ fn run_model(seed: u64, is_harsh: bool) {
 
 #[test]
 fn healthy_clients_get_their_receipts_through_upkeep_and_copies() {
-    (0..30).for_each(|seed| run_model(seed, false));
+    (0..100).for_each(|seed| run_model(seed, false));
 }
 
 #[test]
 fn no_ticket_runs_twice_with_wrong_clocks_flushes_and_full_tables() {
-    (0..90).for_each(|seed| run_model(seed, true));
+    (0..600).for_each(|seed| run_model(seed, true));
 }
 
 #[test]
@@ -310,7 +325,7 @@ fn golden_receipts() -> impl Iterator<Item = (LaneTicket, Vec<u8>)> {
 #[test]
 fn the_same_receipts_give_the_golden_bytes() {
     let mut lane = Lane::new();
-    lane.write(lone(99, START_US + SECOND_US), b"+OK\r\n");
+    lane.write(lone(98, START_US + SECOND_US), b"+OK\r\n");
     lane.run(|keys| keys.clear().unwrap());
     golden_receipts().for_each(|(ticket, reply)| lane.write(ticket, &reply));
     lane.save(lone(50, START_US + 50), Receipt::Waiting, true);
@@ -334,5 +349,5 @@ fn the_golden_lane_is_read_as_its_receipts() {
     assert!(matches!(lane.status(lone(50, START_US + 50)), TicketStatus::Waiting { .. }));
     assert_eq!(lane.status(lone(51, START_US + 51)), TicketStatus::Answered(None));
     let floor = START_US + SECOND_US;
-    assert_eq!(lane.status(lone(99, floor)), TicketStatus::Forgotten { floor });
+    assert_eq!(lane.status(lone(98, floor)), TicketStatus::Forgotten { floor });
 }

@@ -87,7 +87,11 @@ static GROUPS: &[CommandGroup] = &[
             object::COMMANDS,
         ],
     },
-    CommandGroup { title: "Transactions", group: "transactions", parts: &[transactions::COMMANDS, once::COMMANDS] },
+    CommandGroup {
+        title: "Transactions",
+        group: "transactions",
+        parts: &[transactions::COMMANDS, once::COMMANDS],
+    },
     CommandGroup { title: "Scripts", group: "scripting", parts: &[scripting::COMMANDS] },
     CommandGroup { title: "Publish and subscribe", group: "pubsub", parts: &[pubsub::COMMANDS] },
     CommandGroup {

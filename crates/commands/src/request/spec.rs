@@ -325,7 +325,8 @@ impl CommandSpec {
     /// Whether a ticket makes any difference to the command.
     #[inline]
     pub fn heeds_ticket(&self) -> bool {
-        let writes_in_one_slot = self.may_write() && matches!(self.handler, CommandHandler::Data(_));
+        let writes_in_one_slot =
+            self.may_write() && matches!(self.handler, CommandHandler::Data(_));
         writes_in_one_slot || matches!(self.name, "exec" | "watch")
     }
 

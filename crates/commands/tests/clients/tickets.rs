@@ -77,7 +77,10 @@ fn a_refusal_leaves_no_receipt() {
     clients.host.faults.push(HostFault::Refuse("OOM full"));
     assert_eq!(clients.ask(&format!("{} INCR n", once(1))), "OOM full");
     assert_eq!(clients.ask(&format!("{} INCR n", once(1))), "1");
-    assert_contains(clients.ask(&format!("{} EVALSHA {} 1 n", once(2), "0".repeat(40))), "NOSCRIPT");
+    assert_contains(
+        clients.ask(&format!("{} EVALSHA {} 1 n", once(2), "0".repeat(40))),
+        "NOSCRIPT",
+    );
     assert_eq!(clients.ask(&format!("{} EVAL 'return 7' 1 n", once(2))), "7");
     assert_eq!(clients.ask(&format!("{} EVALSHA {} 1 n", once(2), "0".repeat(40))), "7");
 }
@@ -85,7 +88,9 @@ fn a_refusal_leaves_no_receipt() {
 #[test]
 fn a_script_cannot_pass_its_own_error_off_as_a_refusal() {
     let clients = &mut TestClients::new();
-    for (number, error) in (1..).zip(["TRYAGAIN later", "NOSCRIPT No matching script. Please use EVAL."]) {
+    for (number, error) in
+        (1..).zip(["TRYAGAIN later", "NOSCRIPT No matching script. Please use EVAL."])
+    {
         let script = format!("redis.call('incr', KEYS[1]) return redis.error_reply('{error}')");
         assert_eq!(ask_twice(clients, &format!("{} EVAL \"{script}\" 1 n", once(number))), error);
     }
@@ -106,10 +111,16 @@ fn every_try_of_a_script_that_names_no_key_draws_the_same_key() {
 fn a_late_write_does_not_undo_a_later_one() {
     let clients = &mut TestClients::new();
     clients.ask(&format!("{} SET k new", once_with(1, 6, 6, 0, &[])));
-    assert_contains(clients.ask(&format!("{} SET k old", once_with(1, 5, 5, 0, &[]))), "SUPERSEDED");
+    assert_contains(
+        clients.ask(&format!("{} SET k old", once_with(1, 5, 5, 0, &[]))),
+        "SUPERSEDED",
+    );
     assert_eq!(clients.ask(&format!("{} INCR {{k}}n", once_with(2, 4, 3, 0, &[]))), "1");
     clients.ask(&format!("{} SET k new", once_with(2, 7, 3, 5, &[])));
-    assert_contains(clients.ask(&format!("{} SET k old", once_with(2, 5, 3, 0, &[]))), "SUPERSEDED");
+    assert_contains(
+        clients.ask(&format!("{} SET k old", once_with(2, 5, 3, 0, &[]))),
+        "SUPERSEDED",
+    );
     // A fence frees no receipt, and requests above it may cross.
     assert_eq!(clients.ask(&format!("{} INCR {{k}}n", once_with(2, 4, 3, 0, &[]))), "1");
     assert_eq!(clients.ask(&format!("{} GETDEL k", once_with(2, 6, 3, 0, &[]))), "new");
@@ -119,7 +130,8 @@ fn a_late_write_does_not_undo_a_later_one() {
 fn a_transaction_runs_only_with_the_watches_that_it_names() {
     let clients = &mut TestClients::new();
     for (first, body) in [(1, "INCR n"), (11, "EVAL \"return redis.call('incr', 'n')\" 0")] {
-        let exec = |number| format!("MULTI;{body};{} EXEC", once_with(1, number, 0, 0, &[number - 1]));
+        let exec =
+            |number| format!("MULTI;{body};{} EXEC", once_with(1, number, 0, 0, &[number - 1]));
         clients.ask(&format!("DEL n;{} WATCH n", once(first)));
         assert_eq!(ask_twice(clients, &exec(first + 1)), "[1]");
         clients.ask(&format!("{} WATCH n", once(first + 2)));
@@ -168,13 +180,24 @@ fn a_pop_may_wait_for_longer_than_receipts_last() {
     let clients = &mut TestClients::new();
     let request = format!("{} BLPOP jobs 0\r\n", once(1));
     for second in 1..600 {
-        let step = clients.clients.step(clients.ids[0], request.as_bytes(), &mut clients.host, &mut Vec::new());
+        let step = clients.clients.step(
+            clients.ids[0],
+            request.as_bytes(),
+            &mut clients.host,
+            &mut Vec::new(),
+        );
         assert_eq!(step, StepResult::Waiting);
         clients.host.unix_us += 1_000_000;
         let number = second * 1_000_000;
-        clients.other_asks(&format!("{} INCR {{jobs}}n", once_with(1 + second, number, number, 0, &[])));
+        clients.other_asks(&format!(
+            "{} INCR {{jobs}}n",
+            once_with(1 + second, number, number, 0, &[])
+        ));
     }
-    assert_contains(clients.other_asks(&format!("{} INCR {{jobs}}n", once(2))), "UNCERTAIN forgotten");
+    assert_contains(
+        clients.other_asks(&format!("{} INCR {{jobs}}n", once(2))),
+        "UNCERTAIN forgotten",
+    );
     clients.other_asks("RPUSH jobs a b");
     assert_eq!(ask_twice(clients, request.trim_end()), "[jobs a]");
 }
@@ -228,13 +251,29 @@ fn a_flush_shuts_out_earlier_tickets_only() {
 #[test]
 fn a_bad_ticket_gets_a_clear_error_and_changes_nothing() {
     let clients = &mut TestClients::new();
-    let malformed = ["1", "1.2.2", "1.2.3.0", "1.2.2.2", "1.2.2.0.", "1.2.2.0.g", "''", "1..2.0", "-1.2.2.0", "00000000000000001.2.2.0"];
+    let malformed = [
+        "1",
+        "1.2.2",
+        "1.2.3.0",
+        "1.2.2.2",
+        "1.2.2.0.",
+        "1.2.2.0.g",
+        "''",
+        "1..2.0",
+        "-1.2.2.0",
+        "00000000000000001.2.2.0",
+    ];
     for ticket in malformed {
         for command in ["INCR n", "GET n"] {
             assert_contains(clients.ask(&format!("ONCE {ticket} {command}")), "ERR invalid ticket");
             let mut request = Vec::new();
-            encode_request(&mut request, &Vec::from_iter(["ONCE", ticket].into_iter().chain(command.split(' '))));
-            clients.clients.peek_keys(clients.ids[0], &request, 0, |_| std::ops::ControlFlow::Continue(()));
+            encode_request(
+                &mut request,
+                &Vec::from_iter(["ONCE", ticket].into_iter().chain(command.split(' '))),
+            );
+            clients
+                .clients
+                .peek_keys(clients.ids[0], &request, 0, |_| std::ops::ControlFlow::Continue(()));
             assert!(clients.exchange(0, &request).starts_with(b"-ERR invalid ticket"));
         }
     }
@@ -245,7 +284,10 @@ fn a_bad_ticket_gets_a_clear_error_and_changes_nothing() {
     assert_contains(ahead, &format!("ERR ticket ahead {START_US:x} "));
     assert_contains(clients.ask("ONCE 1.ffffffffffffffff.0.0 INCR n"), "ERR ticket ahead");
     clients.host.map.as_mut().unwrap().settings.cluster_version = ProtocolVersion(3);
-    assert_contains(clients.ask(&format!("{} INCR n", once(1))), "ERR tickets need cluster version 4");
+    assert_contains(
+        clients.ask(&format!("{} INCR n", once(1))),
+        "ERR tickets need cluster version 4",
+    );
     assert_eq!(clients.ask(&format!("{} GET n", once(1))), "nil");
     assert!(clients.host.lanes.values().all(|lane| lane.bytes().is_empty()));
 }

@@ -193,7 +193,11 @@ impl HashTable<'_> {
     }
 
     /// Looks at one bucket of receipts, or at more while their table shrinks.
-    fn sweep_receipts(&mut self, cursor: &mut u32, budget: &mut StepBudget) -> Result<(), TxnAbort> {
+    fn sweep_receipts(
+        &mut self,
+        cursor: &mut u32,
+        budget: &mut StepBudget,
+    ) -> Result<(), TxnAbort> {
         let mut receipts = ReceiptTable::open(&mut self.heap, self.now_ms * 1000)?;
         while receipts.root.has_table() && !budget.is_spent() && receipts.sweep(cursor)? {
             budget.spend(StepBudget::CHANGE_COST);

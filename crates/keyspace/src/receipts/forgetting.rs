@@ -78,7 +78,8 @@ impl ReceiptTable<'_, '_> {
             let slots = self.slots(bucket)?;
             let is_free = |slot: &Slot| {
                 let marks = if slot.id().client == id.client { marks } else { Default::default() };
-                (slot.id().number < aged_to && !self.is_pinned(slot)) || self.is_needless(slot, marks)
+                (slot.id().number < aged_to && !self.is_pinned(slot))
+                    || self.is_needless(slot, marks)
             };
             if let Some(rank) = slots.iter().position(is_free) {
                 let slot = slots[rank];
@@ -140,14 +141,19 @@ impl ReceiptTable<'_, '_> {
                     known.insert((id.client, marks)).1
                 }
             };
-            let list = if self.is_needless(&placed.slot, marks) { &mut needless } else { &mut useful };
+            let list =
+                if self.is_needless(&placed.slot, marks) { &mut needless } else { &mut useful };
             list.push(placed);
         }
         Ok((useful, needless))
     }
 
     /// Returns whether the budget allows one more long reply, if need be at the cost of old ones.
-    pub(super) fn make_room_for_reply(&mut self, id: ReceiptId, size: u32) -> Result<bool, TxnAbort> {
+    pub(super) fn make_room_for_reply(
+        &mut self,
+        id: ReceiptId,
+        size: u32,
+    ) -> Result<bool, TxnAbort> {
         let budget = LEAST_REPLY_BUDGET_BYTES.max(self.heap.header.record_bytes / LANE_SHARE);
         let fits = |root: ReceiptRoot| root.reply_bytes == 0 || root.reply_bytes + size <= budget;
         let stale_to = self.now_us.min(id.number).saturating_sub(REPLY_PATIENCE_US);

@@ -131,7 +131,9 @@ impl ReceiptTable<'_, '_> {
 
     pub fn read_reply(&self, reply: StoredReply) -> Result<Option<Vec<u8>>, TxnAbort> {
         Ok(match reply {
-            StoredReply::Inline(bytes, length) => Some([&bytes[..length.into()], LINE_END].concat()),
+            StoredReply::Inline(bytes, length) => {
+                Some([&bytes[..length.into()], LINE_END].concat())
+            }
             StoredReply::Block { start, size } => {
                 Some([self.read_reply_block(start, size)?, LINE_END].concat())
             }
@@ -144,6 +146,8 @@ impl ReceiptTable<'_, '_> {
     #[inline]
     pub fn update(&mut self, update: ReceiptUpdate<'_>) -> Result<bool, TxnAbort> {
         let ReceiptUpdate { id, pinned_until_s, .. } = update;
+        // A copy must hear that the request no longer waits, even if its receipt gets no slot.
+        self.log_change(id);
         if !self.root.has_table() && !self.create()? {
             self.raise_floor(id);
             return Ok(true);
@@ -193,7 +197,9 @@ impl ReceiptTable<'_, '_> {
             None => return Ok(StoredReply::Absent),
             Some(Receipt::Waiting) => return Ok(StoredReply::Waiting),
             Some(Receipt::Done) => return Ok(StoredReply::Dropped),
-            Some(Receipt::Reply(reply)) => reply.strip_suffix(LINE_END).expect("a reply ends a line"),
+            Some(Receipt::Reply(reply)) => {
+                reply.strip_suffix(LINE_END).expect("a reply ends a line")
+            }
         };
         let mut inline = [0; INLINE_REPLY_BYTES];
         if let Some(start) = inline.get_mut(..reply.len()) {

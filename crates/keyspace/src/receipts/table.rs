@@ -132,10 +132,15 @@ impl<'a, 't> ReceiptTable<'a, 't> {
     }
 
     #[inline]
-    pub fn write_slot(&mut self, offset: u32, slot: Slot) -> Result<(), TxnAbort> {
+    pub fn log_change(&mut self, id: ReceiptId) {
         if let Some(log) = self.heap.memory.change_log() {
-            log.push(KeyChange::Receipt(slot.id()));
+            log.push(KeyChange::Receipt(id));
         }
+    }
+
+    #[inline]
+    pub fn write_slot(&mut self, offset: u32, slot: Slot) -> Result<(), TxnAbort> {
+        self.log_change(slot.id());
         self.heap.memory.write(offset, slot.as_bytes())
     }
 
@@ -174,7 +179,11 @@ impl<'a, 't> ReceiptTable<'a, 't> {
         self.heap.memory.read(start + REPLY_HEAD_BYTES, size - REPLY_HEAD_BYTES - TRAILER_BYTES)
     }
 
-    fn with_overdraft_if_small<T>(&mut self, size: u32, work: impl FnOnce(&mut Heap<'_>) -> T) -> T {
+    fn with_overdraft_if_small<T>(
+        &mut self,
+        size: u32,
+        work: impl FnOnce(&mut Heap<'_>) -> T,
+    ) -> T {
         let is_small = self.root.bytes() + size <= OVERDRAWN_BYTES;
         self.heap.memory.allow_overdraft(is_small);
         let outcome = work(self.heap);

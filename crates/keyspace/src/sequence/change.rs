@@ -37,7 +37,10 @@ impl<M: WorkMeter> Sequence<'_, '_, M> {
         // One edit may be made of others, which have described themselves.
         let is_covered = |entry: &mut KeyChange| match entry {
             KeyChange::Whole(logged) | KeyChange::Sequence(logged, _) => logged == key,
-            KeyChange::Members(..) | KeyChange::Trimmed(..) | KeyChange::Receipt(_) | KeyChange::All => false,
+            KeyChange::Members(..)
+            | KeyChange::Trimmed(..)
+            | KeyChange::Receipt(_)
+            | KeyChange::All => false,
         };
         log.extract_if(log_length.., is_covered).for_each(drop);
         log.push(KeyChange::Sequence(key.to_vec(), change));

@@ -33,7 +33,10 @@ impl Copier {
                     self.lag.as_mut().is_some_and(|it| it.note(change))
                 }
                 KeyChange::Members(..) => true,
-                KeyChange::Whole(_) | KeyChange::Trimmed(..) | KeyChange::Receipt(_) | KeyChange::All => false,
+                KeyChange::Whole(_)
+                | KeyChange::Trimmed(..)
+                | KeyChange::Receipt(_)
+                | KeyChange::All => false,
             };
             self.lag.take_if(|_| !is_followed);
         }

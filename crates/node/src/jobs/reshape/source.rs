@@ -305,7 +305,8 @@ impl SourceCopy {
             let Some(copy) = copy else { continue };
             if copy.is_receipt() {
                 bytes += copy.size_bytes() * self.targets.len();
-                (0..self.targets.len()).for_each(|it| parts.entry(it).or_default().push(copy.clone()));
+                (0..self.targets.len())
+                    .for_each(|it| parts.entry(it).or_default().push(copy.clone()));
                 continue;
             }
             let slot = commands::slot_of(&copy.key);
