@@ -98,7 +98,7 @@ fn values_that_either_codec_once_wrote_are_read() {
 fn a_lane_of_another_format_is_refused() {
     assert_eq!(Superblock::read(&GOLDEN_LANE[1..]), Err(FormatError::NotALane));
     // No release wrote format 1.
-    for format in [1, 4] {
+    for format in [1, 5] {
         let mut other = GOLDEN_LANE.to_vec();
         other[8] = format;
         assert_eq!(Superblock::read(&other), Err(FormatError::UnknownFormat(format.into())));
