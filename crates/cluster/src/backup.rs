@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, HashSlot, LaneId, MapVersion, NodeId, SlotRange};
+use crate::{ClusterId, ClusterSettings, HashSlot, LaneId, MapVersion, NodeId, SlotRange};
 
 /// Where a cluster is backed up to. Credentials are never in the map: each node has its own.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -125,6 +125,29 @@ impl RestoreSource {
         (&self.url, self.cluster, self.is_import, self.until_us)
             == (&other.url, other.cluster, other.is_import, other.until_us)
     }
+
+    /// Whether `until_us` is this source's moment as the operator was shown it. That is cut to a millisecond,
+    /// and is earlier than was asked for if the backup went no further.
+    pub fn is_shown_as(&self, until_us: Option<u64>) -> bool {
+        let Some(until_us) = until_us.filter(|_| self.until_us.is_some()) else { return false };
+        let mut shown = self.until_us.into_iter().chain(self.announced_us);
+        shown.any(|shown_us| shown_us / 1000 == until_us / 1000)
+    }
+
+    /// Whether a second run of the command that asked for `first` could ask for this. Its moment may be later, since
+    /// "10m ago" moves on.
+    pub fn may_repeat(&self, first: &Self) -> bool {
+        let is_same_backup = (&self.url, self.cluster) == (&first.url, first.cluster);
+        let is_earlier = self.until_us.unwrap_or(u64::MAX) < first.until_us.unwrap_or(u64::MAX);
+        is_same_backup && (!is_earlier || first.is_shown_as(self.until_us))
+    }
+}
+
+impl ClusterSettings {
+    /// The restore or flush, and then the restore that it has shelved.
+    pub fn restores(&self) -> impl Iterator<Item = &RestoreJob> {
+        self.restore.iter().chain(&self.shelved_restore)
+    }
 }
 
 impl RestoreJob {
@@ -163,11 +186,16 @@ impl RestoreJob {
     }
 
     /// Whether the job has begun to replace every lane's keys, is not cancelled, and still knows what has become of each.
-    /// A reshape has a complete job forget that.
+    /// In release 0.3.0, a reshape had a complete job forget that.
     pub fn replaces_everything(&self) -> bool {
         let has_forgotten = self.is_complete() && self.restored.is_empty();
         let is_replacing = (self.phase == RestorePhase::Loading) && self.source.is_some();
         self.is_of_all_lanes && is_replacing && !has_forgotten
+    }
+
+    /// Whether the job replaces every lane's keys, and a loss might still bring some lanes back as they were before it.
+    pub fn awaits_backup(&self) -> bool {
+        self.replaces_everything() && !self.awaited_copies.is_empty()
     }
 
     /// Whether the job empties its lanes.

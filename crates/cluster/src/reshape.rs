@@ -227,14 +227,10 @@ impl ClusterMap {
         };
         let mut places = self.stripes.iter().flat_map(|stripe| &stripe.places);
         let willing = self.members.values().filter(|member| member.accepts_lanes());
-        if self
-            .settings
-            .restore
-            .iter()
-            .chain(&self.settings.shelved_restore)
-            .any(|job| !job.is_complete())
-        {
+        if self.settings.restores().any(|job| !job.is_complete()) {
             Some("a restore or a flush has not ended: wait for it, or end it with its `--cancel`")
+        } else if self.settings.restores().any(|job| job.awaits_backup()) {
+            Some("the backup has yet to copy the keys that a restore has loaded")
         } else if self.settings.import.is_some() {
             Some("an import has not ended")
         } else if !places.all(|place| place.is_some_and(is_sound)) {

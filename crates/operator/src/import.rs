@@ -227,7 +227,7 @@ pub async fn remove_staged(source: Option<&RestoreSource>) {
 
 /// The staged keys that the jobs of `map` may still need.
 pub fn staged_in(map: &ClusterMap) -> Vec<RestoreSource> {
-    let jobs = map.settings.restore.iter().chain(&map.settings.shelved_restore);
+    let jobs = map.settings.restores();
     jobs.filter_map(|job| job.source.clone()).filter(|source| source.is_import).collect()
 }
 

@@ -87,10 +87,6 @@ async fn open_slots(
     job: &RestoreStatus,
     wait: WaitArgs,
 ) -> anyhow::Result<()> {
-    ensure!(
-        job.phase != RestorePhase::Flushing,
-        "nothing was changed, because it is a flush that is under way: see `stripewell flush --cancel`"
-    );
     let id = runtime::process::seed();
     client.request(AdminRequest::CancelRestore { id }).await?;
     let advice = "the restore is cancelled, but some slots are still closed. It had begun to write those, or their \
@@ -109,6 +105,13 @@ async fn open_slots(
     print_line(format!("The restore has ended. These slots are open again: {slots}"));
     print_skipped(&ended);
     print_outcomes(&map, cancel, &job.closed_slots.iter().map(|it| it.lane).collect());
+    let shelved = map.settings.shelved_restore.as_ref();
+    if let Some(slots) = shelved.and_then(|job| name_slots(&map, &job.given_up)) {
+        print_line(format!(
+            "The restore that was set aside is undone in slots {slots}. Run it again with --replace, which replaces \
+             only those, or cancel once more to end it too."
+        ));
+    }
     Ok(())
 }
 

@@ -12,7 +12,7 @@ pub async fn find_uncopied(
     loss: Option<&LossList>,
     source: &RestoreSource,
 ) -> anyhow::Result<LaneSet> {
-    let mut jobs = map.settings.restore.iter().chain(&map.settings.shelved_restore);
+    let mut jobs = map.settings.restores();
     let job = jobs.find(|job| job.replaces_everything() && source.is_latest_of(map.cluster));
     let (Some(job), Some(loss)) = (job.cloned(), loss) else { return Ok(LaneSet::default()) };
     let (lost, cluster) = ([&loss.slots[..], &loss.readable_slots].concat(), source.cluster);

@@ -2,6 +2,7 @@
 //! unreadable sources.
 
 mod missing_hosts;
+mod second_runs;
 
 use backup::{BackupKeys, BackupSurvey, DateDoubt, KeyPiece, KeySource, SlotSpan};
 use backup::{Catalog, CheckpointName, CheckpointRank, LogName, MemoryStore, ObjectStore};

@@ -204,6 +204,13 @@ pub enum RestoreScope {
 
 wire::added_unit_variants!(RestoreScope, 3, Self::EverythingAfterTrial);
 
+impl RestoreScope {
+    /// Whether the restore is a new one of every lane.
+    pub fn is_everything(self) -> bool {
+        matches!(self, Self::EverythingIfEmpty | Self::Everything | Self::EverythingAfterTrial)
+    }
+}
+
 /// What came of an [`AdminRequest`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum AdminReply {

@@ -5,6 +5,7 @@ use cluster::{
     ClusterMap, FirstCheckpoint, LaneId, LaneRestoreState, LaneSet, MapVersion, MemberState,
     MonoTime, NodeStats, RestoreJob, RestorePhase, RestoreSource, RestoreStats, SlotRange,
 };
+use probes::{Rule, follows_rule};
 use status::format;
 
 use super::restore_trial::{self, Verdict};
@@ -18,6 +19,9 @@ pub(crate) fn begin_restore(
     source: &RestoreSource,
     scope: RestoreScope,
 ) -> Result<(), Objection> {
+    if scope.is_everything() && follows_rule(Rule::RestoreRunsOnce) {
+        check_not_repeated(&builder.map, source)?;
+    }
     let scope = match (scope, &builder.map.settings.restore) {
         (RestoreScope::Unfinished, Some(job)) if job.phase.is_refusal() => {
             return Err("the restore has just been refused: see `stripewell status`"
@@ -46,6 +50,36 @@ pub(crate) fn begin_restore(
         _ => begin_loading(builder, (id, source), scope, lanes.iter()),
     }
     Ok(())
+}
+
+/// Fails if to restore every lane from `source` may repeat a restore of which the map has a record, and so replace
+/// the writes since. [restore-runs-once]
+///
+/// A command that has seen such a record never asks for this. But the record may have been shelved, or its job may
+/// still have been in its check.
+pub fn check_not_repeated(map: &ClusterMap, source: &RestoreSource) -> Result<(), String> {
+    let is_repeated = |job: &RestoreJob| {
+        let has_begun = job.is_of_all_lanes && (job.phase == RestorePhase::Loading);
+        has_begun && job.source.as_ref().is_some_and(|first| source.may_repeat(first))
+    };
+    let settings = &map.settings;
+    let Some(present) = &settings.restore else { return Ok(()) };
+    if !is_repeated(present) && !settings.shelved_restore.as_ref().is_some_and(is_repeated) {
+        return Ok(());
+    }
+    let advice = match (present.phase, &present.source) {
+        _ if is_repeated(present) || present.closed.is_empty() => {
+            "Run this again, without --dry-run, which does only what is left of that"
+        }
+        (RestorePhase::Loading, Some(_)) => {
+            "That is set aside while lost slots are being restored. Finish those with `stripewell restore --lost`, \
+             and then run this again"
+        }
+        _ => {
+            "That is set aside for another restore. See `stripewell status`, and run this again once that has ended"
+        }
+    };
+    Err(format!("this would repeat an earlier restore, and replace the writes since. {advice}"))
 }
 
 /// Objects to a restore that was cancelled while its command prepared it.
@@ -82,10 +116,20 @@ pub(crate) fn begin_restoring_lost(
     begin_loading(builder, (id, Some(source.clone())), RestoreScope::Lost, lost);
     builder.map.settings.shelved_restore = interrupted.map(|mut job| {
         let undone = job.restored.intersection(uncopied).union(&std::mem::take(&mut job.closed));
-        forget_outcomes(&mut job, &undone);
-        job.given_up = job.given_up.union(&undone);
+        leave_undone(&mut job, &undone);
         job
     });
+}
+
+/// Replaces a restore by a job that only opens its lanes.
+pub(crate) fn cancel_restore(builder: &mut MapBuilder, id: u64) -> Result<(), Objection> {
+    let is_flushing = |job: &RestoreJob| job.is_flush() && !job.closed.is_empty();
+    if builder.map.settings.restore.as_ref().is_some_and(is_flushing) {
+        let reason = "it is a flush that is under way: see `stripewell flush --cancel`";
+        return Err(Objection::Refused(reason.to_owned()));
+    }
+    begin_loading(builder, (id, None), RestoreScope::Unfinished, []);
+    Ok(())
 }
 
 /// Begins a flush in place of any other, unless it could not finish.
@@ -192,7 +236,7 @@ fn begin_on_every_lane(
 
 /// Begins a restore that overwrites `lanes`, and those that an unfinished one has left closed. A job
 /// that goes on with another's work also answers for what that one has left undone.
-pub(crate) fn begin_loading(
+fn begin_loading(
     builder: &mut MapBuilder,
     (id, source): (u64, Option<RestoreSource>),
     scope: RestoreScope,
@@ -200,17 +244,18 @@ pub(crate) fn begin_loading(
 ) {
     let mut job = RestoreJob::new(id, builder.version(), source, lanes.into_iter().collect());
     job.is_of_all_lanes = scope == RestoreScope::Everything;
-    // A cancel that comes just too late must still learn what has been restored.
-    let is_continued = |it: &RestoreJob| {
-        let is_cancelled = job.source.is_none() && (it.phase == RestorePhase::Loading);
-        it.is_loading() || is_cancelled || (scope == RestoreScope::GivenUp)
-    };
-    let former = builder.map.settings.restore.take().filter(is_continued);
-    let keeps_shelf = match &former {
-        Some(former) => (scope != RestoreScope::Everything) && has_same_keys(&job, former),
-        None => job.source.is_none(),
-    };
-    builder.map.settings.shelved_restore.take_if(|_| !keeps_shelf);
+    // The former job may have finished since the command looked, which must still learn what has been restored.
+    let goes_on = matches!(scope, RestoreScope::Unfinished | RestoreScope::GivenUp);
+    let is_continued =
+        |it: &RestoreJob| it.is_loading() || (goes_on && (it.phase == RestorePhase::Loading));
+    let settings = &mut builder.map.settings;
+    let former = settings.restore.take().filter(is_continued);
+    settings.shelved_restore.take_if(|_| scope == RestoreScope::Everything);
+    // A shelved job has counted on the former one to bring the lost lanes back with its keys.
+    let abandoned = former.as_ref().filter(|former| !has_same_keys(&job, former));
+    if let Some((shelved, abandoned)) = settings.shelved_restore.as_mut().zip(abandoned) {
+        leave_undone(shelved, &abandoned.closed);
+    }
     if let Some(former) = former {
         // The lanes that have survived are at least as new as the cluster's latest backup.
         let keeps_survivors = scope == RestoreScope::Lost
@@ -235,6 +280,12 @@ fn forget_outcomes(job: &mut RestoreJob, lanes: &LaneSet) {
     (job.restored, job.given_up) = (job.restored.difference(lanes), job.given_up.difference(lanes));
     job.skipped.retain(|it| job.restored.contains(it.lane));
     job.awaited_copies.retain(|&lane, _| job.restored.contains(lane));
+}
+
+/// Has the next run of `job` load some `lanes`, whatever it has done to them.
+fn leave_undone(job: &mut RestoreJob, lanes: &LaneSet) {
+    forget_outcomes(job, lanes);
+    job.given_up = job.given_up.union(lanes);
 }
 
 /// Records that the loss of some lanes has been accepted, which undoes their restore.
@@ -361,12 +412,10 @@ pub(crate) fn advance_restore(builder: &mut MapBuilder, input: &PlanInput) {
     }
     let settings = &mut builder.map.settings;
     settings.shelved_restore.take_if(|_| job.was_tried);
-    // A reshape gives these lanes other slots.
-    for job in [settings.restore.insert(job)].into_iter().chain(&mut settings.shelved_restore) {
-        if job.is_complete() && settings.reshape.is_some() {
-            job.restored = LaneSet::default();
-            job.awaited_copies.clear();
-        }
+    let has_finished = job.closed.is_empty() && !reports.is_empty();
+    settings.restore = Some(job);
+    if has_finished {
+        super::reshape::ask_for_awaited_copies(settings);
     }
 }
 

@@ -201,7 +201,11 @@ fn the_map_keeps_the_skipped_slots_through_restarts_and_further_runs() {
     cluster.run(ms(2000));
     begin_restore(&mut cluster, 8, RestoreScope::Unfinished);
     assert_eq!(cluster.status().restore.unwrap().skipped_slots, skipped);
-    begin_restore(&mut cluster, 9, RestoreScope::Everything);
+    let mut from_elsewhere = restore_request(9, Some(8), RestoreScope::Everything);
+    if let AdminRequest::Restore { source, .. } = &mut from_elsewhere {
+        source.url = "elsewhere".to_owned();
+    }
+    assert_eq!(cluster.admin_request(from_elsewhere), AdminReply::Done);
     assert_eq!(cluster.status().restore.unwrap().skipped_slots, []);
 }
 
@@ -269,4 +273,24 @@ fn neither_a_flush_nor_a_restore_into_an_empty_cluster_displaces_the_others_unfi
     let reply = cluster.admin_request(AdminRequest::Flush { id: 8 });
     assert!(matches!(reply, AdminReply::Refused(_)), "{reply:?}");
     assert!(job(&cluster).is_loading());
+}
+
+#[test]
+fn the_cancel_of_a_restore_does_not_end_a_flush_that_has_just_begun() {
+    let mut cluster = TestCluster::of(8);
+    assert_eq!(cluster.admin_request(AdminRequest::Flush { id: 6 }), AdminReply::Done);
+    let reply = cluster.admin_request(AdminRequest::CancelRestore { id: 7 });
+    assert!(matches!(reply, AdminReply::Refused(_)), "{reply:?}");
+    assert!(job(&cluster).is_flush());
+}
+
+#[test]
+fn a_restore_that_has_passed_its_check_since_a_second_run_looked_is_not_begun_anew() {
+    let mut cluster = TestCluster::of(8);
+    begin_restore(&mut cluster, 7, RestoreScope::EverythingIfEmpty);
+    report_empty(&mut cluster);
+    cluster.until("it loads", |it| job(it).is_loading());
+    let reply = cluster.admin_request(restore_request(8, Some(7), RestoreScope::Everything));
+    assert!(matches!(reply, AdminReply::Refused(_)), "{reply:?}");
+    assert_eq!(job(&cluster).id, 7);
 }

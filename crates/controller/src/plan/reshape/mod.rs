@@ -13,6 +13,7 @@
 mod blocks;
 mod cut;
 mod request;
+mod restores;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,6 +26,7 @@ use cluster::{
 
 use self::blocks::{FutureLoads, Homes};
 pub(crate) use self::request::begin_reshape;
+pub(super) use self::restores::{ask_for_awaited_copies, rename_restored_lanes};
 use super::{MapBuilder, Placement, PlanInput, ReplacementTimers, moves};
 
 /// The batches together have at most this many slots, unless there is only one. Their keys take memory twice.
@@ -72,6 +74,7 @@ pub(crate) fn advance_reshape(
         timers.reshape = ReshapeTimers::default();
         return;
     };
+    restores::note_finished_round(builder, input);
     let mut planner = ReshapePlanner { builder, input, timers, job, has_overdue_batch: false };
     let batches = batches_of(&planner.builder.map);
     planner.timers.reshape.closed_since.retain(|id, _| batches.contains_key(id));
@@ -175,8 +178,7 @@ impl ReshapePlanner<'_> {
                 && stripe.nodes().all(|it| !self.builder.is_away(it) && !self.input.is_stopping(it))
         };
         // A restore and an import name lanes, and so must find them as they were.
-        let is_alone = (map.settings.restore.iter().chain(&map.settings.shelved_restore))
-            .all(|job| job.is_complete())
+        let is_alone = map.settings.restores().all(|job| job.is_complete() && !job.awaits_backup())
             && map.settings.import.is_none();
         let mut stripes = batch.sources.iter().chain(&batch.targets).map(|&it| map.stripe(it));
         is_alone && stripes.all(is_intact)

@@ -52,6 +52,7 @@ pub(crate) fn begin_reshape(
         lacks_room: false,
         passes_limits: growth.is_none(),
     });
+    super::ask_for_awaited_copies(&mut builder.map.settings);
     Ok(())
 }
 
