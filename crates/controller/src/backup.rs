@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cluster::{
-    BackupSettings, BackupStats, ClusterMap, ClusterSettings, LaneId, MapVersion, MemberState,
-    MonoTime, NodeId, StripeId,
+    BackupSettings, BackupStats, ClusterMap, ClusterSettings, LaneBackupStats, LaneId, MapVersion,
+    MemberState, MonoTime, NodeId, StripeId,
 };
 use status::LaneBackupProgress;
 
@@ -90,15 +90,55 @@ struct LaneRecord {
     checked_ago: Duration,
     reported_at: MonoTime,
     round: u64,
+    /// Every write that was saved this long before the report was in the store when that was last checked.
+    confirmed_lag: Option<Duration>,
+    /// The lag was never over `worst_lag` from this time to the report. So a later check confirms all but that much.
+    worst_lag_since: MonoTime,
+    worst_lag: Duration,
 }
 
 impl LaneRecord {
+    /// The record of a `report`, which takes the place of any `former` one.
+    fn new(
+        report: &LaneBackupStats,
+        checked_ago: Duration,
+        former: Option<&Self>,
+        now: MonoTime,
+    ) -> Self {
+        let lag = Duration::from_millis(report.lag_ms);
+        let mut record = Self {
+            lag,
+            checked_ago,
+            reported_at: now,
+            round: report.round,
+            confirmed_lag: None,
+            worst_lag_since: now,
+            worst_lag: lag,
+        };
+        let Some(former) = former else { return record };
+        record.round = record.round.max(former.round);
+        // Nothing may have been stored until just before this report.
+        let elapsed = now - former.reported_at;
+        let worst_lag = former.worst_lag.max(former.lag.saturating_add(elapsed)).max(lag);
+        if checked_ago <= now - former.worst_lag_since {
+            record.confirmed_lag = Some(checked_ago.saturating_add(worst_lag));
+        } else {
+            record.confirmed_lag = former.confirmed_lag.map(|it| it.saturating_add(elapsed));
+            record.worst_lag_since = former.worst_lag_since;
+            record.worst_lag = worst_lag;
+        }
+        record
+    }
+
     fn worse(self, other: Self) -> Self {
         Self {
             lag: self.lag.max(other.lag),
             checked_ago: self.checked_ago.max(other.checked_ago),
             reported_at: self.reported_at.min(other.reported_at),
             round: self.round.min(other.round),
+            confirmed_lag: self.confirmed_lag.zip(other.confirmed_lag).map(|(a, b)| a.max(b)),
+            worst_lag_since: self.worst_lag_since.max(other.worst_lag_since),
+            worst_lag: self.worst_lag.max(other.worst_lag),
         }
     }
 }
@@ -160,13 +200,8 @@ impl BackupLedger {
             }
         }
         for report in reports.iter().filter(|it| is_owned(it.lane)) {
-            let former = self.lanes.get(&report.lane);
-            let record = LaneRecord {
-                lag: Duration::from_millis(report.lag_ms),
-                checked_ago: Duration::from_millis(stats.checked_ms_ago),
-                reported_at: now,
-                round: former.map_or(report.round, |it| it.round.max(report.round)),
-            };
+            let checked_ago = Duration::from_millis(stats.checked_ms_ago);
+            let record = LaneRecord::new(report, checked_ago, self.lanes.get(&report.lane), now);
             self.lanes.insert(report.lane, record);
         }
     }
@@ -175,7 +210,7 @@ impl BackupLedger {
         let Some(record) = self.lanes.get(&lane) else {
             let since = self.voided_at.get(&lane).copied().or(self.backup.map(|(_, at)| at));
             let lag = since.map_or(Duration::ZERO, |since| now - since);
-            return LaneBackupProgress { lag, checked_ago: None, round: 0, unstored_writes: None };
+            return LaneBackupProgress { lag, ..Default::default() };
         };
         let since_report = |until: MonoTime| until - record.reported_at;
         // An owner that is no longer heard may still take writes, and one that is may hear of a halt late.
@@ -183,6 +218,7 @@ impl BackupLedger {
         LaneBackupProgress {
             lag: record.lag.saturating_add(since_report(now).saturating_sub(REPORT_INTERVAL)),
             checked_ago: Some(record.checked_ago.saturating_add(since_report(now))),
+            confirmed_lag: record.confirmed_lag.map(|it| it.saturating_add(since_report(now))),
             round: record.round,
             unstored_writes: Some(
                 record.lag.saturating_add(since_report(written_until + REPORT_INTERVAL)),

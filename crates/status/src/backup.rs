@@ -19,12 +19,14 @@ const UNSEEN_ERROR: &str = "other nodes see none of its new objects: check that 
     is the same on every node";
 
 /// What a controller knows of one lane's backup.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct LaneBackupProgress {
-    /// Every write that was saved this long ago is stored.
+    /// Every write that was saved this long ago has been uploaded.
     pub lag: Duration,
     /// How long ago the lane's owner last checked the store, if the lane is known to be in it.
     pub checked_ago: Option<Duration>,
+    /// Every write that was saved this long ago was in the store when that was last checked, if any is known to be.
+    pub confirmed_lag: Option<Duration>,
     /// The latest of the operator's rounds that the lane has finished.
     pub round: u64,
     /// If the lane is lost, its backup lacks the writes of at most this last stretch of its life.
@@ -39,9 +41,9 @@ pub struct BackupStatus {
     pub url: String,
     /// How far back a restore can go.
     pub retention_s: u64,
-    /// Every write that was saved this long ago is stored. Only a controller knows this.
+    /// Every write that was saved this long ago has been uploaded. Only a controller knows this.
     pub lag_ms: Option<u64>,
-    /// The age of the oldest look at the store that `lag_ms` rests on. The store may have been emptied,
+    /// The age of the oldest of the nodes' last checks of the store. The store may have been emptied,
     /// swapped, or written by another cluster since then.
     pub checked_ms_ago: Option<u64>,
     /// How many data lanes are not known to be in the backup at all. `lag_ms` leaves out their age.
@@ -60,6 +62,10 @@ pub struct BackupStatus {
     pub error: Option<String>,
     /// At most how long a stretch of writes a restore of the lost slots would lose, if that is known.
     pub lost_writes_ms: Option<u64>,
+    /// Every write that was saved this long ago was in the store when that was last checked. It is unknown until
+    /// this controller has heard of a check of every lane.
+    #[serde(default, with = "cluster::wire::AddedField::<4>")]
+    pub confirmed_lag_ms: Option<u64>,
 }
 
 /// The state of a restore or a flush.
@@ -125,6 +131,7 @@ impl BackupStatus {
         let lanes = || map.slots.iter().map(|range| progress(range.lane));
         let lost = status.missing_slots().map(|range| progress(range.lane)?.unstored_writes);
         let millis = |span: Duration| span.as_millis() as u64;
+        let confirmed_lag = longest_if_all_known(lanes().map(|it| it?.confirmed_lag));
         Some(Self {
             url: settings.url.clone(),
             retention_s: settings.retention_s,
@@ -139,31 +146,28 @@ impl BackupStatus {
             stored_bytes: sum(|it| it.stored_bytes),
             failing_nodes: errors().count(),
             error: errors().next().map(|(node, error)| format!("{}: {error}", node.address)),
-            lost_writes_ms: lost
-                .collect::<Option<Vec<_>>>()
-                .and_then(|all| all.into_iter().max())
-                .map(millis),
+            lost_writes_ms: longest_if_all_known(lost).map(millis),
+            confirmed_lag_ms: confirmed_lag.map(millis),
         })
     }
 
-    /// `0.6 s behind (store checked 7.2 s ago)`.
+    /// `confirmed up to 8.6 s ago (uploads 0.6 s behind)`.
     pub fn describe_lag(&self) -> String {
-        let lag = match (self.lag_ms, self.uncopied_lanes) {
-            (None, _) => "unknown how far behind".to_owned(),
-            (Some(lag_ms), 0) => format!("{} behind", format::millis(lag_ms)),
-            (Some(lag_ms), lanes) => format!(
-                "incomplete: {} not seen in it for {}",
-                format::count(lanes, "lane"),
-                format::millis(lag_ms)
-            ),
+        let Some(lag) = self.lag_ms.map(format::millis) else {
+            return "unknown how far behind".to_owned();
         };
-        match self.checked_ms_ago {
-            Some(age_ms) => format!("{lag} (store checked {} ago)", format::millis(age_ms)),
-            None => lag,
+        if self.uncopied_lanes > 0 {
+            let lanes = format::count(self.uncopied_lanes, "lane");
+            return format!("incomplete: {lanes} not seen in it for {lag}");
+        }
+        match self.confirmed_lag_ms.map(format::millis) {
+            Some(age) => format!("confirmed up to {age} ago (uploads {lag} behind)"),
+            None => format!("awaiting a check of its store (uploads {lag} behind)"),
         }
     }
 
-    /// Whether the backup is far behind, or its store fails.
+    /// Whether the uploads are far behind, or the store fails. An old confirmation is no sign of trouble, since a
+    /// sound bucket is checked only every few minutes.
     pub fn is_in_trouble(&self) -> bool {
         self.error.is_some() || self.lag_ms.is_some_and(|it| it > WARNING_LAG.as_millis() as u64)
     }
@@ -309,6 +313,10 @@ impl RestoreStatus {
         }
         Some(warning)
     }
+}
+
+fn longest_if_all_known(spans: impl Iterator<Item = Option<Duration>>) -> Option<Duration> {
+    spans.collect::<Option<Vec<_>>>()?.into_iter().max()
 }
 
 /// The error of slots whose lane is [suspended](cluster::RestoreJob::suspended).

@@ -25,6 +25,7 @@ fn troubled_cluster() -> String {
         backup: Some(BackupStatus {
             lag_ms: Some(1500),
             checked_ms_ago: Some(7000),
+            confirmed_lag_ms: Some(8500),
             ..BackupStatus::default()
         }),
         import: Some(status::ImportStatus {

@@ -523,17 +523,28 @@ impl World {
             let age =
                 millis(status.checked_ms_ago.unwrap() + 2) + 2 * self.scenario.network.latency;
             assert!(age >= elapsed, "{elapsed:?} after the store went wrong: {status:?}");
+            let confirms_later_writes = status.confirmed_lag_ms.is_some_and(|lag_ms| {
+                millis(lag_ms + 2) + 2 * self.scenario.network.latency < elapsed
+            });
+            assert!(!confirms_later_writes, "{elapsed:?} after the store went wrong: {status:?}");
             self.wait(10);
         }
     }
 }
 
 #[test]
-#[should_panic(expected = "an outranked lane is called current")]
-fn known_bug_status_misses_a_rivals_checkpoints_until_the_next_listing() {
+fn status_confirms_only_what_the_last_check_has_shown_and_raises_no_alarm_for_that() {
     let mut world = backed_up_cluster(6);
+    world.wait(5000);
+    for _ in 0..50 {
+        world.wait(100);
+        let status = world.backup_status();
+        let confirmed_ms = status.confirmed_lag_ms.unwrap();
+        assert!((status.checked_ms_ago.unwrap()..7000).contains(&confirmed_ms), "{status:?}");
+        assert!(status.describe_lag().starts_with("confirmed up to") && !status.is_in_trouble());
+    }
     world.add_rival_checkpoints();
-    assert!(world.backup_status().uncopied_lanes > 0, "an outranked lane is called current");
+    world.assert_status_dates_what_it_knows();
 }
 
 #[test]

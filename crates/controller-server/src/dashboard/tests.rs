@@ -117,13 +117,13 @@ fn the_page_says_how_far_behind_the_backup_is() {
     let backup = BackupStatus {
         url: "s3://b".into(),
         lag_ms: Some(700),
-        checked_ms_ago: Some(7200),
+        confirmed_lag_ms: Some(7200),
         ..BackupStatus::default()
     };
     let status = ClusterStatus { backup: Some(backup), ..busy(&samples::map(8, 64)) };
     assert!(
         browse("backup", status)
-            .contains("Backup: 0.7 s behind (store checked 7.2 s ago), in s3://b")
+            .contains("Backup: confirmed up to 7.2 s ago (uploads 0.7 s behind), in s3://b")
     );
 }
 

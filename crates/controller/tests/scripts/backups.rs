@@ -98,14 +98,14 @@ fn a_failover_does_not_hide_how_far_behind_the_backup_is() {
     cluster.run(ms(500));
     let lag_ms = |cluster: &TestCluster| cluster.status().backup.unwrap().lag_ms.unwrap();
     assert_eq!(lag_ms(&cluster), 90_000);
-    assert!(cluster.status().backup.unwrap().describe_lag().contains(" behind (store checked "));
+    assert!(cluster.status().backup.unwrap().describe_lag().ends_with(" behind)"));
 
     cluster.set([0], Killed);
     cluster.run(ms(11_000));
     assert_eq!(cluster.lanes(0), 0);
     assert!((99_000..102_000).contains(&lag_ms(&cluster)), "{}", lag_ms(&cluster));
     assert!(cluster.status().backup.unwrap().checked_ms_ago >= Some(10_000));
-    assert!(cluster.status().warnings.concat().contains("The backup is 10"));
+    assert!(cluster.status().warnings.concat().contains("(uploads 10"));
 }
 
 #[test]
@@ -293,4 +293,22 @@ fn a_restore_that_has_passed_its_check_since_a_second_run_looked_is_not_begun_an
     let reply = cluster.admin_request(restore_request(8, Some(7), RestoreScope::Everything));
     assert!(matches!(reply, AdminReply::Refused(_)), "{reply:?}");
     assert_eq!(job(&cluster).id, 7);
+}
+
+#[test]
+fn uploads_that_have_caught_up_since_the_last_check_are_not_confirmed_by_it() {
+    let mut cluster = cluster_with_a_current_backup();
+    let report = |cluster: &mut TestCluster, lag_ms, checked_ms_ago| {
+        let stats = cluster.nodes[0].stats.backup.as_mut().unwrap();
+        stats.lanes.iter_mut().for_each(|lane| lane.lag_ms = lag_ms);
+        stats.checked_ms_ago = checked_ms_ago;
+        cluster.run(ms(1500));
+        cluster.status().backup.unwrap()
+    };
+    report(&mut cluster, 60_000, 0);
+    let caught_up = report(&mut cluster, 0, 3000);
+    assert!(caught_up.confirmed_lag_ms >= Some(60_000), "{caught_up:?}");
+    assert!(!caught_up.is_in_trouble());
+    report(&mut cluster, 0, 0);
+    assert!(report(&mut cluster, 0, 0).confirmed_lag_ms.unwrap() < 3000);
 }
