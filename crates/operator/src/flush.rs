@@ -12,8 +12,9 @@ use controller::{AdminRequest, RestoreScope};
 use status::{ClusterStatus, RestoreStatus, format};
 
 use crate::controller_client::ControllerClient;
+use crate::import_job::read_map;
 use crate::progress::{self, WaitArgs, WorkProgress};
-use crate::{TargetArgs, backup, print_line};
+use crate::{TargetArgs, backup, import, print_line};
 
 #[derive(clap::Args)]
 pub struct FlushArgs {
@@ -61,7 +62,9 @@ pub async fn run(args: FlushArgs) -> anyhow::Result<ExitCode> {
 
     client.announce("Flushing", &status);
     let (id, start) = (runtime::process::seed(), Instant::now());
+    let before = read_map(&mut client).await?;
     client.request(AdminRequest::Flush { id }).await?;
+    import::remove_replaced(&mut client, &before).await;
     complete(&mut client, id, args.wait).await?;
     let seconds = start.elapsed().as_secs_f64();
     print_line(format!("Deleted every key of cluster {cluster} ({seconds:.1} s)."));

@@ -19,6 +19,8 @@ use status::format;
 use twox_hash::{XxHash3_64, XxHash3_128};
 
 use crate::backup_source::BackupSource;
+use crate::controller_client::ControllerClient;
+use crate::import_job::read_map;
 use crate::{print_line, progress, rdb_paths};
 
 /// How much is sorted in memory at a time.
@@ -238,6 +240,16 @@ pub async fn remove_unneeded(staged: &[RestoreSource], map: &ClusterMap) {
         staged.iter().filter(|source| needed.iter().all(|it| it.cluster != source.cluster))
     {
         remove_staged(Some(source)).await;
+    }
+}
+
+/// Removes the staged keys of the jobs that have left the map since it was as `before`.
+pub async fn remove_replaced(client: &mut ControllerClient, before: &ClusterMap) {
+    let staged = staged_in(before);
+    if !staged.is_empty()
+        && let Ok(map) = read_map(client).await
+    {
+        remove_unneeded(&staged, &map).await;
     }
 }
 

@@ -18,7 +18,7 @@ use tokio::time::sleep;
 use crate::controller_client::ControllerClient;
 use crate::import_job::{JobHandle, NO_IMPORT, WithoutArgs};
 use crate::progress::{self, WaitArgs};
-use crate::{TargetArgs, flush, print_line, switch};
+use crate::{TargetArgs, flush, import, print_line, switch};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The command ends once no shard is further behind than this.
@@ -343,41 +343,61 @@ async fn cancel(
         ));
         return Ok(());
     }
-    // A command that was interrupted may have left the source fenced.
     if phase != ImportPhase::Checking {
-        let phase = if phase == ImportPhase::CuttingOver { ImportPhase::Following } else { phase };
-        let mut absent = Vec::new();
-        let lowered = handle.take_over(client, phase, &args.without).await.and_then(|mut fence| {
-            absent.extend(fence.absent_servers().cloned());
-            let (unsaved, found) = (fence.lower()?, fence.masters());
-            fence.end_move();
-            switch::check_reopened(&unsaved).and(found.map(drop).map_err(Into::into))
-        });
-        // Nothing else remembers that such a server may be fenced. `go-back` has told of those that it missed.
-        let may_be_fenced = handle.job.switch.has_begun && (phase == ImportPhase::Following);
-        if let Some(server) = absent.first().filter(|_| may_be_fenced) {
-            bail!(
-                "the import has not ended, because {server} cannot be reached, and may still have the fence of a \
-                 cut-over. Bring it back and run this again, or add `--without {server}` if it is gone for good"
-            );
-        }
-        match lowered {
-            Ok(()) => {}
-            Err(error) if error.is::<ForeignFence>() => {
-                print_line(format!("{source} was closed by another move, and is left as it is."))
-            }
-            Err(error) => print_line(format!(
-                "Warning: {error:#}. If {source} refuses its clients with NOPERM, run `stripewell go-back \
-                 --lose-unsent-writes --from {source}`."
-            )),
-        }
+        open_source(client, &mut handle, &args.without).await?;
     }
     let flush_id = handle.end(client).await?;
+    import::remove_replaced(client, &handle.map).await;
     if phase != ImportPhase::Checking {
         flush::complete(client, flush_id, args.wait).await?;
         crate::backup::await_change(client, "deletion", args.wait).await?;
     }
     print_line(format!("The import from {source} has ended, and none of its keys is left here."));
+    Ok(())
+}
+
+/// Takes down any fence that an interrupted command has left. It fails while a server may keep one, since only the
+/// job remembers that.
+async fn open_source(
+    client: &mut ControllerClient,
+    handle: &mut JobHandle,
+    without: &WithoutArgs,
+) -> anyhow::Result<()> {
+    let (phase, source) = (handle.job.phase, handle.job.source.address.clone());
+    let phase = if phase == ImportPhase::CuttingOver { ImportPhase::Following } else { phase };
+    // `go-back` has told of the servers that it missed.
+    let may_be_fenced = handle.job.switch.has_begun && (phase == ImportPhase::Following);
+    let servers = handle.job.source.shards.iter().flat_map(|shard| &shard.servers);
+    let mut unopened =
+        Vec::from_iter(servers.filter(|it| !without.servers().contains(it)).cloned());
+    let lowered = handle.take_over(client, phase, without).await.and_then(|mut fence| {
+        let (unsaved, found) = (fence.lower()?, fence.masters());
+        unopened = fence.absent_servers().cloned().collect();
+        fence.end_move();
+        switch::check_reopened(&unsaved).and(found.map(drop).map_err(Into::into))
+    });
+    if lowered.as_ref().is_err_and(|error| error.is::<ForeignFence>()) {
+        print_line(format!("{source} was closed by another move, and is left as it is."));
+        return Ok(());
+    }
+    if may_be_fenced && !unopened.is_empty() {
+        let cause = lowered.err().map(|error| format!(" ({error:#})")).unwrap_or_default();
+        let servers = unopened.join(",");
+        bail!(
+            "the import has not ended, because {servers} cannot be reached{cause}, and may still have the fence of a \
+             cut-over. Bring the source back and run this again, or add `--without {servers}` for what is gone for good"
+        );
+    }
+    match lowered {
+        Ok(()) => {}
+        Err(error) if !handle.job.switch.has_begun => print_line(format!(
+            "Warning: {error:#}. No cut-over had begun, so {source} has no fence."
+        )),
+        Err(error) => print_line(format!(
+            "Warning: {error:#}. If {source} refuses its clients with NOPERM, run `stripewell go-back \
+             --lose-unsent-writes --from {source}`. That closes this cluster, until `stripewell import --cancel`."
+        )),
+    }
     Ok(())
 }
 
@@ -431,7 +451,8 @@ async fn finish(
         fence.end_move();
     }
     print_line(format!(
-        "The move is finished. {} gets no more changes, and goes on refusing its clients. It can be shut down.",
+        "The move is finished. {} gets no more changes, and is no longer watched. Shut it down: it lets clients in \
+         again if it restarts without its saved users, as in a container that makes its files anew.",
         handle.job.source.address
     ));
     Ok(())

@@ -200,9 +200,10 @@ fn a_loss_that_is_accepted_with_an_old_store_and_a_slow_clock_passes_the_recorde
 }
 
 /// Every process that runs has the inputs of a restart beside one dead machine, which must be served (`journal/931`).
+/// The runbook has this limit.
 #[test]
 #[should_panic(expected = "the map has forked")]
-fn known_bug_an_accepted_loss_is_undone_if_no_trace_of_it_can_be_reached() {
+fn an_accepted_loss_is_undone_if_no_trace_of_it_can_be_reached() {
     let (mut cluster, before, latest) = after_an_accepted_loss_is_undone();
     cluster.restart_controllers();
     cluster.run(ms(5000));

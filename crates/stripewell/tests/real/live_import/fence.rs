@@ -1,7 +1,5 @@
 //! After the cut-over, no client writes to the source unnoticed, whatever becomes of its servers.
 
-use testkit::known_bug::{Outcome, expect_failure};
-
 use super::refusals::expect_refusal;
 use super::source_faults::await_problem;
 use super::way_back::{go_back_and_compare, moved_in, unfenced_client};
@@ -38,17 +36,15 @@ fn a_source_that_restarts_is_still_fenced_until_it_is_reopened() -> Result<()> {
 }
 
 #[test]
-fn known_bug_a_source_whose_files_are_made_anew_restarts_open() -> Result<()> {
-    expect_failure(|| {
-        let acl_file = tempfile::NamedTempFile::new()?;
-        let flags = format!("--aclfile {}", acl_file.path().display());
-        let mut source = SourceServers::single(redis_server::valkey_program(), &flags)?;
-        moved_in(&source)?.run(&["import", "--finish"])?;
-        std::fs::write(acl_file.path(), "")?;
-        source.restart(0)?;
-        Ok(check_fenced(&source, 0)
-            .map_or_else(|error| Outcome::Shown(error.to_string()), |()| Outcome::Held))
-    })
+fn finishing_warns_that_a_source_whose_files_are_made_anew_restarts_open() -> Result<()> {
+    let acl_file = tempfile::NamedTempFile::new()?;
+    let flags = format!("--aclfile {}", acl_file.path().display());
+    let mut source = SourceServers::single(redis_server::valkey_program(), &flags)?;
+    let printed = moved_in(&source)?.run(&["import", "--finish"])?;
+    ensure!(printed.contains("Shut it down: it lets clients in again"), printed);
+    std::fs::write(acl_file.path(), "")?;
+    source.restart(0)?;
+    wait_for("a write", TEST_TIMEOUT, || source.call(0, "SET key value")).map(drop)
 }
 
 #[test]

@@ -341,6 +341,21 @@ fn an_import_is_not_cancelled_while_a_server_that_may_be_fenced_is_down() -> Res
 }
 
 #[test]
+fn an_import_is_not_cancelled_while_a_whole_source_that_may_be_fenced_is_down() -> Result<()> {
+    let mut source = SourceServers::unreplicated_cluster(3)?;
+    let cluster = TestCluster::start(small_plan())?;
+    cluster.run(&["import", "--from", &source.address(0)])?;
+    // The cut-over fails once it has begun, since one server cannot save its fence.
+    std::fs::remove_file(source.configuration_file(0))?;
+    std::fs::create_dir(source.configuration_file(0))?;
+    cluster.run(&["cut-over"]).err().context("it has cut over")?;
+    (0..3).for_each(|server| source.process(server).kill());
+
+    expect_refusal(&cluster, &["import", "--cancel"], &[&source.address(2), "--without"])?;
+    cluster.run(&["import", "--cancel", "--without", &source.addresses().join(",")]).map(drop)
+}
+
+#[test]
 fn a_resend_fills_a_source_that_has_crashed_just_after_going_back() -> Result<()> {
     let mut source = empty_valkey("")?;
     source.call(0, "SET old 1")?;

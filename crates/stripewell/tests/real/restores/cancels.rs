@@ -75,3 +75,14 @@ fn staged_keys_are_removed_once_a_restore_of_lost_slots_has_ended_their_job() ->
     ensure!(staged_files(&url).is_empty(), "{:?}", staged_files(&url));
     Ok(())
 }
+
+#[test]
+fn staged_keys_are_removed_once_a_flush_has_ended_their_job() -> Result<()> {
+    let ((_dir, url), (_dumps_dir, dumps)) = (backup_dir(), backup_dir());
+    let (cluster, _) = spoilt_cluster(&url)?;
+    restore_files_unseen(&cluster, &url, &dumps)?;
+    ensure!(!staged_files(&url).is_empty());
+    run_patiently(&cluster, &["flush", "--yes"])?;
+    ensure!(staged_files(&url).is_empty(), "{:?}", staged_files(&url));
+    Ok(())
+}
