@@ -8,6 +8,7 @@ mod pinned;
 mod promises;
 mod released;
 mod shell;
+mod suite;
 
 use std::os::unix::process::CommandExt;
 use std::path::Path;
@@ -18,17 +19,16 @@ use clap::{Parser, ValueEnum};
 
 use crate::lint::{Formatting, Language};
 use crate::shell::cargo;
-
-/// Most real tests run a whole cluster under load. With one test a core, they starve each other's nodes,
-/// which adds failures to those that a test has planned (`journal/1110`).
-const CORES_PER_TEST: usize = 4;
+use crate::suite::{Group, Suite};
 
 /// The project's development tasks.
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
 enum Task {
-    /// Install what is missing, then run every check and every test
+    /// Run the tests that need no other program, no root, and only minutes on two cores
     Test,
+    /// Install what is missing, then run every other test and check
+    Ci,
     /// Check the formatting, lint, and check the types
     Lint {
         /// Only the code in these languages
@@ -49,7 +49,7 @@ enum Task {
     Reference,
     /// Rewrite the journal's index, after adding an entry
     Journal,
-    /// Install the programs and the clients that the tests need
+    /// Install and build the programs and the clients that the tests of `ci` need
     Install,
     /// Make a profile-guided build, a Debian package and a tarball, in target/dist
     Release,
@@ -95,6 +95,7 @@ fn run(task: Task) -> anyhow::Result<()> {
     std::env::set_current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../.."))?;
     match task {
         Task::Test => test(),
+        Task::Ci => ci(),
         Task::Lint { languages, format } => {
             lint(&languages, if format { Formatting::Rewrite } else { Formatting::Check })
         }
@@ -115,20 +116,50 @@ fn run(task: Task) -> anyhow::Result<()> {
 fn install() -> anyhow::Result<()> {
     install::programs()?;
     clients::install()?;
-    released::build()
+    released::build()?;
+    build_programs_of_tests()
 }
 
 fn test() -> anyhow::Result<()> {
-    install()?;
-    lint(&[], Formatting::Check)?;
-    counts(&[])?;
-    promises::test()?;
-    // The tests would build these themselves, but while other tests are timing real processes.
+    let suite = Suite::build()?;
+    conclude([suite.run(Group::Quick), suite.run(Group::Smoke)])
+}
+
+/// Goes on after a failure, so that one long run shows them all.
+fn ci() -> anyhow::Result<()> {
+    install::programs()?;
+    // Downloads and the other languages' compilers leave most cores idle, so Rust is built meanwhile.
+    let (installed, built) = std::thread::scope(|scope| {
+        let installer = scope.spawn(clients::install);
+        let release_builder = scope.spawn(released::build);
+        let built = build_programs_of_tests();
+        let [installed, released] =
+            [installer, release_builder].map(|it| it.join().expect("no step panics"));
+        (installed.and(released), built)
+    });
+    installed.and(built)?;
+    let suite = Suite::build()?;
+    conclude([
+        lint(&[], Formatting::Check),
+        counts(&[]),
+        promises::test(),
+        cargo("test --workspace --locked --doc"),
+        suite.run(Group::Exhaustive),
+        suite.run(Group::Demanding),
+    ])
+}
+
+/// Builds the programs that tests start, besides the one that Cargo builds for them.
+fn build_programs_of_tests() -> anyhow::Result<()> {
     cargo("build --locked --release --package stripewell")?;
     cargo("build --locked --package stripewell-torture")?;
-    cargo("build --locked --package stripewell --example next-release --features next-release")?;
-    let at_once = (std::thread::available_parallelism()?.get() / CORES_PER_TEST).max(2);
-    cargo(&format!("test --workspace --locked --no-fail-fast -- --test-threads {at_once}"))?;
+    cargo("build --locked --package stripewell --example next-release --features next-release")
+}
+
+fn conclude(outcomes: impl IntoIterator<Item = anyhow::Result<()>>) -> anyhow::Result<()> {
+    let failures = outcomes.into_iter().filter_map(Result::err).map(|error| format!("{error:#}"));
+    let failures: Vec<_> = failures.collect();
+    ensure!(failures.is_empty(), "{}", failures.join("\nerror: "));
     eprintln!("\nEvery check passed.");
     Ok(())
 }

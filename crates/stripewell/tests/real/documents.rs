@@ -25,7 +25,7 @@ fn the_readmes_commands_work_when_typed_in_order() -> Result<()> {
     let [start, demo, test] = &shell_blocks(&documents::read("README.md")?)[..] else {
         anyhow::bail!("the README has gained or lost a block of commands: type it here");
     };
-    assert_eq!(test, "cargo xtask test\n", "this is what runs the present test");
+    assert_eq!(test, "cargo xtask test\n", "this is what .ci/run begins with");
 
     let (ports, dir) = (ReservedPort::reserve_run(8)?, TempDir::new()?);
     let terminal = |commands: &str| {

@@ -1,26 +1,21 @@
 //! `torture` passes on the real thing, and fails when a rule of the design is dropped.
 
 use std::fs;
-use std::path::PathBuf;
 use std::process::{Command, Output};
-use std::sync::LazyLock;
 
 use anyhow::{Context, Result, ensure};
 use tempfile::TempDir;
 use testkit::program::CapturedRun;
 use testkit::{ClusterPlan, ProcessId, TestCluster};
 
-use crate::program::{BINARY, build};
+use crate::program::{BINARY, installed};
 
 /// Light enough for two cores that run other tests too.
 const LOAD: &str = "--rate 3000 --client-groups 24 --cold-data 16 --stall-limit 60s";
 const SMALL_CLUSTER: &str = "--nodes 8 --racks 0 --controllers 1";
 
-/// Cargo builds only a package's own programs for its tests, so this one has to be asked for.
-static TORTURE: LazyLock<PathBuf> = LazyLock::new(|| build("--package stripewell-torture"));
-
 fn torture(flags: &str, out: &TempDir) -> Command {
-    let mut command = Command::new(&*TORTURE);
+    let mut command = Command::new(installed("debug/torture"));
     command.args(format!("{LOAD} {flags}").split_whitespace());
     if !flags.contains("--binary") {
         command.args(["--binary", BINARY]);
@@ -76,7 +71,7 @@ fn nodes_that_use_io_threads_break_no_promise() -> Result<()> {
 /// Every other test runs a build with debug assertions, overflow checks and probes.
 #[test]
 fn the_release_build_breaks_no_promise() -> Result<()> {
-    let release = build("--release --package stripewell");
+    let release = installed("release/stripewell");
     let faults = "torn-stripe,lagging-parity,partition,stop-and-start,restart-all,replace-node";
     let flags = format!("--state-dirs --seed 3 --duration 45s --faults {faults}");
     passes(&format!("{SMALL_CLUSTER} {flags} --binary {}", release.display())).map(drop)

@@ -5,7 +5,7 @@ use testkit::{ClusterPlan, ProcessId, TestCluster};
 use torture::RunningLoad;
 
 use crate::loaded::{await_writes, under_workload};
-use crate::program::{BINARY, build};
+use crate::program::{BINARY, installed};
 use crate::returns::{await_rest, places_of, plan, small_writes, with_slow_repair};
 
 const CONTROLLER: ProcessId = ProcessId::Controller(0);
@@ -13,7 +13,7 @@ const NODES: usize = 7;
 
 #[test]
 fn a_loaded_cluster_goes_to_the_next_release_and_back_on_the_same_directories() {
-    let next = build("--package stripewell --example next-release --features next-release");
+    let next = installed("debug/examples/next-release");
     under_workload(ClusterPlan { nodes: NODES, ..plan() }, small_writes(), |cluster, load| {
         let count = |cluster: &TestCluster, process, text| {
             cluster.supervised(process).process().log().matches(text).count()

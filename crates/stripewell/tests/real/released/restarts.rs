@@ -125,53 +125,35 @@ fn the_upgrade_takes_the_map_from_the_nodes_if_the_store_is_emptied() {
     });
 }
 
-/// Only the last four hosts get the release's last map, and the other five are a majority.
-#[test]
-fn an_upgrade_with_an_emptied_store_waits_for_the_hosts_that_may_have_a_later_map() {
-    let Some(plan) = released_plan() else { return };
-    with_cluster(ClusterPlan { nodes: 9, k: 4, m: 2, ..plan }, |cluster, oracle| {
-        let nodes = Vec::from_iter(cluster.nodes().map(ProcessId::Node));
-        let (first, last) = nodes.split_at(5);
-        let version = cluster.status()?["version"].take();
-        cluster.kill_at_once(first);
-        wait_for("the release to change its map", TEST_TIMEOUT, || {
-            ensure!(cluster.status()?["version"] != version);
-            Ok(())
-        })?;
-        kill_all(cluster)?;
-        fs::remove_dir_all(cluster.dir().join("map"))?;
-
-        start_with(BINARY, cluster, &[&[CONTROLLER], first].concat())?;
-        wait_for("the controller to hear all five, and wait", TEST_TIMEOUT, || {
-            let status = cluster.status()?;
-            ensure!(status["waiting"].as_array().is_some_and(|it| it.len() == 5), "{status}");
-            ensure!(status["suspended_reason"].to_string().contains("is the latest"), "{status}");
-            Ok(())
-        })?;
-        start_with(BINARY, cluster, last)?;
-        cluster.wait_until("protected")?;
-        oracle.disconnect();
-        oracle.check()
-    });
-}
-
 const CHANGED_REPAIR_RATE: u64 = 77 << 20;
+
+/// The contents of each file, if it exists.
+fn read_all(files: &[PathBuf]) -> Vec<Option<Vec<u8>>> {
+    files.iter().map(|path| fs::read(path).ok()).collect()
+}
 
 /// Changes the map, and upgrades with these `files` set back to before the change. The change must last.
 fn upgrade_with_older(files: &[PathBuf], cluster: &mut TestCluster) -> Result<()> {
-    let older = files.iter().map(fs::read).collect::<Result<Vec<_>, _>>()?;
+    let older = read_all(files);
     // The command returns once the store has the change, which the nodes may have yet to save.
     let dirs = cluster.nodes().filter_map(|node| cluster.state_dir(node));
-    let node_maps = Vec::from_iter(dirs.map(|dir| dir.join("map")));
-    let older_maps = node_maps.iter().map(fs::read).collect::<Result<Vec<_>, _>>()?;
+    let node_maps = Vec::from_iter(dirs.map(|dir| [dir.join("map"), dir.join("map-changes")]));
+    let older_maps = Vec::from_iter(node_maps.iter().map(|files| read_all(files)));
     cluster.run(&["set", "repair-rate", &CHANGED_REPAIR_RATE.to_string()])?;
-    for (path, older) in files.iter().zip(&older).chain(node_maps.iter().zip(&older_maps)) {
+    for (files, older) in node_maps.iter().zip(&older_maps) {
         wait_for("the change to be saved", TEST_TIMEOUT, || {
-            (fs::read(path)? != *older).then_some(()).context("the file is as it was")
+            (read_all(files) != *older).then_some(()).context("the files are as they were")
         })?;
     }
     let stopped = kill_all(cluster)?;
-    files.iter().zip(older).try_for_each(|(path, bytes)| fs::write(path, bytes))?;
+    ensure!(read_all(files) != older, "nothing would be set back");
+    for (path, older) in files.iter().zip(older) {
+        match older {
+            Some(bytes) => fs::write(path, bytes)?,
+            None if path.exists() => fs::remove_file(path)?,
+            None => {}
+        }
+    }
     start_with(BINARY, cluster, &stopped)?;
     await_rest(cluster)?;
     ensure!(cluster.statuses()?.repair_rate() == CHANGED_REPAIR_RATE, "the change is lost");
@@ -189,7 +171,8 @@ fn the_upgrade_keeps_the_latest_map_if_the_store_is_behind() {
 fn the_upgrade_keeps_the_latest_map_if_the_nodes_are_behind() {
     on_released(identity, |cluster, _| {
         let dirs = cluster.nodes().filter_map(|node| cluster.state_dir(node));
-        let files = Vec::from_iter(dirs.flat_map(|dir| [dir.join("map"), dir.join("tenancy")]));
+        let names = ["map", "map-changes", "tenancy"];
+        let files = Vec::from_iter(dirs.flat_map(|dir| names.map(|name| dir.join(name))));
         upgrade_with_older(&files, cluster)
     });
 }

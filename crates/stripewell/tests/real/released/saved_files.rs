@@ -57,6 +57,13 @@ fn open_state_dir(path: &Path) -> Result<StateDir> {
     Ok(StateDir::open(path, Geometry::REAL, boot_id.trim())?.0)
 }
 
+/// A record of a state directory that begins with its protocol version.
+fn versioned_record(dir: &Path, kind: NodeRecord) -> Option<(ProtocolVersion, Vec<u8>)> {
+    let bytes = StateDir::peek(dir, kind)?;
+    let (version, rest) = bytes.split_first_chunk()?;
+    Some((ProtocolVersion(u16::from_le_bytes(*version)), rest.to_vec()))
+}
+
 fn node_on(state_dir: &Path, controller: &ReservedPort) -> Command {
     let state_dir = state_dir.display();
     stripewell(&format!("node --listen 0 --controller {controller} --state-dir {state_dir}"))
@@ -152,10 +159,7 @@ fn the_saved_records_of_a_state_directory_of_each_later_release_open_whole() -> 
     for release in &RELEASES[1..] {
         let saved = copy_of(&format!("{release}/folder"))?;
         let dir = state_dir_with(&saved.path().join("state-dir"))?;
-        let record = |kind| {
-            let bytes = StateDir::peek(dir.path(), kind)?;
-            Some((ProtocolVersion(u16::from_le_bytes([bytes[0], bytes[1]])), bytes[2..].to_vec()))
-        };
+        let record = |kind| versioned_record(dir.path(), kind);
         let versions = VersionRange::SUPPORTED;
         let (version, bytes) = record(NodeRecord::Map).context("no map")?;
         let mut map = stored::decode_map(&bytes, version, versions)?;
@@ -225,9 +229,8 @@ fn a_saved_state_directory_of_the_first_release_adopts_the_vote_of_its_former_no
     let vote_id_after_a_start = || {
         let controller = ReservedPort::reserve()?;
         CapturedRun::start(node_on(dir.path(), &controller))?.wait_for("cannot talk to")?;
-        let vote = record(NodeRecord::Vote)?;
-        let version = ProtocolVersion(u16::from_le_bytes([vote[0], vote[1]]));
-        let (vote_id, _) = stored::decode_vote(&vote[2..], version, VersionRange::SUPPORTED)?;
+        let (version, vote) = versioned_record(dir.path(), NodeRecord::Vote).context("no vote")?;
+        let (vote_id, _) = stored::decode_vote(&vote, version, VersionRange::SUPPORTED)?;
         anyhow::Ok(vote_id)
     };
     ensure!(vote_id_after_a_start()? == former.profile.vote_id);
@@ -238,6 +241,21 @@ fn a_saved_state_directory_of_the_first_release_adopts_the_vote_of_its_former_no
     // By now it may have voted, so it cannot claim the id without its vote.
     fs::remove_file(dir.path().join(NodeRecord::Vote.file_name()))?;
     ensure!(vote_id_after_a_start()? != former.profile.vote_id, "it could vote twice");
+    Ok(())
+}
+
+/// Release 0.1.0 held no vote, so nodes that are away may have a later map than a majority has.
+#[test]
+fn only_a_map_of_the_first_release_waits_for_the_nodes_that_a_stripe_cannot_do_without()
+-> Result<()> {
+    for (release, waits) in [("0.1.0", true), ("0.2.0", false)] {
+        let dir = state_dir_with(&copy_of(&format!("{release}/folder"))?.path().join("state-dir"))?;
+        let (version, bytes) = versioned_record(dir.path(), NodeRecord::Map).context("no map")?;
+        let map = stored::decode_map(&bytes, version, VersionRange::SUPPORTED)?;
+        let holders = |count| map.stripes[0].nodes().take(count).collect();
+        ensure!(!map.may_have_unvoted_successor(&holders(1)), "{release}");
+        ensure!(map.may_have_unvoted_successor(&holders(2)) == waits, "{release}");
+    }
     Ok(())
 }
 
