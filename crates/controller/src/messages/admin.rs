@@ -239,7 +239,7 @@ pub enum AdminReply {
     LossListed {
         /// What would be given up now.
         list: LossList,
-        /// The last list that an operator was shown of this loss, if this controller knows of one.
+        /// The last list that an operator was shown of this loss. It is empty if this controller knows of none.
         shown: Option<Box<LossList>>,
         /// The silent nodes whose ports have been found closed, or taken by another node.
         closed_nodes: Vec<NodeId>,

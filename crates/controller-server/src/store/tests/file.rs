@@ -54,7 +54,8 @@ async fn a_torn_draft_is_passed_over_and_a_damaged_map_is_refused() {
     };
     assert_eq!(read(&mut open(&record).unwrap()).await.as_deref(), Some(&map));
 
-    let other_version = format!("format of cluster version {}", map.settings.cluster_version.0 ^ 64);
+    let other_version =
+        format!("format of cluster version {}", map.settings.cluster_version.0 ^ 64);
     for (at, complaint) in [(0, "not written by"), (10, &other_version), (99, "damaged")] {
         let mut damaged = record.clone();
         damaged[at] ^= 64;

@@ -23,19 +23,17 @@ use crate::returns;
 
 const CONTROLLER: ProcessId = ProcessId::Controller(0);
 
-fn released_plan() -> Option<ClusterPlan> {
-    plan_of("0.3.0")
-}
+const RELEASE: &str = "0.3.0";
 
-/// Eight nodes of a release with state directories, unless that release is not in the git history.
-pub fn plan_of(release: &str) -> Option<ClusterPlan> {
-    let home = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../target/released").join(release);
+/// Eight nodes of the last release with state directories, unless it is not in the git history.
+pub fn released_plan() -> Option<ClusterPlan> {
+    let home = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../target/released").join(RELEASE);
     if home.join("not-in-history").exists() {
-        eprintln!("skipped: release {release} is not in the git history");
+        eprintln!("skipped: release {RELEASE} is not in the git history");
         return None;
     }
     let binary = home.join("stripewell");
-    assert!(binary.is_file(), "run `cargo xtask install`, which builds release {release}");
+    assert!(binary.is_file(), "run `cargo xtask install`, which builds release {RELEASE}");
     Some(ClusterPlan { binary, ..returns::plan() })
 }
 
