@@ -19,4 +19,4 @@ The round begins when the reshape does, or when the restore finishes, whichever 
 
 **Cost.** A reshape beside such a record waits for as long as the backup's store is down. `status` gives the reason, and turning the backup off ends the wait. A controller of 0.3.0 still forgets the lanes.
 
-**Test.** `a_reshape_waits_for_the_backup_of_a_restore_and_keeps_its_record_for_a_loss`.
+**Tests.** `a_reshape_waits_for_the_backup_of_a_restore_and_keeps_its_record_for_a_loss`, and on real processes `a_restore_is_not_repeated_after_a_reshape_and_a_loss`.

@@ -240,6 +240,23 @@ fn lost_slots_are_not_restored_unasked_beside_an_unfinished_flush() -> Result<()
     expect_refusal(&cluster, &words(&[]), "were being deleted").map(drop)
 }
 
+#[test]
+fn a_restore_is_not_repeated_after_a_reshape_and_a_loss() -> Result<()> {
+    let (_dir, url) = backup_dir();
+    let (mut cluster, until) = spoilt_cluster(&url)?;
+    let undo = ["restore", "--until", &until, "--replace"];
+    interrupt(&cluster, &url, &undo)?;
+    run_patiently(&cluster, &["set", "code", "2+1"])?;
+    await_status(&cluster, "the end of the reshape", |it| it.reshape.is_none())?;
+    set_all(&cluster, "later")?;
+    run_patiently(&cluster, &["backup"])?;
+    lose_every_node(&mut cluster)?;
+    wait_for("the loss to be known", TEST_TIMEOUT, || list_loss(&cluster))?;
+    wait_for("the lost slots", TEST_TIMEOUT, || cluster.run(&["restore", "--lost"]))?;
+    wait_for("the second run", TEST_TIMEOUT, || cluster.run(&undo))?;
+    expect_all(&cluster, |_| Some("later"))
+}
+
 fn lose_every_node(cluster: &mut TestCluster) -> Result<()> {
     let all = Vec::from_iter(cluster.nodes().map(ProcessId::Node));
     cluster.kill_at_once(&all);
