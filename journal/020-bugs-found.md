@@ -1,6 +1,6 @@
 # 020 Bugs that the fault tests found
 
-Subject: testing. State: current.
+Subject: testing. Kind: bug. State: current.
 
 Each bug that the fault tests found, with its test.
 

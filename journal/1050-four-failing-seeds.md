@@ -1,6 +1,6 @@
 # 1050 Four failing seeds
 
-Subject: testing. State: current.
+Subject: testing. Kind: bug. State: current.
 
 Of four seeds that failed in a sweep of about 10,000, three were wrong verdicts of the simulator, and one is a known bug by a second way.
 

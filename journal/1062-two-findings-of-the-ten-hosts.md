@@ -1,6 +1,6 @@
 # 1062 Two findings of the ten hosts
 
-Subject: failures. State: current.
+Subject: failures. Kind: bug. State: current.
 
 An heir took its new clients for a surge, and a pause tipped a noisy node into probation; both causes are read from the logs and the code, and shown only in models.
 

@@ -1,6 +1,6 @@
 # 1076 A node that was set back filled new parities
 
-Subject: failures. State: current.
+Subject: failures. Kind: bug. State: current.
 
 While a node waits to learn whether it has been set back to a snapshot, it now helps no new holder to become whole.
 

@@ -1,6 +1,6 @@
 # 1120 A forgotten change is taken from a voter
 
-Subject: map. State: open.
+Subject: map. Kind: bug. State: open.
 
 A controller with no quorum stores the change that led to its recorded version, if any voter still has it, which leaves the known issue only to a controller with no such record.
 

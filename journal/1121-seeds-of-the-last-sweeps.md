@@ -1,6 +1,6 @@
 # 1121 Seeds of the last sweeps
 
-Subject: testing. State: current.
+Subject: testing. Kind: bug. State: current.
 
 The seeds that failed in the last sweeps were faults of the product, and most were in reshapes, whose seeds had been swept least.
 

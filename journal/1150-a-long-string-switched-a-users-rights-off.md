@@ -1,6 +1,6 @@
 # 1150 A long string switched a user's rights off
 
-Subject: security. State: current.
+Subject: security. Kind: bug. State: current.
 
 A request that had saved its progress ran its scripts with every right, so now only the request's own first check is skipped, and no progress outlives its request.
 

@@ -1,6 +1,6 @@
 # 1151 A refused EXEC stayed open
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 Each path of a request cleaned up for itself and some forgot to, so every answered request now leaves through one exit that drops all that it holds.
 

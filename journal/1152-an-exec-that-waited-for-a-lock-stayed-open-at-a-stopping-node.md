@@ -1,6 +1,6 @@
 # 1152 An EXEC that waited for a lock stayed open at a stopping node
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A stopping node refused a waiting `EXEC` and kept its queue, and a gateway then queued other clients' writes behind it and lost them.
 

@@ -1,6 +1,6 @@
 # 1153 A flush reached another cluster than it named
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 `--at` and `--controller` now count as one setting, which the strongest source gives, and a command that destroys says which cluster it is about to change.
 

@@ -1,6 +1,6 @@
 # 1154 A cancelled restore said that empty slots had their keys
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 A lane that was given up for `restore --lost` is now named as empty when the restore is cancelled.
 

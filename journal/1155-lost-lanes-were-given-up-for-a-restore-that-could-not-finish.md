@@ -1,6 +1,6 @@
 # 1155 Lost lanes were given up for a restore that could not finish
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 `restore --lost` now checks, in the map that it is about to propose, that every emptied lane can be written, and its dry run asks the same.
 

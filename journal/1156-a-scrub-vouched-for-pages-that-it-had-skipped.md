@@ -1,6 +1,6 @@
 # 1156 A scrub vouched for pages that it had skipped
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 `scrub` now begins again if any node took its lanes back during the round.
 

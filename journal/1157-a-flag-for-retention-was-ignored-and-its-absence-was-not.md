@@ -1,6 +1,6 @@
 # 1157 A flag for retention was ignored, and its absence was not
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 Each of the backup's three settings now changes if it is given, and stays as it is stored otherwise.
 

@@ -1,6 +1,6 @@
 # 1158 A missing mount was taken for a damaged backup
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 With `--skip-damaged`, a node now skips a missing object only in slots where the operator's command missed it too.
 

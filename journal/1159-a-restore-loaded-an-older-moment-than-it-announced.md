@@ -1,6 +1,6 @@
 # 1159 A restore loaded an older moment than it announced
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 A reader now loads a lane only if its log reaches the moment that the operator was told.
 

@@ -1,6 +1,6 @@
 # 1160 accept-loss found no loss when there was no map
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 `accept-loss` now fails while no controller has the map.
 

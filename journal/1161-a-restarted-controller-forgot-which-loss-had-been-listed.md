@@ -1,6 +1,6 @@
 # 1161 A restarted controller forgot which loss had been listed
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 A controller that has not seen a loss begin now assumes that a shorter list was shown, so a command with no `--list` shows the new list and refuses.
 

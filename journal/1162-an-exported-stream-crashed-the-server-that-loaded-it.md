@@ -1,6 +1,6 @@
 # 1162 An exported stream crashed the server that loaded it
 
-Subject: formats. State: current.
+Subject: formats. Kind: bug. State: current.
 
 Servers disagree on how to store an item of exactly 16,383 bytes, so `export` refuses such a stream by name until the operator says which layout to write.
 

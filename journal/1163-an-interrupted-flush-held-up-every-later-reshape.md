@@ -1,6 +1,6 @@
 # 1163 An interrupted flush held up every later reshape
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 A finished flush or restore whose command has gone now stays in the map beside a reshape, and holds nothing up.
 

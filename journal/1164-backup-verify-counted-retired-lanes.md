@@ -1,6 +1,6 @@
 # 1164 backup verify counted retired lanes
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 `backup verify` now counts only the keys that a restore to the latest moment would take from each checkpoint.
 

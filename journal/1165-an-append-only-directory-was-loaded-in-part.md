@@ -1,6 +1,6 @@
 # 1165 An append-only directory was loaded in part
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 `restore --from` now refuses an input of which the RDB files that it would read are only a part.
 

@@ -1,6 +1,6 @@
 # 1166 Controllers never reloaded their credentials for etcd
 
-Subject: security. State: current.
+Subject: security. Kind: bug. State: current.
 
 The files of the `--etcd-` flags are now watched by the same code as all other credentials.
 

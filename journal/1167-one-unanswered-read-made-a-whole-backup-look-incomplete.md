@@ -1,6 +1,6 @@
 # 1167 One unanswered read made a whole backup look incomplete
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 The beacon in a bucket now counts as standing still only by probes that were answered.
 

@@ -1,6 +1,6 @@
 # 1168 A server with a wrong name was given keys
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 A new node now joins only if the controller can look its name up, and no member that is heard has its address for clients.
 

@@ -1,6 +1,6 @@
 # 1169 A server ignored its advertised name for the peers' port
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 Peers now dial `--advertise-host` if that name stands for their address, and a node refuses a certificate that lacks what its peers dial.
 

@@ -1,6 +1,6 @@
 # 1170 A server's defaults overrode its nodes' settings
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 `stripewell server` now reads what its nodes have been given, and passes them a default only where they have nothing.
 

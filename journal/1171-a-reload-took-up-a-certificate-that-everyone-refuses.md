@@ -1,6 +1,6 @@
 # 1171 A reload took up a certificate that everyone refuses
 
-Subject: security. State: current.
+Subject: security. Kind: bug. State: current.
 
 A process now keeps its certificate if the new one fails the check that its peers will make.
 

@@ -1,6 +1,6 @@
 # 1172 A cancelled restore did not name the slots that it had replaced
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 `restore --cancel` now names the slots that had been restored already.
 

@@ -1,6 +1,6 @@
 # 1173 The page's test failed on the browser's own complaints
 
-Subject: testing. State: current.
+Subject: testing. Kind: bug. State: current.
 
 The test of the controller's page now ignores console lines whose source is a page of the browser itself.
 

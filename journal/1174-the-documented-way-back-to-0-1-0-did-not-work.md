@@ -1,6 +1,6 @@
 # 1174 The documented way back to 0.1.0 did not work
 
-Subject: formats. State: current.
+Subject: formats. Kind: bug. State: current.
 
 The way back to 0.1.0 goes by an export, since that release cannot read lanes that have newer records.
 

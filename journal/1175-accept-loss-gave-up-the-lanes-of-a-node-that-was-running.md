@@ -1,6 +1,6 @@
 # 1175 accept-loss gave up the lanes of a node that was running
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 `accept-loss` and `restore --lost` now call each node that the operator says has stopped, and refuse if a new process answers there.
 

@@ -1,6 +1,6 @@
 # 1176 Three suspected losses that are still there
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 A tester showed three losses that the journal had suspected: one is an open bug, and no check can prevent the other two.
 

@@ -1,6 +1,6 @@
 # 1178 Five places where the documents disagreed
 
-Subject: testing. State: current.
+Subject: testing. Kind: bug. State: current.
 
 Five contradictions between the guides were mistakes of wording, and two of the corrections narrow a sentence of the promises.
 

@@ -1,6 +1,6 @@
 # 1179 A property test that failed once in a few hundred runs
 
-Subject: testing. State: current.
+Subject: testing. Kind: bug. State: current.
 
 The check of arbitrary input demanded one reply for `EXEC`, though Redis and Stripewell both send more if the transaction subscribes to several channels.
 

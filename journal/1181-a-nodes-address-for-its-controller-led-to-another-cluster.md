@@ -1,6 +1,6 @@
 # 1181 A node's address for its controller led to another cluster
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 `flush --at NODE` through a tunnel flushed the cluster on the operator's own machine, because both had a controller at `127.0.0.1:6999`.
 

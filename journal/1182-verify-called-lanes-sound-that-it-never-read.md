@@ -1,6 +1,6 @@
 # 1182 Verify called lanes sound that it never read
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 `backup verify` took any checkpoint that had vanished for pruned, and counted it as sound and empty.
 

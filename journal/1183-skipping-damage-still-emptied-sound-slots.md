@@ -1,6 +1,6 @@
 # 1183 Skipping damage still emptied sound slots
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 With `--skip-damaged`, a page object that one node could not see counted as damage.
 

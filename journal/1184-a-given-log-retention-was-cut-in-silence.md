@@ -1,6 +1,6 @@
 # 1184 A given log retention was cut in silence
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 `--backup-log-retention` was capped by a stored retention, and `--backup off` forgot both, so history was deleted early.
 

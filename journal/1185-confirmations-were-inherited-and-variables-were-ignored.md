@@ -1,6 +1,6 @@
 # 1185 Confirmations were inherited and variables were ignored
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 Three rules of the reference on the sources of settings did not hold.
 

@@ -1,6 +1,6 @@
 # 1186 A flush promised an undo that the backup could not give
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 `flush` said that `restore --until` could undo it, though the backup's store had been down while the keys were written.
 

@@ -1,6 +1,6 @@
 # 1187 One bad file of credentials spoilt the others
 
-Subject: security. State: current.
+Subject: security. Kind: bug. State: current.
 
 Two fixes of reloading had made a bad certificate replace a good one for etcd, and a refused certificate freeze the users.
 

@@ -1,6 +1,6 @@
 # 1188 Two more inputs were restored in part
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 `restore --from` loaded a stale `dump.rdb` beside an append-only directory, and an export that lacked a file, and exited with 0.
 

@@ -1,6 +1,6 @@
 # 1189 A scrub forgot the damage of a node that restarted
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 `scrub` said that every page was sound after it had repaired one, if that node restarted before the end.
 

@@ -1,6 +1,6 @@
 # 1190 A wider code filled a cluster in racks and could not be turned back
 
-Subject: map. State: current.
+Subject: map. Kind: bug. State: current.
 
 With few racks, `set code` to a wider code stalled at 60% with the cluster full, and so did the way back.
 

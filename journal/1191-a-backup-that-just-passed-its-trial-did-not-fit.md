@@ -1,6 +1,6 @@
 # 1191 A backup that just passed its trial did not fit
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 A backup that was up to 4% too large passed [the trial](1180-a-restore-is-tried-before-it-replaces-any-key.md), and the restore then failed with the old keys replaced.
 

@@ -1,6 +1,6 @@
 # 1192 A restore skipped its trial beside an unfinished one
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 After a failed `restore --lost`, `--replace` made no trial, and destroyed the keys that had survived.
 

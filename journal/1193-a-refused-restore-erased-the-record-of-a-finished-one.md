@@ -1,6 +1,6 @@
 # 1193 A refused restore erased the record of a finished one
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 A restore that its trial refused had taken the place of a finished job, whose command then repeated it over later writes.
 

@@ -1,6 +1,6 @@
 # 1202 Sets that were saved out of order
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 A collection that release 0.2.0 saved with members twice is found by an audit, refused by name, reported by `backup verify`, and repaired by a restore.
 

@@ -1,6 +1,6 @@
 # 1203 A list counts its elements
 
-Subject: formats. State: current.
+Subject: formats. Kind: bug. State: current.
 
 A packed list's length is counted from its elements, and no longer worked out from a statistic that a far expiry drops.
 

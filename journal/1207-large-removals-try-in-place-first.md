@@ -1,6 +1,6 @@
 # 1207 Large removals try in place first
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 `LREM` and the trims of sorted sets remove in place if one turn allows, and otherwise copy what is left in slices.
 

@@ -1,6 +1,6 @@
 # 1208 Locals are read when Redis reads them
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A script gets Redis's result where a call changes a local in the same expression, and for `bit` on numbers over 2^51.
 

@@ -1,6 +1,6 @@
 # 1209 A reader's place must be saved
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A blocked `XREAD` gives up a place that it took from writes which were then rolled back.
 

@@ -1,6 +1,6 @@
 # 1210 Far expiries of fields are capped for Redis
 
-Subject: formats. State: current.
+Subject: formats. Kind: bug. State: current.
 
 A field that expires after the year 10889 is given to Redis with the latest time that Redis takes.
 

@@ -1,6 +1,6 @@
 # 1211 A full queue is drained in smaller batches
 
-Subject: memory. State: current.
+Subject: memory. Kind: bug. State: current.
 
 `XREADGROUP` returns as many entries as its lane has room to make pending. A lane with no room at all still refuses it.
 

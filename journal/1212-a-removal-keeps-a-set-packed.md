@@ -1,6 +1,6 @@
 # 1212 A removal keeps a set packed
 
-Subject: memory. State: current.
+Subject: memory. Kind: bug. State: current.
 
 Removing members never turns a packed collection into trees.
 

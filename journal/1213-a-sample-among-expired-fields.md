@@ -1,6 +1,6 @@
 # 1213 A sample among expired fields
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 `HRANDFIELD` draws its fields in slices if one turn cannot find them.
 

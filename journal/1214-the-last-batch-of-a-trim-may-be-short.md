@@ -1,6 +1,6 @@
 # 1214 The last batch of a trim may be short
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 An approximate trim that covers a whole stream empties it.
 

@@ -1,6 +1,6 @@
 # 1215 The version of a stream's payload
 
-Subject: formats. State: replaced by 1553.
+Subject: formats. Kind: bug. State: replaced by 1553.
 
 `DUMP` of a stream still takes the oldest version that loses nothing, and the reference now says which that is.
 

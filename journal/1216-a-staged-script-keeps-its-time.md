@@ -1,6 +1,6 @@
 # 1216 A staged script keeps its time
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 `TIME` gives the same answer in every attempt of a request whose long strings are being staged.
 

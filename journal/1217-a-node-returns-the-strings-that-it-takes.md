@@ -1,6 +1,6 @@
 # 1217 A node returns the strings that it takes
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 The limit on the reply to `GET` is never below the longest string that the node can be sent.
 

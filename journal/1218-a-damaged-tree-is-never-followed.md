@@ -1,6 +1,6 @@
 # 1218 A damaged tree is never followed
 
-Subject: failures. State: current.
+Subject: failures. Kind: bug. State: current.
 
 A damaged collection is dropped without a look at its nodes, since its references may lead to other keys' bytes.
 

@@ -1,6 +1,6 @@
 # 1219 A repair keeps what clients read
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 Of a member's two entries in a damaged collection, a restore keeps the one that a search finds.
 

@@ -1,6 +1,6 @@
 # 1220 A suspect lane is checked before use
 
-Subject: formats. State: current.
+Subject: formats. Kind: bug. State: current.
 
 A lane's header shows whether an earlier release has made a large collection in it, and no collection of such a lane is used or freed until it has been checked.
 

@@ -1,6 +1,6 @@
 # 1221 A restore names what it repairs
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 `restore` and `export` print the name of each damaged collection that they repair.
 

@@ -1,6 +1,6 @@
 # 1251 A saved fence and the append-only file
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 A fenced source dropped the transactions of its append-only file at a restart, so the file is now rewritten before the fence is saved.
 

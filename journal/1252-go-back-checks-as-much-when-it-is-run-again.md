@@ -1,6 +1,6 @@
 # 1252 `go-back` checks as much when it is run again
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 A second `go-back` opened a source that had crashed since the comparison, so the map now records which masters were compared.
 

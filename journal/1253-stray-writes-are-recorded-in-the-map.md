@@ -1,6 +1,6 @@
 # 1253 Stray writes are recorded in the map
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 Writes that had passed the fence were forgotten in a restart or overwritten between two patrols, so the map now records them, and the sender looks before each batch.
 

@@ -1,6 +1,6 @@
 # 1254 No rewrite of a configuration with secrets
 
-Subject: security. State: current.
+Subject: security. Kind: bug. State: current.
 
 `cut-over` put the source's password into a file that everybody could read, so it now refuses such a rewrite unless the operator allows it.
 

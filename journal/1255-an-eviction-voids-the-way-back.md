@@ -1,6 +1,6 @@
 # 1255 An eviction voids the way back
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 `go-back --compare` succeeded though the source had evicted keys, so an eviction now has every key sent again.
 

@@ -1,6 +1,6 @@
 # 1256 An error is no death of a cluster
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 `go-back --from` opened the source whenever it could not ask a controller, so it now looks for living nodes.
 

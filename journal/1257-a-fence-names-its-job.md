@@ -1,6 +1,6 @@
 # 1257 A fence names its job
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 Cancelling a rehearsal opened a source that the real move had closed, so only the job that raised a fence now lowers it.
 

@@ -1,6 +1,6 @@
 # 1258 An unsaved fence is not saved
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 `--unsaved-fence` saved the fence all the same, so the choice is now in the map, where the nodes read it too.
 

@@ -1,6 +1,6 @@
 # 1259 A fence ends waiting clients
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 Redis 7.0 served clients that were blocked before the fence, so raising a fence now closes their connections.
 

@@ -1,6 +1,6 @@
 # 1260 Replicas of replicas are fenced
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 A replica of a replica was never fenced, so a survey now follows every server's master and replicas.
 

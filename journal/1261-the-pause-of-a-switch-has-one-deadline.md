@@ -1,6 +1,6 @@
 # 1261 The pause of a switch has one deadline
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 A frozen replica kept both sides closed for 3.1 s, so every wait between closing one side and deciding the move now ends at one deadline.
 

@@ -1,6 +1,6 @@
 # 1262 A fence covers channels and listings
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 The fenced source still served subscribers, `KEYS` and `SCAN`, so the fence now takes those away too.
 

@@ -1,6 +1,6 @@
 # 1263 A failed save of the opened source is reported
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 `go-back` hid that the source could not save its users, so it now fails and names the server.
 

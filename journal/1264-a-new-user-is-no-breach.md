@@ -1,6 +1,6 @@
 # 1264 A new user is no breach
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 Adding a user to the source was reported as stray writes, so writes are now counted from the last patrol.
 

@@ -1,6 +1,6 @@
 # 1265 A replayed consumer is seen now
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 A consumer that was made during an import had been idle since 1970, so `XGROUP` is now replayed with the real time.
 

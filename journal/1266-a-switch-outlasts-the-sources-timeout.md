@@ -1,6 +1,6 @@
 # 1266 A switch outlasts the source's timeout
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 `cut-over` always failed if its comparison outlasted the source's `timeout`, so it now connects again.
 

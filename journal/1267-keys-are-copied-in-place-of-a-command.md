@@ -1,6 +1,6 @@
 # 1267 Keys are copied in place of a command
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 One command on a large value stopped an import, so a command that a lane refuses now has its keys copied from the master.
 

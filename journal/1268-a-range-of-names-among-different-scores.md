@@ -1,6 +1,6 @@
 # 1268 A range of names among different scores
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 `ZREMRANGEBYLEX` removed other members than at the source, so a name is now sought over the ranks, and an import copies such a set.
 

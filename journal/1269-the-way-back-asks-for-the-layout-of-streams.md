@@ -1,6 +1,6 @@
 # 1269 The way back asks for the layout of streams
 
-Subject: formats. State: current.
+Subject: formats. Kind: bug. State: current.
 
 A stream with a value of 16,378 bytes crashed a Redis 8 source on the way back, so the sender now has the master show its own layout.
 

@@ -1,6 +1,6 @@
 # 1271 A fence that Sentinel has saved
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 `go-back` left an unsaved fence in a file that Sentinel had rewritten, so it now saves wherever somebody else may have.
 

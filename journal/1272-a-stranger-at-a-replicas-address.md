@@ -1,6 +1,6 @@
 # 1272 A stranger at a replica's address
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 The nodes fenced an unrelated Redis that had got a retired replica's address, so an address alone no longer makes a server ours.
 

@@ -1,6 +1,6 @@
 # 1273 Replacing a kept copy takes a flag
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 Any run of `import` replaced a kept copy with a restarted master's keys, so that now takes `--replace-copy`.
 

@@ -1,6 +1,6 @@
 # 1274 A count of evictions can be reset
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 `CONFIG RESETSTAT` cancelled the resend after an eviction, so the sender now voids the logs itself.
 

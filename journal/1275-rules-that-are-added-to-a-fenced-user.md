@@ -1,6 +1,6 @@
 # 1275 Rules that are added to a fenced user
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 A pattern that was added to a fenced user replaced its kept rules, so the two are now joined.
 

@@ -1,6 +1,6 @@
 # 1276 Opening a source after the move has ended
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 After `--finish`, `go-back --from` opens the source while Stripewell serves, and we have kept that.
 

@@ -1,6 +1,6 @@
 # 1277 A copy to another database took a detour
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 An import skipped `COPY … DB 1` in silence, so the worker now stops at it.
 

@@ -1,6 +1,6 @@
 # 1278 A failed cut-over held its clients
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 A cut-over that fails changes the map while it opens the source, and not afterwards.
 

@@ -1,6 +1,6 @@
 # 1279 The way back replaces only what it has seen
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 A key of the source is replaced only if it is as it was before the node looked for stray writes.
 

@@ -1,6 +1,6 @@
 # 1280 A reset of the statistics leaves a trace
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 The move runs a command that no application uses, and trusts a server's counts only while they include that call.
 

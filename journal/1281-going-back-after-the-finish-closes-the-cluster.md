@@ -1,6 +1,6 @@
 # 1281 Going back after the finish closes the cluster
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 `go-back --from` closes a running cluster whose fence it is about to lower, and that cluster keeps its keys.
 

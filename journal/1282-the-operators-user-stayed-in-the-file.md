@@ -1,6 +1,6 @@
 # 1282 The operator's user stayed in the file
 
-Subject: security. State: current.
+Subject: security. Kind: bug. State: current.
 
 A command that has taken the fence out of a server's file saves once more, after it has deleted its own user.
 

@@ -1,6 +1,6 @@
 # 1283 An import broke Valkey's resharding
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 An import passes over `CLUSTER SETSLOT`, and both switches refuse while a slot of the source is half moved.
 

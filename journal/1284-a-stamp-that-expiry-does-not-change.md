@@ -1,6 +1,6 @@
 # 1284 A stamp that expiry does not change
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 A key whose value has changed under its stamp is tried again by the master's count of writes.
 

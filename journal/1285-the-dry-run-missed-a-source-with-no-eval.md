@@ -1,6 +1,6 @@
 # 1285 The dry run missed a source with no EVAL
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 `import` refuses a source that cannot run scripts, before it copies anything.
 

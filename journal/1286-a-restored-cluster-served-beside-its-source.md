@@ -1,6 +1,6 @@
 # 1286 A restored cluster served beside its source
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 `go-back --from` also closes a cluster that has a node at an address which the fence names.
 

@@ -1,6 +1,6 @@
 # 1301 A refused MULTI let its commands run
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 On a gateway's link a refused `MULTI` still queues, and a polled pop needs no `MULTI`.
 

@@ -1,6 +1,6 @@
 # 1302 A write that timed out at a gateway undid a later one
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A gateway resets the link of a write whose client has waited and closed.
 

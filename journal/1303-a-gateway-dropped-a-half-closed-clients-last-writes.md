@@ -1,6 +1,6 @@
 # 1303 A gateway dropped a half-closed client's last writes
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A session looks for a hangup only when its input holds no request.
 

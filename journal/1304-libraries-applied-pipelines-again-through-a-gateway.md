@@ -1,6 +1,6 @@
 # 1304 Libraries applied pipelines again through a gateway
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A gateway words its refusals as a node does, and refuses the repeats of abandoned writes.
 

@@ -1,6 +1,6 @@
 # 1305 EVALSHA in a pipeline never ran
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A node skips what follows a missing script in its slot, and all of it is sent again with the body.
 

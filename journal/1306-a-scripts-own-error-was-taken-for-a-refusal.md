@@ -1,6 +1,6 @@
 # 1306 A script's own error was taken for a refusal
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A node marks the errors of scripts for a gateway.
 

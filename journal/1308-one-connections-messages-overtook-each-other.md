@@ -1,6 +1,6 @@
 # 1308 One connection's messages overtook each other
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A client's messages keep to one node until that node has stopped.
 

@@ -1,6 +1,6 @@
 # 1309 A gateway popped a job for a half-closed client and threw it away
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A hangup is passed on to the node, which alone knows whether it has popped.
 

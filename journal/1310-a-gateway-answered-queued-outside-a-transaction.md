@@ -1,6 +1,6 @@
 # 1310 A gateway answered QUEUED outside a transaction
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A link that may be inside a transaction is given up, and its writes are uncertain.
 

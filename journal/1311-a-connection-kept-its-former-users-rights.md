@@ -1,6 +1,6 @@
 # 1311 A connection kept its former user's rights
 
-Subject: security. State: current.
+Subject: security. Kind: bug. State: current.
 
 A new login is carried to the subscriber's link, and breaks the watch.
 

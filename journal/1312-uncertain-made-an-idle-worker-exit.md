@@ -1,6 +1,6 @@
 # 1312 UNCERTAIN made an idle worker exit
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A lone blocking command whose fate is unknown closes its connection.
 

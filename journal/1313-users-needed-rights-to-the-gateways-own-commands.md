@@ -1,6 +1,6 @@
 # 1313 Users needed rights to the gateway's own commands
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 On a gateway's link, every user may read the map and send the gateway's pings.
 

@@ -1,6 +1,6 @@
 # 1314 A forbidden WATCH was answered with OK
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 Only a refusal of the slot breaks a watch in silence.
 

@@ -1,6 +1,6 @@
 # 1315 A flush was not repeated after a move
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A flush is repeated unless some node has yet to answer.
 

@@ -1,6 +1,6 @@
 # 1316 A stopping gateway left writes unanswered
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A session looks at the stop before each wave, and closes without a reset.
 

@@ -1,6 +1,6 @@
 # 1317 A blocked command was retried only at its first failover
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A try that has waited renews the time for retries.
 

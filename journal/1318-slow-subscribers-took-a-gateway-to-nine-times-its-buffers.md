@@ -1,6 +1,6 @@
 # 1318 Slow subscribers took a gateway to nine times its buffers
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A subscriber's queue is charged to its account, and holds one long message.
 

@@ -1,6 +1,6 @@
 # 1319 A short pipeline took a gateway to 1.3 GiB
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A gateway keeps only scripts that a node has accepted, and sends a body once.
 

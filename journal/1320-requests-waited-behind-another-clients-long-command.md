@@ -1,6 +1,6 @@
 # 1320 Requests waited behind another client's long command
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A node sends a long request off a shared link.
 

@@ -1,6 +1,6 @@
 # 1321 A gateway's subscriber stayed with a frozen node
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A subscriber's link is pinged every second.
 

@@ -1,6 +1,6 @@
 # 1322 A gateway opened a user with no password to the network
 
-Subject: security. State: current.
+Subject: security. Kind: bug. State: current.
 
 An exposed gateway asks a node whether each login's user takes any password.
 

@@ -1,6 +1,6 @@
 # 1323 Anyone could log in as the import's user
 
-Subject: security. State: current.
+Subject: security. Kind: bug. State: current.
 
 With no secret, that user exists only on loopback.
 

@@ -1,6 +1,6 @@
 # 1324 Invisible characters and settings' names passed as secrets
 
-Subject: security. State: current.
+Subject: security. Kind: bug. State: current.
 
 Unicode's own tables decide what is invisible.
 

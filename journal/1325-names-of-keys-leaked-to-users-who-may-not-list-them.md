@@ -1,6 +1,6 @@
 # 1325 Names of keys leaked to users who may not list them
 
-Subject: security. State: current.
+Subject: security. Kind: bug. State: current.
 
 Events follow the rules on keys, and a forbidden scan cannot be got round.
 

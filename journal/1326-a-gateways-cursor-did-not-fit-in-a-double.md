@@ -1,6 +1,6 @@
 # 1326 A gateway's cursor did not fit in a double
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 The cursor of a reshaped cluster takes 53 bits.
 

@@ -1,6 +1,6 @@
 # 1327 A former owner's events came behind later ones
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 Each event carries the version of its writer's map, and a subscriber that would get one out of order is closed.
 

@@ -1,6 +1,6 @@
 # 1328 A subscription that a home had not heard of
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A subscription is refused at a node that takes no messages, and closed later if a living home could not be told of it.
 

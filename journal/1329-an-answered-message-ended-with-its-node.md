@@ -1,6 +1,6 @@
 # 1329 An answered message ended with its node
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A node that owes another node messages says so to three witnesses, which tell of the gap if it ends.
 

@@ -1,6 +1,6 @@
 # 1330 A queue of events closed every client
 
-Subject: overload. State: current.
+Subject: overload. Kind: bug. State: current.
 
 A client is closed only for bytes that its close would free.
 

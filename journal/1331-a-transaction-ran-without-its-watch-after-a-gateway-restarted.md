@@ -1,6 +1,6 @@
 # 1331 A transaction ran without its watch after a gateway restarted
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A gateway has the nodes keep the same marks for ioredis's watches as they do for their own clients.
 

@@ -1,6 +1,6 @@
 # 1332 A waiter's hangup hid behind its pipeline at a gateway
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A gateway reads a blocked client's input to its end.
 

@@ -1,6 +1,6 @@
 # 1333 A pipeline's reads ran out of order
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 When a gateway sends a read again, it sends the later reads of that slot again too.
 

@@ -1,6 +1,6 @@
 # 1334 A repeat ran after a pause of the gateway
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 After a pause, a gateway looks for hangups before it takes new writes.
 

@@ -1,6 +1,6 @@
 # 1335 A long pipeline got round a gateway's guards
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 Once requests have waited for 50 ms, a gateway reads up to 64 MiB ahead.
 

@@ -1,6 +1,6 @@
 # 1336 A gateway's probe did not pass a load balancer
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A gateway no longer probes: it stops the held writes of any client that hangs up late, and answers them with errors.
 

@@ -1,6 +1,6 @@
 # 1337 An idle worker's exit destroyed other workers' jobs
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A gateway's polls take links of their own, and a link is reset only for a write that has itself been held up.
 

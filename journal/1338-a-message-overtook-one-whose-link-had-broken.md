@@ -1,6 +1,6 @@
 # 1338 A message overtook one whose link had broken
 
-Subject: clients. State: replaced by 1342.
+Subject: clients. Kind: bug. State: replaced by 1342.
 
 After a `PUBLISH` has got `UNCERTAIN`, a gateway holds that client's next message for 1.5 s.
 

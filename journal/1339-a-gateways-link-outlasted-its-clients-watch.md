@@ -1,6 +1,6 @@
 # 1339 A gateway's link outlasted its client's watch
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A broken watch on a gateway's link stops the first transaction of any newer connection, until the gateway shows that its own client is still there.
 

@@ -1,6 +1,6 @@
 # 1340 Events ended with their node
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 The subscribers to events are closed when an owner fails, unless it had said that it had sent all its events.
 

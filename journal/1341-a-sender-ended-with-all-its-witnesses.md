@@ -1,6 +1,6 @@
 # 1341 A sender ended with all its witnesses
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A node assumes a gap if members on three hosts end before all others have answered it.
 

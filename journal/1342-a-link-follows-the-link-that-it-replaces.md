@@ -1,6 +1,6 @@
 # 1342 A link follows the link that it replaces
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A gateway names the link of an uncertain message, and the node puts the client's next message behind that link's.
 

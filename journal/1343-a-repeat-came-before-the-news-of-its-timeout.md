@@ -1,6 +1,6 @@
 # 1343 A repeat came before the news of its timeout
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 Before a gateway forwards a write, it asks the kernel about the client's other connections that have the same write.
 

@@ -1,6 +1,6 @@
 # 1344 A client's messages came from several nodes
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A gateway numbers each client's messages, and a subscriber that would get one out of order is closed.
 

@@ -1,6 +1,6 @@
 # 1345 A client could send the gateway's own ping
 
-Subject: security. State: current.
+Subject: security. Kind: bug. State: current.
 
 The ping that needs no right now names its link's random number.
 

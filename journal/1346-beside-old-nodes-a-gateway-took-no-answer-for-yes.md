@@ -1,6 +1,6 @@
 # 1346 Beside old nodes, a gateway took no answer for yes
 
-Subject: security. State: current.
+Subject: security. Kind: bug. State: current.
 
 If a node of 0.2.0 does not know a question about rights, the gateway tries the thing itself.
 

@@ -1,6 +1,6 @@
 # 1347 A crowd queued on a gateway's shared links
 
-Subject: overload. State: replaced in part by 1508.
+Subject: overload. Kind: bug. State: replaced in part by 1508.
 
 Costly requests get a tenth of a shared link's time, and the rest take links of their own.
 

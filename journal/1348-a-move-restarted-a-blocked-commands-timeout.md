@@ -1,6 +1,6 @@
 # 1348 A move restarted a blocked command's timeout
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A gateway sends a blocking command again with the time that is left.
 

@@ -1,6 +1,6 @@
 # 1349 A node that was called dead went on publishing
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A node that hears no controller and misses most of its peers takes no messages, and "dead" is no longer taken for final.
 

@@ -1,6 +1,6 @@
 # 1351 A lost mark is uncertain
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A transaction that may have lost its watch gets `UNCERTAIN`, since it may repeat one that was saved.
 

@@ -1,6 +1,6 @@
 # 1352 A mark lasts until its reply arrives
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A watch's mark is cleared only once the client's kernel has acknowledged the reply to `EXEC`.
 

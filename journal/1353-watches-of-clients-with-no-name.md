@@ -1,6 +1,6 @@
 # 1353 Watches of clients with no name
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A client that names no library has its watches marked if it spells its commands in lower case, as the whole family of ioredis does.
 

@@ -1,6 +1,6 @@
 # 1354 `LOADING` speaks for a whole node
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A slot that is being restored or flushed answers `TRYAGAIN`, since libraries take `LOADING` to mean that the node has run nothing.
 

@@ -1,6 +1,6 @@
 # 1355 A refusal that nobody hears closes its connection
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A connection whose replies are off is closed at the first write that is redirected, refused or uncertain.
 

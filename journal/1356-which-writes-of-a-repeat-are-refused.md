@@ -1,6 +1,6 @@
 # 1356 Which writes of a repeat are refused
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 In each slot, a node refuses every write of a repeated pipeline up to the last that would change its keys or its reply.
 

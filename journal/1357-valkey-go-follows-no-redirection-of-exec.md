@@ -1,6 +1,6 @@
 # 1357 valkey-go follows no redirection of `EXEC`
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 For valkey-go and rueidis, a transaction is judged at its first queued command with keys, so that the queued commands get its redirection.
 

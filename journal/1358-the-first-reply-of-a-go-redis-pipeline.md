@@ -1,6 +1,6 @@
 # 1358 The first reply of a pipeline of go-redis
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A refusal gets its colon until some request of the pipeline has been served, since go-redis may put requests of its own first.
 

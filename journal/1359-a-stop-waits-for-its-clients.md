@@ -1,6 +1,6 @@
 # 1359 A stop waits for its clients
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A node that has handed its lanes over stays until its clients have stopped coming, and for the whole limit of 6 s if go-redis is connected.
 

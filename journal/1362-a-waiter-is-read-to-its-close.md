@@ -1,6 +1,6 @@
 # 1362 A waiter is read to its close
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A blocked connection is read for as long as there is room, and its wait ends with an error when there is none.
 

@@ -1,6 +1,6 @@
 # 1363 A message counts as a write
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A request that has published gets `UNCERTAIN` if what it read is not confirmed in time, since its message may still be sent.
 

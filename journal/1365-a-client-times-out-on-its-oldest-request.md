@@ -1,6 +1,6 @@
 # 1365 A client times out on its oldest request
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A hangup is judged by the oldest unanswered request, and a broken connection's requests run for 1.5 s at most.
 

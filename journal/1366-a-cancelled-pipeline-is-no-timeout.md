@@ -1,6 +1,6 @@
 # 1366 A cancelled pipeline is no timeout
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 The writes of a client that hangs up at once are remembered for 2 s at most, and a refused repeat stops the writes that build on it.
 

@@ -1,6 +1,6 @@
 # 1367 Keepalives outlast an outage
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A client is dropped only after an hour out of reach, since one that only listens would never notice.
 

@@ -1,6 +1,6 @@
 # 1368 A last receipt at a reset
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 When a connection is reset, the node asks the kernel once more whether the reply to its last `EXEC` had arrived.
 

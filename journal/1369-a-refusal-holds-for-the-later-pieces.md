@@ -1,6 +1,6 @@
 # 1369 A refusal holds for the later pieces
 
-Subject: clients. State: replaced by 1374.
+Subject: clients. Kind: bug. State: replaced by 1374.
 
 Once a request of redis-py has got `TRYAGAIN`, the rest of its pipeline gets the same for that slot, so that the library's repeats keep their order.
 

@@ -1,6 +1,6 @@
 # 1370 A test of quick failover passed by chance
 
-Subject: testing. State: current.
+Subject: testing. Kind: bug. State: current.
 
 `a_host_of_data_nodes_is_missed_by_their_parities` now has clients keep the leases renewed before the stop, and tries eight moments in place of one.
 

@@ -1,6 +1,6 @@
 # 1371 One good tick shows no recovery
 
-Subject: rebuilding. State: current.
+Subject: rebuilding. Kind: bug. State: current.
 
 A cold read passes over a holder that was late in either of its last two judged ticks.
 

@@ -1,6 +1,6 @@
 # 1372 A library that reads every reply is probed
 
-Subject: clients. State: replaced by 1640.
+Subject: clients. Kind: bug. State: replaced by 1640.
 
 After any silence, nodes and gateways drop the write of redis-py, go-redis or Jedis if its connection has been closed, since those close only to give up.
 

@@ -1,6 +1,6 @@
 # 1373 A blocked reader stays at its node
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A client that waits in `XREAD $` is not redirected when its lane leaves: its node relays the read to the owner.
 

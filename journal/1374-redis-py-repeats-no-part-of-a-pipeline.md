@@ -1,6 +1,6 @@
 # 1374 redis-py repeats no part of a pipeline
 
-Subject: clients. State: current. Replaces: 1369.
+Subject: clients. Kind: bug. State: current. Replaces: 1369.
 
 A `TRYAGAIN` gets a colon if more of its pipeline may follow, so that redis-py hands it to the application and reorders nothing.
 

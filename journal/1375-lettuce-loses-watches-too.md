@@ -1,6 +1,6 @@
 # 1375 Lettuce loses watches too
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 Lettuce's watches get marks, and the guide's settings keep a connection closed that breaks inside a transaction.
 

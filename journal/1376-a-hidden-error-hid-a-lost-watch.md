@@ -1,6 +1,6 @@
 # 1376 A hidden error hid a lost watch
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 The guide's class for redis-py refuses a transaction whose connection has broken since its `WATCH`.
 

@@ -1,6 +1,6 @@
 # 1377 A hidden timeout dropped a subscriber
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 The guide's dialer for go-redis leaves the errors of a subscriber's connection as they are.
 

@@ -1,6 +1,6 @@
 # 1380 A move ended as a parity left
 
-Subject: clients. State: replaced by 1643.
+Subject: clients. Kind: bug. State: replaced by 1643.
 
 A write can get `UNCERTAIN` in a planned restart, if one version of the map both ends its lane's move and replaces a stopping parity.
 

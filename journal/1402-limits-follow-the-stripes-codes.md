@@ -1,6 +1,6 @@
 # 1402 Limits on memory follow the stripes' own codes
 
-Subject: map. State: current.
+Subject: map. Kind: bug. State: current.
 
 A request for another code no longer changes what a node lets its lanes take.
 

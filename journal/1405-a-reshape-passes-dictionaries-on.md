@@ -1,6 +1,6 @@
 # 1405 A reshape passes dictionaries on
 
-Subject: memory. State: current.
+Subject: memory. Kind: bug. State: current.
 
 A source lane sends its dictionary ahead of its keys, so that targets compress what they are sent.
 

@@ -1,6 +1,6 @@
 # 1406 A starved crowd is an overload
 
-Subject: overload. State: current.
+Subject: overload. Kind: bug. State: current.
 
 A node is also overloaded once sixteen connections have had no request run for 1.5 s.
 

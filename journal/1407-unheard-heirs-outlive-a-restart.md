@@ -1,6 +1,6 @@
 # 1407 Unheard heirs outlive a restart
 
-Subject: protocol. State: current.
+Subject: protocol. Kind: bug. State: current.
 
 A node keeps the heirs that it has never heard from in its state directory, so it can still testify after a restart.
 

@@ -1,6 +1,6 @@
 # 1408 The last map of the first release had no vote
 
-Subject: formats. State: current.
+Subject: formats. Kind: bug. State: current.
 
 A map of 0.1.0 gets no successor while more than m whole places of some stripe are missing.
 

@@ -1,6 +1,6 @@
 # 1410 Two seeds that nobody had read
 
-Subject: testing. State: open.
+Subject: testing. Kind: bug. State: open.
 
 One failing seed was a pipeline that lost its deadline, and the other is a controller that cannot tell a partition from deaths.
 

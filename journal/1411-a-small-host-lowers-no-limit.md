@@ -1,6 +1,6 @@
 # 1411 A small host lowers no limit
 
-Subject: map. State: current.
+Subject: map. Kind: bug. State: current.
 
 A few very small hosts do not lower their pod's limit on writes, though such a pod then cannot repair two deaths when it is full.
 

@@ -1,6 +1,6 @@
 # 1412 A fault maps a whole folio
 
-Subject: memory. State: current. Replaces: 1404.
+Subject: memory. Kind: bug. State: current. Replaces: 1404.
 
 A node divides its program's mapping into pieces of 16 KiB, since Linux mapped up to 2 MiB of unused code at each fault.
 

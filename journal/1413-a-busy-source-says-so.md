@@ -1,6 +1,6 @@
 # 1413 A busy source says so
 
-Subject: rebuilding. State: current.
+Subject: rebuilding. Kind: bug. State: current.
 
 A node tells its peers how long its clients hold its thread, so that they do not take that wait for a full link.
 

@@ -1,6 +1,6 @@
 # 1414 A floor behind the clients' queue
 
-Subject: rebuilding. State: current.
+Subject: rebuilding. Kind: bug. State: current.
 
 A repair keeps its floor however long others make the network's queues, and limits only what it adds to them.
 

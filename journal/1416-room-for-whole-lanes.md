@@ -1,6 +1,6 @@
 # 1416 Room for whole lanes
 
-Subject: memory. State: current.
+Subject: memory. Kind: bug. State: current.
 
 A pod with few lanes for each node keeps one lane's room free on every node.
 

@@ -1,6 +1,6 @@
 # 1418 A drain took the room for rebuilds
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 A drain is refused if the lanes would then take over 95% of the room of all but two of the other hosts.
 

@@ -1,6 +1,6 @@
 # 1450 No lanes are given up unlisted
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 If its controller knows of no list, `accept-loss --yes` or `restore --lost` now shows one and changes nothing.
 

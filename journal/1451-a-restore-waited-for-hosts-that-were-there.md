@@ -1,6 +1,6 @@
 # 1451 A restore waited for hosts that were there
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 `restore --lost` was refused for good if a lost lane had a stand-in, even after the missing hosts had come back empty.
 

@@ -1,6 +1,6 @@
 # 1452 A death beside a stopping node crashed the controller
 
-Subject: map. State: current.
+Subject: map. Kind: bug. State: current.
 
 A plan that replaced the heir which it had just chosen made a malformed map, and the controller ended on its own assertion.
 

@@ -1,6 +1,6 @@
 # 1454 Protected once the nodes know it
 
-Subject: map. State: current.
+Subject: map. Kind: bug. State: current.
 
 `status` calls a rebuild or a drain finished only once most voters have the version that ends it, so m further failures then always leave a quorum.
 

@@ -1,6 +1,6 @@
 # 1455 Silence in a standstill is only a doubt
 
-Subject: operating. State: open.
+Subject: operating. Kind: bug. State: open.
 
 A controller with no quorum now lists a silent owner's slots as doubtful, and not as refused, if enough holders for a lease are silent with it.
 

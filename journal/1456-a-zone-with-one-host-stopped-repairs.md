@@ -1,6 +1,6 @@
 # 1456 A zone with one host stopped repairs
 
-Subject: failures. State: current.
+Subject: failures. Kind: bug. State: current.
 
 With `lost-rack rebuild`, a zone now counts for as many lanes as it has living hosts, up to m, where one host used to count for m.
 

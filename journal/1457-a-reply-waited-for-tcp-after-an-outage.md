@@ -1,6 +1,6 @@
 # 1457 A reply waited for TCP after an outage
 
-Subject: clients. State: open.
+Subject: clients. Kind: bug. State: open.
 
 The blocked clients that heard nothing after a cut were waiting for TCP's next resend, and a bound on that wait had to be undone, since it lost replies.
 

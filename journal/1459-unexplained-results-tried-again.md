@@ -1,6 +1,6 @@
 # 1459 Unexplained results, tried again
 
-Subject: testing. State: open.
+Subject: testing. Kind: bug. State: open.
 
 A sweep of 22,000 seeds and four experiments on real processes found no lost key and no wrong value, and explain most of the earlier results that might have been one.
 

@@ -1,6 +1,6 @@
 # 1460 Three outages that stay
 
-Subject: protocol. State: open.
+Subject: protocol. Kind: bug. State: open.
 
 A takeover in a full tmpfs, slots that switch in a disaster, and a burst that is taken for silence were each looked at again, and none is fixed.
 

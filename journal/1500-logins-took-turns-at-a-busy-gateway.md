@@ -1,6 +1,6 @@
 # 1500 Logins took turns at a busy gateway
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 All clients that wait for a login or for the map are now woken together, and share the outcome.
 

@@ -1,6 +1,6 @@
 # 1501 A waiting worker was refused in an overload
 
-Subject: overload. State: current.
+Subject: overload. Kind: bug. State: current.
 
 After its first round, a gateway takes `OVERLOADED` for an empty poll.
 

@@ -1,6 +1,6 @@
 # 1502 A message to all members left a newcomer out
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A node that has lately sent a message to every member tells each new member of a gap.
 

@@ -1,6 +1,6 @@
 # 1503 A dead client's watch refused transactions for an hour
 
-Subject: clients. State: replaced by 1681.
+Subject: clients. Kind: bug. State: replaced by 1681.
 
 A watch whose client is not heard of counts for two minutes, or for 10 s against a transaction with its own watch.
 

@@ -1,6 +1,6 @@
 # 1504 A flush did not break a watch that was left behind
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A transaction now compares the keys of the watches that it may have left, just as it does its own.
 

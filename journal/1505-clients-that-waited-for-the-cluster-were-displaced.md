@@ -1,6 +1,6 @@
 # 1505 Clients that waited for the cluster were displaced
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A gateway displaces no client while it is finding out whether that needs a password.
 

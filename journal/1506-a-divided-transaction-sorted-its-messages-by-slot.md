@@ -1,6 +1,6 @@
 # 1506 A divided transaction sorted its messages by slot
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 If dividing a transaction would reorder its messages, they follow all its writes.
 

@@ -1,6 +1,6 @@
 # 1507 Stopping drained hosts closed every subscriber
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 Drained nodes are no witnesses, and so count as one host between them.
 

@@ -1,6 +1,6 @@
 # 1508 Each shared link had credit for one more script
 
-Subject: overload. State: current.
+Subject: overload. Kind: bug. State: current.
 
 The share of time for costly requests is now kept for each command of a node, and not for each link.
 

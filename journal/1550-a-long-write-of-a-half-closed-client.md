@@ -1,6 +1,6 @@
 # 1550 A long write of a half-closed client
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A long write now runs to its end whatever its client's connection looks like, and a long read ends with an error in place of a close.
 

@@ -1,6 +1,6 @@
 # 1551 A large value counted twice
 
-Subject: memory. State: current.
+Subject: memory. Kind: bug. State: current.
 
 A value that is being stored counts once among the clients' buffers, so a small node takes the strings that its limits state.
 

@@ -1,6 +1,6 @@
 # 1552 A long string that had expired before it was written
 
-Subject: code. State: current.
+Subject: code. Kind: bug. State: current.
 
 `RESTORE` was suspected of a panic if its value has expired by its lane's time, but no path that was tried has one.
 

@@ -1,6 +1,6 @@
 # 1553 The payload of a queue suits Redis 7.0
 
-Subject: formats. State: current.
+Subject: formats. Kind: bug. State: current.
 
 `DUMP` writes a stream in the format of Redis 7.0 at the newest, which reverses [1215](1215-the-version-of-a-streams-payload.md).
 

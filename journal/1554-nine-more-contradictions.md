@@ -1,6 +1,6 @@
 # 1554 Nine more places where the documents disagreed
 
-Subject: testing. State: current.
+Subject: testing. Kind: bug. State: current.
 
 Two of nine contradictions between the documents were bugs, six were mistakes of wording, and one is an open bug.
 

@@ -1,6 +1,6 @@
 # 1555 Five flaky tests
 
-Subject: testing. State: current.
+Subject: testing. Kind: bug. State: current.
 
 Three of five flaky tests failed again on starved cores, and one of those is mended.
 

@@ -1,6 +1,6 @@
 # 1581 Every setback lengthened a closure
 
-Subject: map. State: current.
+Subject: map. Kind: bug. State: current.
 
 Only a batch that stayed closed for too long now gives later batches more time.
 

@@ -1,6 +1,6 @@
 # 1600 A failover left its batch open
 
-Subject: map. State: current.
+Subject: map. Kind: bug. State: current.
 
 In a cluster of several pods, the version that replaces a holder now also cancels that stripe's batch of a reshape, and the simulator compares the contents of every copy.
 

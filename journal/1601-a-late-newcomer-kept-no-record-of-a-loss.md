@@ -1,6 +1,6 @@
 # 1601 A late newcomer kept no record of a loss
 
-Subject: map. State: current.
+Subject: map. Kind: bug. State: current.
 
 The map now names the version that gave voters up, and every later newcomer records it on its host's disk.
 

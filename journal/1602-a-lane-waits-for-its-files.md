@@ -1,6 +1,6 @@
 # 1602 A lane waits for its files
 
-Subject: files. State: current.
+Subject: files. Kind: bug. State: current.
 
 A new lane whose files cannot be made for a shortage takes no message until they can, so a full tmpfs never makes a restart a failure.
 

@@ -1,6 +1,6 @@
 # 1603 `XDEL` made a stream's copy begin again
 
-Subject: map. State: current.
+Subject: map. Kind: bug. State: current.
 
 A change of a long stream's state is now logged as that alone, so deleting finished jobs no longer keeps slots closed in a reshape.
 

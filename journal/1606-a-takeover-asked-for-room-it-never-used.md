@@ -1,6 +1,6 @@
 # 1606 A takeover asked for room that it never used
 
-Subject: files. State: open.
+Subject: files. Kind: bug. State: open.
 
 A restarted owner no longer waits for room to align with tails that it cannot choose, though a cut that nobody has room to keep or retract still waits.
 

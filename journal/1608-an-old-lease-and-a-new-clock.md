@@ -1,6 +1,6 @@
 # 1608 An old lease and a new clock
 
-Subject: protocol. State: current.
+Subject: protocol. Kind: bug. State: current.
 
 A write that stores nothing because its expiry has passed now needs a lease from after that expiry.
 

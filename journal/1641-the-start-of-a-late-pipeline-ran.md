@@ -1,6 +1,6 @@
 # 1641 The start of a late pipeline ran
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A node reads on while a write waits for its probe, since the close is behind all of the pipeline.
 

@@ -1,6 +1,6 @@
 # 1642 A stopping node passes its readers on
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 Before a node redirects a blocked `XREAD $` in a planned stop, it sends the next node the ids that `$` stood for.
 

@@ -1,6 +1,6 @@
 # 1643 A parity and an owner change apart
 
-Subject: clients. State: current. Replaces: 1380.
+Subject: clients. Kind: bug. State: current. Replaces: 1380.
 
 A planned change of a lane's owner and the handover of a parity of its stripe no longer come close together, in either order.
 

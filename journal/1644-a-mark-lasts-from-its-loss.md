@@ -1,6 +1,6 @@
 # 1644 A mark lasts from its loss
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 The mark of an open watch is renewed every second, so that a watch which has long been open is not lost in silence.
 

@@ -1,6 +1,6 @@
 # 1645 Lettuce sent the rest of a `MULTI`
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 The guide's `SendOnce` fails a command that Lettuce takes for queued, if its socket has carried no `MULTI`.
 

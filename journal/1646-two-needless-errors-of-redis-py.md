@@ -1,6 +1,6 @@
 # 1646 Two needless errors of redis-py
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 With the guide's settings, a subscriber listens on after its gateway restarts, and a lost watch does not outlive its transaction.
 

@@ -1,6 +1,6 @@
 # 1647 Rounds and dedicated connections, again
 
-Subject: clients. State: open.
+Subject: clients. Kind: bug. State: open.
 
 Two known issues were looked at afresh, and each new remedy would cost more than its bug.
 

@@ -1,6 +1,6 @@
 # 1648 A close hid behind a waiting pipeline
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A node reads on behind any request that is stuck, so that it sees its client time out and close.
 

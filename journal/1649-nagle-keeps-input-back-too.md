@@ -1,6 +1,6 @@
 # 1649 Nagle keeps input back too
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 Input that has waited for an acknowledgement is suspect only until it has run, and a slow reply no longer switches the test off.
 

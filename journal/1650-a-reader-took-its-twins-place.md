@@ -1,6 +1,6 @@
 # 1650 A reader took its twin's place
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A reader that has taken its place from a stopping node is answered only once the readers that look the same have come too.
 

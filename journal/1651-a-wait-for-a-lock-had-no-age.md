@@ -1,6 +1,6 @@
 # 1651 A wait for a lock had no age
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A close counts as a timeout if the first request has been stuck for 0.2 s, however lately the connection has sent anything.
 

@@ -1,6 +1,6 @@
 # 1680 Two flaky tests of the fair queue
 
-Subject: overload. State: current.
+Subject: overload. Kind: bug. State: current.
 
 Costs are now predicted from CPU time, and one failed trial sends the rest of its crowd to the queue.
 

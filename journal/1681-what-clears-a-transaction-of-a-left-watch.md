@@ -1,6 +1,6 @@
 # 1681 What clears a transaction of a left watch
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A watch that a gateway's client has left stops a newer connection's first transaction, unless something proves that the transaction does not need it.
 

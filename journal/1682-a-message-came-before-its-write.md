@@ -1,6 +1,6 @@
 # 1682 A message came before its write
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 Through a gateway, a message now waits for the earlier writes of its pipeline or transaction in every slot.
 

@@ -1,6 +1,6 @@
 # 1683 A plus skipped entries at a gateway
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A gateway replaces the `+` of a blocking `XREAD` by 0 if its stream is empty.
 

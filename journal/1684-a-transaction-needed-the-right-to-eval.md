@@ -1,6 +1,6 @@
 # 1684 A transaction needed the right to EVAL
 
-Subject: security. State: current.
+Subject: security. Kind: bug. State: current.
 
 A gateway turns a queued `EVALSHA` into `EVAL` only for a user who may send that.
 

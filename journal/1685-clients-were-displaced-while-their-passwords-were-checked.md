@@ -1,6 +1,6 @@
 # 1685 Clients were displaced while their passwords were checked
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A gateway never closes a client for a wait that is its own.
 

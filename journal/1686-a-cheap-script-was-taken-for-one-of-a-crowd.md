@@ -1,6 +1,6 @@
 # 1686 A cheap script was taken for one of a crowd
 
-Subject: overload. State: open.
+Subject: overload. Kind: bug. State: open.
 
 A link for each client let a node tell a gateway's cheap scripts from a crowd's, but filled the node's connections, and was undone.
 

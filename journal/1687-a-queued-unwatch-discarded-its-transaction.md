@@ -1,6 +1,6 @@
 # 1687 A queued UNWATCH discarded its transaction
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A gateway now queues `UNWATCH` after `MULTI`, as Redis does.
 

@@ -1,6 +1,6 @@
 # 1689 A new process held a test's reset back
 
-Subject: testing. State: current.
+Subject: testing. Kind: bug. State: current.
 
 A test now sends its reset by itself, since a close sends none while a starting process shares the socket.
 

@@ -1,6 +1,6 @@
 # 1690 Gaps before a subscription is answered
 
-Subject: testing. State: current.
+Subject: testing. Kind: bug. State: current.
 
 Every gap that a subscriber saw in twenty recorded episodes was of a message from before its `SUBSCRIBE` was answered.
 

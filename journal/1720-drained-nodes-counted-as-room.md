@@ -1,6 +1,6 @@
 # 1720 Drained nodes counted as room
 
-Subject: memory. State: current.
+Subject: memory. Kind: bug. State: current.
 
 A node stops counting towards its pod's limit on writes as soon as it is drained.
 

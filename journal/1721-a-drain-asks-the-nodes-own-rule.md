@@ -1,6 +1,6 @@
 # 1721 A drain asks the nodes' own rule
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 The limit on writes has moved to a crate of its own, and a controller runs it on the map that a drain would make.
 

@@ -1,6 +1,6 @@
 # 1722 A small host counts once the data fits
 
-Subject: memory. State: current.
+Subject: memory. Kind: bug. State: current.
 
 The map records the smallest host that each pod's limit allows for, so a pod with small spare hosts repairs two deaths, and yet no join makes it full.
 

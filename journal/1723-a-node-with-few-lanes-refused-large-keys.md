@@ -1,6 +1,6 @@
 # 1723 A node with few lanes refused large keys
 
-Subject: memory. State: current.
+Subject: memory. Kind: bug. State: current.
 
 A node's limits on all its lanes, and on all its parities, now leave room for a large key however few lanes it has.
 

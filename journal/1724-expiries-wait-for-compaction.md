@@ -1,6 +1,6 @@
 # 1724 Expiries wait for compaction
 
-Subject: memory. State: current.
+Subject: memory. Kind: bug. State: current.
 
 An overdrawn lane is compacted at once, and a new expiry waits up to a second for the room that this gives back.
 

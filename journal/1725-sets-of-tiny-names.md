@@ -1,6 +1,6 @@
 # 1725 Sets of tiny names
 
-Subject: memory. State: open.
+Subject: memory. Kind: bug. State: open.
 
 Keeping sets of tiny names as trees brought decimal ids under the promise, but broke transactions and enlarged other sets, and was undone.
 

@@ -1,6 +1,6 @@
 # 1726 A few large keys in each lane
 
-Subject: memory. State: open.
+Subject: memory. Kind: bug. State: open.
 
 Hashes of a megabyte keep the promise on memory only with fewer stripes, and no default gives both that and eightfold growth.
 

@@ -1,6 +1,6 @@
 # 1727 Memory after growth and a reshape
 
-Subject: memory. State: open.
+Subject: memory. Kind: bug. State: open.
 
 A reshape leaves each node about 3 MiB of heap and code, so a cluster of the assured size takes 1.50x afterwards, and only very small nodes pass 1.7x.
 

@@ -1,6 +1,6 @@
 # 1730 A pipeline of expiries waited in every lane
 
-Subject: memory. State: current.
+Subject: memory. Kind: bug. State: current.
 
 Once an expiry has waited for room in vain, its whole node refuses such expiries at once.
 

@@ -1,6 +1,6 @@
 # 1731 A cancelled drain left a small host uncounted
 
-Subject: memory. State: current.
+Subject: memory. Kind: bug. State: current.
 
 When a drain is cancelled, its host counts towards the limit again if the data fits at all.
 

@@ -1,6 +1,6 @@
 # 1732 A new controller accepted any drain
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 A drain waits until every working node has told the controller what it holds.
 

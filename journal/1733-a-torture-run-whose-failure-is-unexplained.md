@@ -1,6 +1,6 @@
 # 1733 A torture run whose failure is unexplained
 
-Subject: testing. State: current.
+Subject: testing. Kind: bug. State: current.
 
 Seed 550137 of torture failed after seven minutes, since a slot that `status` called lost was still served 30 s later.
 

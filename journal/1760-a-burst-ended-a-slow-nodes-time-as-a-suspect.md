@@ -1,6 +1,6 @@
 # 1760 A burst ended a slow node's time as a suspect
 
-Subject: failures. State: current.
+Subject: failures. Kind: bug. State: current.
 
 A slow node in a noisy pod is now named even if bursts of traffic keep making it busy for a moment.
 

@@ -1,6 +1,6 @@
 # 1761 A held-up controller ends a move beside a handover
 
-Subject: testing. State: current.
+Subject: testing. Kind: bug. State: current.
 
 A second script shows the `UNCERTAIN` of a planned restart, by holding the controller up in place of the owner's messages.
 

@@ -1,6 +1,6 @@
 # 1762 Four ways for one test to fail
 
-Subject: testing. State: current.
+Subject: testing. Kind: bug. State: current.
 
 The test of a nearly full cluster beside a paused parity node failed for reasons of its own set-up, and three of four are mended.
 

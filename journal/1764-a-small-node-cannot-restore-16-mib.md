@@ -1,6 +1,6 @@
 # 1764 A small node cannot restore 16 MiB
 
-Subject: memory. State: current.
+Subject: memory. Kind: bug. State: current.
 
 To keep 0.2.0's word that every node restores 16 MiB would break the bound on memory, so the narrower limit is a known issue.
 

@@ -1,6 +1,6 @@
 # 1800 A dry run of import cancel was a real one
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 `import --cancel --dry-run` deleted every key, since the parser waives a required flag when another conflicts with it.
 

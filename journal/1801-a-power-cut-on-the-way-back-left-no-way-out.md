@@ -1,6 +1,6 @@
 # 1801 A power cut on the way back left no way out
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 With half of the votes lost after a cut-over, every command refused and named another that refused too.
 

@@ -1,6 +1,6 @@
 # 1802 Lanes that were given up were sent to the source
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 After an interrupted `go-back` and `accept-loss`, the advised `go-back --resend` deleted every key of the source.
 

@@ -1,6 +1,6 @@
 # 1803 A stopped import took any rerun for consent
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 If an import had stopped at a command, a plain `import` replaced its copy by a master that had restarted empty.
 

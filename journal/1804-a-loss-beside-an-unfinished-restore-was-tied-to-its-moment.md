@@ -1,6 +1,6 @@
 # 1804 A loss beside an unfinished restore was tied to its moment
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 After a power cut beside an unfinished `restore --until`, the only way on discarded the writes that the backup had since.
 

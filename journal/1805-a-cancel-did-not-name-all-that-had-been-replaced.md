@@ -1,6 +1,6 @@
 # 1805 A cancel did not name all that had been replaced
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 `restore --cancel` said that slots still had their keys which the restore had just overwritten, or that nothing was changed when all were.
 

@@ -1,6 +1,6 @@
 # 1806 A restore was reported before the backup had it
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 A power cut 2.5 s after "Restored" brought the undone mistake back in a quarter of the slots, and lost their later writes.
 

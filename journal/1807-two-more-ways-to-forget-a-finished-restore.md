@@ -1,6 +1,6 @@
 # 1807 Two more ways to forget a finished restore
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 A finished restore was repeated over later writes, if a refused command had come in between.
 

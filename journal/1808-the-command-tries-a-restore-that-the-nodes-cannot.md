@@ -1,6 +1,6 @@
 # 1808 The command tries a restore that the nodes cannot
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 `restore --replace` made no trial at cluster version 2, or when it started over, so it could give keys up for a backup that was damaged or too large.
 

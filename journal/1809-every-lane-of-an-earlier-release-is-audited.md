@@ -1,6 +1,6 @@
 # 1809 Every lane of an earlier release is audited
 
-Subject: formats. State: current.
+Subject: formats. Kind: bug. State: current.
 
 A damaged packed set escaped the check if 0.2.0 had renamed it while it was its lane's only key.
 

@@ -1,6 +1,6 @@
 # 1810 Each segment looks for the one before it
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 `status` called a backup current for up to 35 s after its store was swapped for an older copy, and again once the node had filled that copy.
 

@@ -1,6 +1,6 @@
 # 1811 Two more bad certificates were taken up
 
-Subject: security. State: current.
+Subject: security. Kind: bug. State: current.
 
 A reload accepted a chain that repeats its bundle, and at a controller, a certificate without the controller's name.
 

@@ -1,6 +1,6 @@
 # 1812 Four leads in the chart
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 The chart's alerts never saw a process that was down, and a rolling switch to TLS would have stalled with keys out.
 

@@ -1,6 +1,6 @@
 # 1813 A crowd at a lock was taken for an overload
 
-Subject: overload. State: current.
+Subject: overload. Kind: bug. State: current.
 
 Sixteen or more writes that waited for a long command got `OVERLOADED` after 1.5 s, with no fault.
 

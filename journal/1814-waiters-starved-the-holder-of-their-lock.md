@@ -1,6 +1,6 @@
 # 1814 Waiters starved the holder of their lock
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 Fourteen scripts that waited for a `COPY` of 0.5 s stretched it to 5.8 s, since each ran again every 4 ms.
 

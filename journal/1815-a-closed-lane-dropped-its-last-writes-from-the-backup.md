@@ -1,6 +1,6 @@
 # 1815 A closed lane dropped its last writes from the backup
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 A restore ended every lane's backup as it began, so lanes that it never wrote lost writes to a later `restore --lost`.
 

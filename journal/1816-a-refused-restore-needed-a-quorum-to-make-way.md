@@ -1,6 +1,6 @@
 # 1816 A refused restore needed a quorum to make way
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 After a power cut, `restore --lost` failed for lack of votes if a refused restore was still in the map.
 

@@ -1,6 +1,6 @@
 # 1817 What a loss leaves of an interrupted restore
 
-Subject: backups. State: replaced in part by 1990.
+Subject: backups. Kind: bug. State: replaced in part by 1990.
 
 `restore --lost` now says what it makes of an interrupted restore or flush, but cannot finish one.
 

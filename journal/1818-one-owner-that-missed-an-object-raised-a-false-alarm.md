@@ -1,6 +1,6 @@
 # 1818 One owner that missed an object raised a false alarm
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 If only one owner missed objects in a bucket, `status` said for a minute that its store was not mounted.
 

@@ -1,6 +1,6 @@
 # 1819 A flip in one log cost another lane
 
-Subject: files. State: current.
+Subject: files. Kind: bug. State: current.
 
 One flipped bit in a lane's log could make a restarted node drop a different, sound lane.
 

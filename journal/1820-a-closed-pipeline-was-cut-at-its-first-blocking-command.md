@@ -1,6 +1,6 @@
 # 1820 A closed pipeline was cut at its first blocking command
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 If a client closed while its pipeline waited for a lock, nothing behind its first `XREAD` or `BLPOP` ran, with no fault.
 

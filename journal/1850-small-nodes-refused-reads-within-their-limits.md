@@ -1,6 +1,6 @@
 # 1850 Small nodes refused reads within their limits
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A read of a stream goes on in slices when it proves long, whatever was estimated, and `DUMP` of a string has the limit of `GET`.
 

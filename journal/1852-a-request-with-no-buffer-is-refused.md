@@ -1,6 +1,6 @@
 # 1852 A request with no buffer is refused
 
-Subject: memory. State: current.
+Subject: memory. Kind: bug. State: current.
 
 A long request that does not fit among the clients' buffers gets `OOM`, and its connection stays open.
 

@@ -1,6 +1,6 @@
 # 1901 A closed client's writes keep their order
 
-Subject: clients. State: open.
+Subject: clients. Kind: bug. State: open.
 
 Reserving a closed client's keys let its writes run in their order, but doubled and lost others, and was taken out.
 

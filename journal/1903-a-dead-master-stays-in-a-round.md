@@ -1,6 +1,6 @@
 # 1903 A dead master stays in a round
 
-Subject: clients. State: open.
+Subject: clients. Kind: bug. State: open.
 
 Showing redis-py a master that had died since its sweep made its round fail, but stalled other clients, and was taken out.
 

@@ -1,6 +1,6 @@
 # 1904 A next transaction proves nothing
 
-Subject: clients. State: open.
+Subject: clients. Kind: bug. State: open.
 
 Taking valkey-go's next transaction for proof that it has read a refusal ended the errors of `Dedicated`, and let a late write undo a saved one.
 

@@ -1,6 +1,6 @@
 # 1905 A starved ioredis cannot start
 
-Subject: clients. State: open.
+Subject: clients. Kind: bug. State: open.
 
 The only failure of the tests of planned operations that starved cores reproduced is ioredis timing out on its own start, as it does with Valkey.
 

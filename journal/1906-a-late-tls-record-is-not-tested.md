@@ -1,6 +1,6 @@
 # 1906 A late TLS record is not tested
 
-Subject: clients. State: open.
+Subject: clients. Kind: bug. State: open.
 
 After a short outage, a late write runs if its TLS record takes several packets.
 

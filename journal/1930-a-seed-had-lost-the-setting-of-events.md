@@ -1,6 +1,6 @@
 # 1930 A seed had lost the setting of events
 
-Subject: testing. State: current.
+Subject: testing. Kind: bug. State: current.
 
 The simulator waited for an event that its cluster had rightly forgotten to announce, and now turns events on again.
 

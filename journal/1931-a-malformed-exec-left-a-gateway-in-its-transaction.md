@@ -1,6 +1,6 @@
 # 1931 A malformed EXEC left a gateway in its transaction
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A gateway now ends a transaction at any `EXEC`, and spoils one for a `WATCH` that a node would refuse.
 

@@ -1,6 +1,6 @@
 # 1932 A gateway popped for a client that had gone
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A blocking pop of a client that has hung up runs only if that client has acknowledged its earlier replies, and none of its requests was held up.
 

@@ -1,6 +1,6 @@
 # 1933 An event came late after its lane had returned
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 An event is compared with the latest version that its slot has been announced in, whichever node did so.
 

@@ -1,6 +1,6 @@
 # 1934 A starved node ran each costly script four times
 
-Subject: overload. State: current.
+Subject: overload. Kind: bug. State: current.
 
 A request that runs out of time is tried again only if a stall has been counted as its CPU time.
 

@@ -1,6 +1,6 @@
 # 1935 A proxy that loses the reply to EXEC
 
-Subject: clients. State: open.
+Subject: clients. Kind: bug. State: open.
 
 No gateway can tell ioredis's repeat of a watched transaction from another client's, once a proxy has acknowledged the reply.
 

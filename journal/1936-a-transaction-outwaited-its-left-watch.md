@@ -1,6 +1,6 @@
 # 1936 A transaction outwaited its left watch
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A gateway keeps a left watch for as long as a transaction that came in time can still be tried.
 

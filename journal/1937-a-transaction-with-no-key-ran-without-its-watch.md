@@ -1,6 +1,6 @@
 # 1937 A transaction with no key ran without its watch
 
-Subject: clients. State: open.
+Subject: clients. Kind: bug. State: open.
 
 A node looks for a lost watch in the slot that a script turns out to use, but a transaction that uses no key is still not checked.
 

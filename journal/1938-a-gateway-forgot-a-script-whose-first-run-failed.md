@@ -1,6 +1,6 @@
 # 1938 A gateway forgot a script whose first run failed
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A gateway keeps each script of a transaction that has compiled, whatever it has returned.
 

@@ -1,6 +1,6 @@
 # 1939 Events ended with their owner while no controller ran
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A node's own link to an owner now shows its silence too.
 

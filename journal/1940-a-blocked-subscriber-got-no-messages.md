@@ -1,6 +1,6 @@
 # 1940 A blocked subscriber got no messages
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A gateway passes messages on while their client waits in a blocking command.
 

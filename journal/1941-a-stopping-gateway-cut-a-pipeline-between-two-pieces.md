@@ -1,6 +1,6 @@
 # 1941 A stopping gateway cut a pipeline between two pieces
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 After a long piece of a pipeline, a stopping gateway keeps its last replies back until the client has been quiet for 50 ms.
 

@@ -1,6 +1,6 @@
 # 1942 A gateway cannot count keys while slots keep moving
 
-Subject: clients. State: open.
+Subject: clients. Kind: bug. State: open.
 
 `DBSIZE` and `FLUSHDB` still fail at a gateway during a reshape, but `DBSIZE` now names the cause.
 

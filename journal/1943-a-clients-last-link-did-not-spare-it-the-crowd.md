@@ -1,6 +1,6 @@
 # 1943 A client's last link did not spare it the crowd
 
-Subject: overload. State: open.
+Subject: overload. Kind: bug. State: open.
 
 To give a client the spare link that it had used last did not get its cheap scripts past a costly crowd, and was left out.
 

@@ -1,6 +1,6 @@
 # 1944 Retired stripes counted towards the witnesses
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 The number of witnesses now follows only from the stripes that are in use.
 

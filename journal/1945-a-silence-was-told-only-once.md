@@ -1,6 +1,6 @@
 # 1945 A silence was told only once
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A sender that the map calls silent makes another gap when its link fails.
 

@@ -1,6 +1,6 @@
 # 1946 BullMQ takes an uncertain completion for a failure
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 The `completed` events that BullMQ missed through a gateway were never written, since the library had failed those jobs.
 

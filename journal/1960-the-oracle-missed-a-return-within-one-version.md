@@ -1,6 +1,6 @@
 # 1960 The oracle missed a return within one version
 
-Subject: testing. State: current.
+Subject: testing. Kind: bug. State: current.
 
 Seed 99003702 lost no protection: the layer that it dropped was that of an heir which had provably saved nothing.
 

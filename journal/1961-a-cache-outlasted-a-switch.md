@@ -1,6 +1,6 @@
 # 1961 A cache outlasted a switch
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A node now drops its clients' caches when a reshape closes one of its lanes, and not only when it hears of the switch.
 

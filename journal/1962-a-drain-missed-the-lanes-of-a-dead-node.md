@@ -1,6 +1,6 @@
 # 1962 A drain missed the lanes of a dead node
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 The check of a drain now counts every place of every stripe, and applies to a node that is away too.
 

@@ -1,6 +1,6 @@
 # 1963 A partly drained host stopped being a spare
 
-Subject: memory. State: open.
+Subject: memory. Kind: bug. State: open.
 
 What stays of a drained host now counts towards the limit if the pod is then at most 90% full, and a cancelled drain counts only its own host.
 

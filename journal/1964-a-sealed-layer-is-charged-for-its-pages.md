@@ -1,6 +1,6 @@
 # 1964 A sealed layer is charged for its pages
 
-Subject: memory. State: open.
+Subject: memory. Kind: bug. State: open.
 
 A layer that a broken return has left behind now takes only the room that its file has, so a node in a crash loop no longer fills its only spare.
 

@@ -1,6 +1,6 @@
 # 1965 Reads of slots that are switching
 
-Subject: protocol. State: open.
+Subject: protocol. Kind: bug. State: open.
 
 A closed source that asks its targets whether they have switched could serve most reads in a disaster, but it brought expired keys back, and was not kept.
 

@@ -1,6 +1,6 @@
 # 1966 A smaller replacement made a pod full
 
-Subject: memory. State: current.
+Subject: memory. Kind: bug. State: current.
 
 A newcomer with less memory than a dead node now replaces only as much as it has, if the data needs the rest.
 

@@ -1,6 +1,6 @@
 # 1967 Torture asked the nodes that it had cut off
 
-Subject: testing. State: current.
+Subject: testing. Kind: bug. State: current.
 
 Torture's check of lost slots now takes its routes only from nodes that can hear of the new map.
 

@@ -1,6 +1,6 @@
 # 1968 A closed source outranked its targets
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 A lane that a reshape has closed no longer vouches for its backup, and a new lane outranks its own node's old checkpoints like any others.
 

@@ -1,6 +1,6 @@
 # 1969 A drained node replaced a dead one
 
-Subject: memory. State: open.
+Subject: memory. Kind: bug. State: open.
 
 A node that joins at a drained address no longer counts as a dead node's replacement, but a smaller server can still lower the limit at once in two ways.
 

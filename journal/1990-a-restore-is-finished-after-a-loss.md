@@ -1,6 +1,6 @@
 # 1990 A restore is finished after a loss
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 `restore --lost` sets an interrupted restore aside, and that restore's next run loads only the slots that lack its keys.
 

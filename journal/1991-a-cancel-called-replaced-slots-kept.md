@@ -1,6 +1,6 @@
 # 1991 A cancel called replaced slots kept
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 `restore --cancel` names every slot that was replaced, and those of which it cannot know.
 

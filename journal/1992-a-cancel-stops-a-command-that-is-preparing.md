@@ -1,6 +1,6 @@
 # 1992 A cancel stops a command that is preparing
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 The map records the version of each cancel, and the controller refuses a restore whose command began before it.
 

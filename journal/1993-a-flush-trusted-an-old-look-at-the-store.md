@@ -1,6 +1,6 @@
 # 1993 A flush trusted an old look at the store
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 `flush` makes a round of the backup before it deletes.
 

@@ -1,6 +1,6 @@
 # 1994 A restart lifted the refusal beside a flush
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 `restore --lost` is also refused if a flush has opened the lost lanes without emptying them.
 

@@ -1,6 +1,6 @@
 # 1995 Staged keys outlasted their job
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 `restore` removes the staged keys of any job that has left the map while it ran.
 

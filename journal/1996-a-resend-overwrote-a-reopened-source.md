@@ -1,6 +1,6 @@
 # 1996 A resend overwrote a reopened source
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 `go-back --resend` overwrites a master only if its shard is known to have stayed closed, or `--overwrite` names it.
 

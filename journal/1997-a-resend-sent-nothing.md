@@ -1,6 +1,6 @@
 # 1997 A resend sent nothing
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 After a finished `go-back`, `--resend` sends the keys or fails.
 

@@ -1,6 +1,6 @@
 # 1998 A source's failover promoted the import
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 The import confirms all but the last byte of the stream.
 

@@ -1,6 +1,6 @@
 # 1999 A server that was down stayed fenced
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 `import --cancel` and `go-back --from` fail while a server that may be fenced is down.
 

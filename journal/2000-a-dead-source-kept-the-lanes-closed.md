@@ -1,6 +1,6 @@
 # 2000 A dead source kept the lanes closed
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 A second `go-back` reopens the lanes before it looks at the source.
 

@@ -1,6 +1,6 @@
 # 2001 One consent replaced two copies
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 `import --replace-copy` needs the masters' addresses if several have restarted.
 

@@ -1,6 +1,6 @@
 # 2002 A second cut-over skipped the last step
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 A second `cut-over --unsaved-fence` has the append-only files written anew.
 

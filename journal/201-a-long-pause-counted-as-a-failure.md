@@ -1,6 +1,6 @@
 # 201 A long pause counted as a failure
 
-Subject: failures. State: current.
+Subject: failures. Kind: bug. State: current.
 
 Witnesses keep what cannot be saved, and no timer drops a layer.
 

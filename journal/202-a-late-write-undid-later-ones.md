@@ -1,6 +1,6 @@
 # 202 A late write undid later ones
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A connection writes to no lane that has come back since it was made.
 

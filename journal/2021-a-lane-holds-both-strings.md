@@ -1,6 +1,6 @@
 # 2021 A lane holds both strings
 
-Subject: memory. State: open.
+Subject: memory. Kind: bug. State: open.
 
 Letting a long string's draft pass the limit on one lane ended the refusals of overwrites, but refused other clients' short writes instead, and was undone.
 

@@ -1,6 +1,6 @@
 # 2022 Writes that outlasted a slow rebuild
 
-Subject: testing. State: current.
+Subject: testing. Kind: bug. State: current.
 
 The tests of a nearly full cluster beside a returning parity node raced their own writes against a rebuild, and now hold that rebuild once it is half done.
 

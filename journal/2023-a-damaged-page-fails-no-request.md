@@ -1,6 +1,6 @@
 # 2023 A damaged page fails no request
 
-Subject: protocol. State: current. Replaces: 540.
+Subject: protocol. Kind: bug. State: current. Replaces: 540.
 
 A large request whose page changes under it is rolled back and runs again, where it got an error or hung its node.
 

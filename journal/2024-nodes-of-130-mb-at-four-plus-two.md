@@ -1,6 +1,6 @@
 # 2024 Nodes of 130 MB at 4+2
 
-Subject: memory. State: open.
+Subject: memory. Kind: bug. State: open.
 
 Such nodes pass 1.7x even with no holes, because the promise leaves 19 MiB for a process that takes 19 to 22.
 

@@ -1,6 +1,6 @@
 # 2025 What is left for a few large keys
 
-Subject: memory. State: open.
+Subject: memory. Kind: bug. State: open.
 
 Merging stripes does not bring hashes of a megabyte under 1.7x in a small cluster, and the two cures that would both need a new kind of move.
 

@@ -1,6 +1,6 @@
 # 203 A refused connection was taken as proof of death
 
-Subject: failures. State: current.
+Subject: failures. Kind: bug. State: current.
 
 It hastens a replacement, and drops no layer.
 

@@ -1,6 +1,6 @@
 # 204 A full tmpfs cost lanes
 
-Subject: files. State: current.
+Subject: files. Kind: bug. State: current.
 
 No change begins without its room; writes get `OOM` instead.
 

@@ -1,6 +1,6 @@
 # 205 A start on a tight tmpfs deleted a layer
 
-Subject: files. State: current.
+Subject: files. Kind: bug. State: current.
 
 The holes of a sparse file stay holes.
 

@@ -1,6 +1,6 @@
 # 2050 A node was filled before it gave its program back
 
-Subject: memory. State: current.
+Subject: memory. Kind: bug. State: current.
 
 A node now gives back the pages that only its start needed in the turn in which it gets its first map.
 

@@ -1,6 +1,6 @@
 # 2051 A damaged change added a stripe with no slots
 
-Subject: testing. State: current.
+Subject: testing. Kind: bug. State: current.
 
 A change of the map that adds a serving stripe, and moves no slot, is now rejected as malformed.
 

@@ -1,6 +1,6 @@
 # 2052 A dark sender's gap was never told
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A witness now tells of a gap once the sender has been out of its reach for 3 s, whatever the map says.
 

@@ -1,6 +1,6 @@
 # 2053 A deaf subscriber stayed open while a link was down
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A subscription that a living home could not be told of is now closed within 3 s of its answer.
 

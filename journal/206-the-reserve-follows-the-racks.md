@@ -1,6 +1,6 @@
 # 206 The reserve follows the racks
 
-Subject: map. State: current.
+Subject: map. Kind: bug. State: current.
 
 A full cluster in four racks was never repaired.
 

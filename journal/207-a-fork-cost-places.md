@@ -1,6 +1,6 @@
 # 207 A fork of the map cost places, or whole nodes
 
-Subject: map. State: current.
+Subject: map. Kind: bug. State: current.
 
 The side that never ran yields, and has freed nothing. The living speak for the dead.
 

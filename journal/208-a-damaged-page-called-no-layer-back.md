@@ -1,6 +1,6 @@
 # 208 A damaged page did not call back the layer that would repair it
 
-Subject: failures. State: current.
+Subject: failures. Kind: bug. State: current.
 
 A stripe is short if one page is.
 

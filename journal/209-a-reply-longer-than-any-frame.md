@@ -1,6 +1,6 @@
 # 209 A layer's reply was longer than any frame
 
-Subject: protocol. State: current.
+Subject: protocol. Kind: bug. State: current.
 
 Long messages are sent in parts.
 

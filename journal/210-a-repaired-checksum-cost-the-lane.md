@@ -1,6 +1,6 @@
 # 210 A repaired checksum cost the lane
 
-Subject: protocol. State: current.
+Subject: protocol. Kind: bug. State: current.
 
 The digest of the checksums is counted again.
 

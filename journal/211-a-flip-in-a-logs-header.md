@@ -1,6 +1,6 @@
 # 211 A flip in a log's header was never found
 
-Subject: files. State: current.
+Subject: files. Kind: bug. State: current.
 
 Each tick checks the header, and mends it.
 

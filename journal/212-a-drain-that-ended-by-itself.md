@@ -1,6 +1,6 @@
 # 212 A drain that ended by itself
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 Drains are kept by address until they are cancelled.
 

@@ -1,6 +1,6 @@
 # 213 Protected, with three lanes on a host
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 Slack counts hosts, and a crowded stripe is degraded.
 

@@ -1,6 +1,6 @@
 # 214 `safe-to-stop` said yes with no state directory
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 A node looks for its files as a start would.
 

@@ -1,6 +1,6 @@
 # 215 A flush or a scan missed a lane that moved
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 After any move, each connection's next sweep fails.
 

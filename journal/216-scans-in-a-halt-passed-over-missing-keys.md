@@ -1,6 +1,6 @@
 # 216 Scans and counts in a halt passed over the missing keys
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 The node that shows lost slots says `CLUSTERDOWN`.
 

@@ -1,6 +1,6 @@
 # 217 A limit on size left a script or a transaction half applied
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 Every limit rolls the request back.
 

@@ -1,6 +1,6 @@
 # 218 Old lane files were believed
 
-Subject: files. State: current.
+Subject: files. Kind: bug. State: current.
 
 The directory counts every commit of every lane.
 

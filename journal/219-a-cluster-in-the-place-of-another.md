@@ -1,6 +1,6 @@
 # 219 A cluster in the place of another
 
-Subject: map. State: current.
+Subject: map. Kind: bug. State: current.
 
 A new cluster needs `init`, and a node's map needs half of its members.
 

@@ -1,6 +1,6 @@
 # 220 A node that went back to a snapshot gave old values
 
-Subject: failures. State: current.
+Subject: failures. Kind: bug. State: current.
 
 A peer or a controller that has heard a later state makes it give up its lanes.
 

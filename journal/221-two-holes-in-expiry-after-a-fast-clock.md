@@ -1,6 +1,6 @@
 # 221 After a fast clock, expired keys came back and a new field was dropped
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 A scan deletes what it hides.
 

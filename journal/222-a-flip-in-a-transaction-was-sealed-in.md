@@ -1,6 +1,6 @@
 # 222 A flip during a transaction was sealed in
 
-Subject: protocol. State: current.
+Subject: protocol. Kind: bug. State: current.
 
 The commit verifies its pages once more.
 

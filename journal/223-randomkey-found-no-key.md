@@ -1,6 +1,6 @@
 # 223 `RANDOMKEY` found no key where there was one
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 It goes on as a scan.
 

@@ -1,6 +1,6 @@
 # 224 A request that had partly arrived ran under an earlier lease
 
-Subject: protocol. State: current.
+Subject: protocol. Kind: bug. State: current.
 
 A request arrives with its last byte.
 

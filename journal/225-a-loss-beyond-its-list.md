@@ -1,6 +1,6 @@
 # 225 A loss that went beyond its list
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 The controller gives up only listed lanes, of nodes that are known or said to have stopped.
 

@@ -1,6 +1,6 @@
 # 226 A refusal that took effect
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 A request is not refused while a swap that carries it may land.
 

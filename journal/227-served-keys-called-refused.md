@@ -1,6 +1,6 @@
 # 227 Served keys that were called refused
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 Slots with an undecodable page are listed apart, and given up only on request.
 

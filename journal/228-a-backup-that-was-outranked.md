@@ -1,6 +1,6 @@
 # 228 A backup that was outranked, and said that it was current
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 An owner lists the backup, and ranks above what it finds.
 

@@ -1,6 +1,6 @@
 # 229 A restore that was run again
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 The job in the map says what it covers, what was given up since, and what it skipped.
 

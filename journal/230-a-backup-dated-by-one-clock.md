@@ -1,6 +1,6 @@
 # 230 A backup that was dated by one clock
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 Nodes date the backup by the median of the hosts' clocks, and leave their own clocks' steps out.
 

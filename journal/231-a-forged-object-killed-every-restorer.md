@@ -1,6 +1,6 @@
 # 231 A forged object killed every node that restored it
 
-Subject: security. State: current.
+Subject: security. Kind: bug. State: current.
 
 Every number is checked, a reader's panic stops only its thread, and no lane gets a third restorer unasked.
 

@@ -1,6 +1,6 @@
 # 232 A cancelled restore erased keys that it had not touched
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 A half-written lane says so in its first bytes, and only such a lane is emptied.
 

@@ -1,6 +1,6 @@
 # 233 A backup that did not fit into the cluster that made it
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 A claim that falls short may still be enough, and a restore may go a sixteenth beyond the limits.
 

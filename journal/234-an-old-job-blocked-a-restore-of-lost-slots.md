@@ -1,6 +1,6 @@
 # 234 An old job blocked `restore --lost`
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 A finished job says nothing of a new loss.
 

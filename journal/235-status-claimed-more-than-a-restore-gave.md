@@ -1,6 +1,6 @@
 # 235 `status` claimed more than a restore gave
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 A node's store must be the one that most owners write to, and an owner that is not heard may still be writing.
 

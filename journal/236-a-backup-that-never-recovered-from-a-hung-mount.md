@@ -1,6 +1,6 @@
 # 236 A backup that never recovered from a hung mount
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 A task whose call on a directory hangs is run again beside it.
 

@@ -1,6 +1,6 @@
 # 237 A maze of certificates
 
-Subject: security. State: current.
+Subject: security. Kind: bug. State: current.
 
 Every verifier refuses a chain with many paths before it searches.
 

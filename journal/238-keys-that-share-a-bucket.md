@@ -1,6 +1,6 @@
 # 238 Keys that share a bucket
 
-Subject: security. State: current.
+Subject: security. Kind: bug. State: current.
 
 A crowded bucket makes the index grow, and no step is tried again as it was.
 

@@ -1,6 +1,6 @@
 # 239 A slow controller that never decided
 
-Subject: failures. State: current.
+Subject: failures. Kind: bug. State: current.
 
 A stall is left out of each wait, and restarts none.
 

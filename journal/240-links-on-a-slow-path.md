@@ -1,6 +1,6 @@
 # 240 Links that never reconnected on a slow path
 
-Subject: failures. State: current.
+Subject: failures. Kind: bug. State: current.
 
 A dial ends by itself, and the old connection serves until the new one is open.
 

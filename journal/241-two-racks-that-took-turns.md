@@ -1,6 +1,6 @@
 # 241 Two racks that replaced each other for ever
 
-Subject: failures. State: current.
+Subject: failures. Kind: bug. State: current.
 
 A stall keeps a node away whoever hears its other end.
 

@@ -1,6 +1,6 @@
 # 242 Nodes that only the controller could not hear
 
-Subject: failures. State: current.
+Subject: failures. Kind: bug. State: current.
 
 Peers relay their reports, and pass them the map.
 

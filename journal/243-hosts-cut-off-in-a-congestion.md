@@ -1,6 +1,6 @@
 # 243 Hosts that were cut off together in a congestion
 
-Subject: failures. State: current.
+Subject: failures. Kind: bug. State: current.
 
 They are not each other's excuse, and `status` tells of long stalls.
 

@@ -1,6 +1,6 @@
 # 244 The clients of a node that was cut off never found its heirs
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 It says `CLUSTERDOWN`, and hides its map.
 

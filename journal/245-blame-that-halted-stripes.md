@@ -1,6 +1,6 @@
 # 245 Blame that halted healthy stripes
 
-Subject: failures. State: current.
+Subject: failures. Kind: bug. State: current.
 
 Blame newcomers first, and as few hosts as will do.
 

@@ -1,6 +1,6 @@
 # 246 A stand-in needs no room
 
-Subject: rebuilding. State: current.
+Subject: rebuilding. Kind: bug. State: current.
 
 It decodes on demand, into a bounded cache.
 

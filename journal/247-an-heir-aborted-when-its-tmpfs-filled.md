@@ -1,6 +1,6 @@
 # 247 An heir aborted when its tmpfs filled
 
-Subject: files. State: current.
+Subject: files. Kind: bug. State: current.
 
 It caches what it has no room for, within a bound.
 

@@ -1,6 +1,6 @@
 # 248 A `SIGBUS` after a log had spilled
 
-Subject: files. State: current.
+Subject: files. Kind: bug. State: current.
 
 Pages of zeros are allocated whether or not the lane is kept.
 

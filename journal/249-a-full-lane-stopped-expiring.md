@@ -1,6 +1,6 @@
 # 249 A full lane stopped expiring
 
-Subject: memory. State: current.
+Subject: memory. Kind: bug. State: current.
 
 Maintenance never waits for room.
 

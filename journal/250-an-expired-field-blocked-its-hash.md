@@ -1,6 +1,6 @@
 # 250 One expired field made a living node's hash unreadable
 
-Subject: protocol. State: current.
+Subject: protocol. Kind: bug. State: current.
 
 A stalled lane has the time witnessed, with no controller.
 

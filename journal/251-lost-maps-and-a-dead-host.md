@@ -1,6 +1,6 @@
 # 251 With their maps lost, nodes waited for a dead host
 
-Subject: files. State: current.
+Subject: files. Kind: bug. State: current.
 
 A node with no map reports the version that its lanes followed.
 

@@ -1,6 +1,6 @@
 # 252 Lanes took every file descriptor
 
-Subject: files. State: current.
+Subject: files. Kind: bug. State: current.
 
 Beyond a quarter of the limit, files are opened only for a moment.
 

@@ -1,6 +1,6 @@
 # 253 Planted directories
 
-Subject: security. State: current.
+Subject: security. Kind: bug. State: current.
 
 The backup's directory and the controller's are checked for their owner.
 

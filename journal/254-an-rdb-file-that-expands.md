@@ -1,6 +1,6 @@
 # 254 An RDB file that expands
 
-Subject: security. State: current.
+Subject: security. Kind: bug. State: current.
 
 Limits apply to each piece as it is read.
 

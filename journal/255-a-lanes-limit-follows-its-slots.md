@@ -1,6 +1,6 @@
 # 255 A lane's limit follows from its slots
 
-Subject: memory. State: current.
+Subject: memory. Kind: bug. State: current.
 
 Lanes with two slots refused writes at 5 TB.
 

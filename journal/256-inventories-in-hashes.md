@@ -1,6 +1,6 @@
 # 256 Inventories in hashes
 
-Subject: memory. State: current.
+Subject: memory. Kind: bug. State: current.
 
 Ids and counts took 2.2x, and were counted wrongly.
 

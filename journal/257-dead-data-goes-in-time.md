@@ -1,6 +1,6 @@
 # 257 Dead data goes in time
 
-Subject: memory. State: current.
+Subject: memory. Kind: bug. State: current.
 
 Expiry, compaction and rebuilds now hurry by the bytes that are dead.
 

@@ -1,6 +1,6 @@
 # 258 TLS clients within the bound
 
-Subject: memory. State: current.
+Subject: memory. Kind: bug. State: current.
 
 Their unread replies lay outside the ledger.
 

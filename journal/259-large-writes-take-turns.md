@@ -1,6 +1,6 @@
 # 259 Large writes take turns
 
-Subject: memory. State: current.
+Subject: memory. Kind: bug. State: current.
 
 Many owners took their parity nodes beyond the bound.
 

@@ -1,6 +1,6 @@
 # 260 Pods that a restart dissolved
 
-Subject: map. State: current.
+Subject: map. Kind: bug. State: current.
 
 A pod is not merged while its nodes may be restarting.
 

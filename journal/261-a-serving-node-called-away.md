@@ -1,6 +1,6 @@
 # 261 A serving node that was called away
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 A mark of silence counts only while the detector agrees.
 

@@ -1,6 +1,6 @@
 # 262 `RESTORE` could not take a large `DUMP`
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 It builds the collection outside the lane, in steps.
 

@@ -1,6 +1,6 @@
 # 265 A pipe stopped every reload
 
-Subject: security. State: current.
+Subject: security. Kind: bug. State: current.
 
 What a pipe gave is kept.
 

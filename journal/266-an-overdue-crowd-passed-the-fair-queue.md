@@ -1,6 +1,6 @@
 # 266 An overdue crowd passed the fair queue
 
-Subject: overload. State: current.
+Subject: overload. Kind: bug. State: current.
 
 Costly requests are deferred however long they have waited.
 

@@ -1,6 +1,6 @@
 # 267 A look back spilled an heir's lane
 
-Subject: files. State: current.
+Subject: files. Kind: bug. State: current.
 
 A lane that does not grow takes no room.
 

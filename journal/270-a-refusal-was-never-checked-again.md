@@ -1,6 +1,6 @@
 # 270 A refusal was never checked again
 
-Subject: failures. State: current.
+Subject: failures. Kind: bug. State: current.
 
 An idle link that was refused is dialled again.
 

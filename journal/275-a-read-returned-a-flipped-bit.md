@@ -1,6 +1,6 @@
 # 275 A read returned a flipped bit
 
-Subject: protocol. State: current.
+Subject: protocol. Kind: bug. State: current.
 
 Reads check their pages by default.
 

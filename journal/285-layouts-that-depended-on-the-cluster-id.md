@@ -1,6 +1,6 @@
 # 285 Layouts that depended on the cluster's id
 
-Subject: map. State: current.
+Subject: map. Kind: bug. State: current.
 
 A new pod takes the best of several rosters.
 

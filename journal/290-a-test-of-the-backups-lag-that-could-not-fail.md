@@ -1,6 +1,6 @@
 # 290 A test of the backup's lag that could not fail
 
-Subject: testing. State: current.
+Subject: testing. Kind: bug. State: current.
 
 The test judges calm by its own probes, and every calm moment counts.
 

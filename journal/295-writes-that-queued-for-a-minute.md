@@ -1,6 +1,6 @@
 # 295 Writes that queued for a minute on an overloaded network
 
-Subject: overload. State: current.
+Subject: overload. Kind: bug. State: current.
 
 A slow lane keeps in flight only what it can save in time.
 

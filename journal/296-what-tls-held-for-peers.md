@@ -1,6 +1,6 @@
 # 296 What TLS held for peers, outside the ledger
 
-Subject: memory. State: current.
+Subject: memory. Kind: bug. State: current.
 
 Only four long writes may be unsent at once.
 

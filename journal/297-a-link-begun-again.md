@@ -1,6 +1,6 @@
 # 297 A link that was begun again, taken for proof of a snapshot
 
-Subject: failures. State: current.
+Subject: failures. Kind: bug. State: current.
 
 A peer that the map has dropped gets no second link.
 

@@ -1,6 +1,6 @@
 # 306 Tests that failed by chance
 
-Subject: testing. State: current.
+Subject: testing. Kind: bug. State: current.
 
 A starved node, an ignored signal, and a planted bug that was caught in other words.
 

@@ -1,6 +1,6 @@
 # 309 A floor that stayed in the future
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 After several clocks were fast in a stall, new keys expired early. The floor is now released.
 

@@ -1,6 +1,6 @@
 # 320 A node that was restarted empty answered for its address
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 It flushes and counts nothing while its predecessor still has lanes.
 

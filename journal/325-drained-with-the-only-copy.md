@@ -1,6 +1,6 @@
 # 325 Drained, with the only copy
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 Kept lanes count before a drain is over.
 

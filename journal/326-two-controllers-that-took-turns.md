@@ -1,6 +1,6 @@
 # 326 Two controllers that took turns
 
-Subject: failures. State: current.
+Subject: failures. Kind: bug. State: current.
 
 A death that another controller has refuted is not declared again.
 

@@ -1,6 +1,6 @@
 # 330 Reads that needed room in a tmpfs
 
-Subject: files. State: current.
+Subject: files. Kind: bug. State: current.
 
 A holder with no room is treated like one that is away.
 

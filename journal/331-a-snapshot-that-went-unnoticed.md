@@ -1,6 +1,6 @@
 # 331 A snapshot that a controller could have told, and did not
 
-Subject: failures. State: current.
+Subject: failures. Kind: bug. State: current.
 
 Only a controller that was listening confirms, and the map is a proof too.
 

@@ -1,6 +1,6 @@
 # 332 Old files under a living node
 
-Subject: files. State: current.
+Subject: files. Kind: bug. State: current.
 
 Headers are compared at each tick and commit, and a process believes only its own copy of the checksums.
 

@@ -1,6 +1,6 @@
 # 335 A sample of the oldest keys
 
-Subject: memory. State: current.
+Subject: memory. Kind: bug. State: current.
 
 A rebuild's expiry is judged by keys from all over the lane.
 

@@ -1,6 +1,6 @@
 # 336 A large write that ran in every turn
 
-Subject: overload. State: current.
+Subject: overload. Kind: bug. State: current.
 
 A stalled lane's write asks for permits once a tick.
 

@@ -1,6 +1,6 @@
 # 340 The announced moment repeated a restore
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 It differed from the job's by some microseconds.
 

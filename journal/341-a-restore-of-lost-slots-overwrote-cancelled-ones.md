@@ -1,6 +1,6 @@
 # 341 `restore --lost` overwrote the slots of a cancelled restore
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 The job now knows which closed lanes only wait to be opened.
 

@@ -1,6 +1,6 @@
 # 342 Unfinished files were never pruned
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 No listing showed them.
 

@@ -1,6 +1,6 @@
 # 343 A node with no good time to go on from misdated its backup
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 It now takes the other nodes' dates.
 

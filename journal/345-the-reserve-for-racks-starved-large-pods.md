@@ -1,6 +1,6 @@
 # 345 The reserve for racks starved a large pod
 
-Subject: map. State: current.
+Subject: map. Kind: bug. State: current.
 
 A stripe's racks are counted once for each map.
 

@@ -1,6 +1,6 @@
 # 350 A predecessor that was taken for a successor
 
-Subject: failures. State: current.
+Subject: failures. Kind: bug. State: current.
 
 With no record of its earlier ids, a node takes no map for proof of a snapshot.
 

@@ -1,6 +1,6 @@
 # 360 A restore that was run again across a fork
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 The merge spares the lanes that the other side has opened.
 

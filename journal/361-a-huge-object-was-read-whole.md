@@ -1,6 +1,6 @@
 # 361 A huge object was read whole
 
-Subject: security. State: current.
+Subject: security. Kind: bug. State: current.
 
 Manifests, parts and headers have a bound, and logs are read in pieces.
 

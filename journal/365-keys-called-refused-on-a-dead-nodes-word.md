@@ -1,6 +1,6 @@
 # 365 Keys called refused on a dead node's word
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 Only a member that is up can witness a closed port.
 

@@ -1,6 +1,6 @@
 # 367 A scrub beside a stand-in that is only a cache
 
-Subject: rebuilding. State: current.
+Subject: rebuilding. Kind: bug. State: current.
 
 The stand-in decodes what the scrub asks for.
 

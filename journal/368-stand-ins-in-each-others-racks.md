@@ -1,6 +1,6 @@
 # 368 Stand-ins in each other's racks
 
-Subject: rebuilding. State: current.
+Subject: rebuilding. Kind: bug. State: current.
 
 A provisional stand-in keeps no heir out of its rack.
 

@@ -1,6 +1,6 @@
 # 410 A stand-in that was promoted after its end
 
-Subject: failures. State: current.
+Subject: failures. Kind: bug. State: current.
 
 Its lane, which nobody had, kept the owner from coming back.
 

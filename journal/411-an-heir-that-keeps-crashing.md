@@ -1,6 +1,6 @@
 # 411 An heir that keeps crashing
 
-Subject: failures. State: current.
+Subject: failures. Kind: bug. State: current.
 
 Its layers are harmless, unless they fill the only spare.
 

@@ -1,6 +1,6 @@
 # 412 A probation with nothing to compare
 
-Subject: failures. State: current.
+Subject: failures. Kind: bug. State: current.
 
 A node with one peer calls none slow.
 

@@ -1,6 +1,6 @@
 # 413 A lane whose files could not be made
 
-Subject: files. State: current.
+Subject: files. Kind: bug. State: current.
 
 It counts as a failure.
 

@@ -1,6 +1,6 @@
 # 414 Layers that kept idle hosts from a narrow stripe
 
-Subject: failures. State: current.
+Subject: failures. Kind: bug. State: current.
 
 Those of ended processes give way.
 

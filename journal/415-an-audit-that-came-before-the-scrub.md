@@ -1,6 +1,6 @@
 # 415 An audit that came before the scrub
 
-Subject: testing. State: current.
+Subject: testing. Kind: bug. State: current.
 
 The simulator took a bit that it had flipped for a torn stripe.
 

@@ -1,6 +1,6 @@
 # 416 An owner that was given up for its stand-in
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 `accept-loss` spares a place that has a way back.
 

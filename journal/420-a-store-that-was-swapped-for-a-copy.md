@@ -1,6 +1,6 @@
 # 420 A store that was swapped for a copy
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 Owners must see each other's new marks, and their own new segments.
 

@@ -1,6 +1,6 @@
 # 421 A restore went by dates that were in doubt
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 Nodes record each step of the clocks, and `--until` is then refused.
 

@@ -1,6 +1,6 @@
 # 440 No warning for a whole rack
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 `status` tries the loss of the fullest rack too.
 

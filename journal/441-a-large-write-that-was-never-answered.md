@@ -1,6 +1,6 @@
 # 441 A large write that was never answered
 
-Subject: overload. State: current.
+Subject: overload. Kind: bug. State: current.
 
 A write that waits for room no longer goes back to the fair queue.
 

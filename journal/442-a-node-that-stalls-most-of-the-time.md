@@ -1,6 +1,6 @@
 # 442 A node that stalls most of the time
 
-Subject: failures. State: current.
+Subject: failures. Kind: bug. State: current.
 
 It is never blamed, but it is found slow.
 

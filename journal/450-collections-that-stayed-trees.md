@@ -1,6 +1,6 @@
 # 450 Collections that stayed trees
 
-Subject: memory. State: current.
+Subject: memory. Kind: bug. State: current.
 
 What has shrunk is packed again, and one field's expiry costs the others nothing.
 

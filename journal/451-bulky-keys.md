@@ -1,6 +1,6 @@
 # 451 Bulky keys
 
-Subject: memory. State: current.
+Subject: memory. Kind: bug. State: current.
 
 A few huge keys that expire or are deleted go in time, also in a rebuild.
 

@@ -1,6 +1,6 @@
 # 452 Millions of keys that expire at once
 
-Subject: memory. State: open.
+Subject: memory. Kind: bug. State: open.
 
 Open: what each costs, and why no schedule makes 20 s hold.
 

@@ -1,6 +1,6 @@
 # 453 Two sizes that were misjudged
 
-Subject: memory. State: current.
+Subject: memory. Kind: bug. State: current.
 
 `estimate` missed the expiries of fields, and a short score counted as 8 B.
 

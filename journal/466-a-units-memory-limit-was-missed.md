@@ -1,6 +1,6 @@
 # 466 A unit's memory limit was missed
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 `server` reads the limits of all its control groups.
 

@@ -1,6 +1,6 @@
 # 467 A dry run with no rights
 
-Subject: security. State: current.
+Subject: security. Kind: bug. State: current.
 
 A forbidden write only has its keys looked up.
 

@@ -1,6 +1,6 @@
 # 468 Two clocks that were read in the wrong order
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 A pause between them can only date a backup too early.
 

@@ -1,6 +1,6 @@
 # 469 Suspicions that were never reproduced
 
-Subject: testing. State: current.
+Subject: testing. Kind: bug. State: current.
 
 What is left of them, and three failures that were seen once.
 

@@ -1,6 +1,6 @@
 # 470 `protected`, with a lost state directory
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 It is `degraded` until the node is drained.
 

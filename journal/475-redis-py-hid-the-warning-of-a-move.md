@@ -1,6 +1,6 @@
 # 475 redis-py hid the warning of a move
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 It is shown an error first, and how many tries each client needs.
 

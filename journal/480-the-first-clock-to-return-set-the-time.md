@@ -1,6 +1,6 @@
 # 480 The first clock to return set the time
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 A median takes most of the hosts that have lanes, up or not.
 

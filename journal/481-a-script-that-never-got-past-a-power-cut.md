@@ -1,6 +1,6 @@
 # 481 A script that never got past a power cut
 
-Subject: testing. State: current.
+Subject: testing. Kind: bug. State: current.
 
 A refusal shows the nodes that accept no connection.
 

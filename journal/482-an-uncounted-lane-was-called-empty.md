@@ -1,6 +1,6 @@
 # 482 An uncounted lane was called empty
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 A restore no longer advises `--until` for it.
 

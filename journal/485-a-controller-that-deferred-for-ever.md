@@ -1,6 +1,6 @@
 # 485 A controller that deferred for ever
 
-Subject: failures. State: current.
+Subject: failures. Kind: bug. State: current.
 
 One that cannot call the roll stops waiting after 30 s.
 

@@ -1,6 +1,6 @@
 # 486 A cut that congestion excused
 
-Subject: failures. State: current.
+Subject: failures. Kind: bug. State: current.
 
 A stall that is older than the congestion still keeps a node out.
 

@@ -1,6 +1,6 @@
 # 487 Strangers on the recorded ports
 
-Subject: map. State: current.
+Subject: map. Kind: bug. State: current.
 
 `up` removes the members file with the map.
 

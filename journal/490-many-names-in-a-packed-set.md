@@ -1,6 +1,6 @@
 # 490 Many names in a packed set
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 They are searched for in sorted order, so `SINTER` has time again.
 

@@ -1,6 +1,6 @@
 # 491 One dead key hurried a rebuild
 
-Subject: memory. State: current.
+Subject: memory. Kind: bug. State: current.
 
 Bulky keys count once a hundredth of the lane is due.
 

@@ -1,6 +1,6 @@
 # 495 A refused request that ended a fork
 
-Subject: map. State: current.
+Subject: map. Kind: bug. State: current.
 
 The list names what the merge would drop, and only a request for all of it ends the wait.
 

@@ -1,6 +1,6 @@
 # 500 Living layers above an ended one
 
-Subject: failures. State: current.
+Subject: failures. Kind: bug. State: current.
 
 They give way too, in a stripe with no quorum.
 

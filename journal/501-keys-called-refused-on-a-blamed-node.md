@@ -1,6 +1,6 @@
 # 501 Keys called refused on a blamed node
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 It serves until the map has a halt.
 

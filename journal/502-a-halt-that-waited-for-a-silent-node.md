@@ -1,6 +1,6 @@
 # 502 A halt that waited for a silent node
 
-Subject: failures. State: current.
+Subject: failures. Kind: bug. State: current.
 
 A link to it keeps no other node out.
 

@@ -1,6 +1,6 @@
 # 503 A date beyond every clock
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 The error in a step's size now points towards the node's own clock.
 

@@ -1,6 +1,6 @@
 # 505 A page that changed during a read
 
-Subject: protocol. State: current.
+Subject: protocol. Kind: bug. State: current.
 
 A read verifies its pages again before it is answered.
 

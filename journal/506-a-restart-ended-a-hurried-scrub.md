@@ -1,6 +1,6 @@
 # 506 A restart ended a hurried scrub
 
-Subject: protocol. State: current.
+Subject: protocol. Kind: bug. State: current.
 
 The state directory says that one is due.
 

@@ -1,6 +1,6 @@
 # 510 Training took a quarter of the bound
 
-Subject: memory. State: current.
+Subject: memory. Kind: bug. State: current.
 
 The trainer of dictionaries has fewer buckets.
 

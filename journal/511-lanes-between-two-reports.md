@@ -1,6 +1,6 @@
 # 511 Lanes between two reports
 
-Subject: testing. State: current.
+Subject: testing. Kind: bug. State: current.
 
 Torture took them for overhead, so nodes now publish their peak.
 

@@ -1,6 +1,6 @@
 # 512 Dropped lanes took the parities' share
 
-Subject: memory. State: current.
+Subject: memory. Kind: bug. State: current.
 
 They count against no limit on growth, but only against the node's memory.
 

@@ -1,6 +1,6 @@
 # 513 No start on a full tmpfs
 
-Subject: files. State: current.
+Subject: files. Kind: bug. State: current.
 
 A node with no directory yet waits for room.
 

@@ -1,6 +1,6 @@
 # 514 A reply for the request before
 
-Subject: testing. State: current.
+Subject: testing. Kind: bug. State: current.
 
 The tests' client ignored an interrupted read.
 

@@ -1,6 +1,6 @@
 # 518 Heirs took the room of the logs
 
-Subject: files. State: current.
+Subject: files. Kind: bug. State: current.
 
 A node's room lacks its files and what is yet to be stored in them.
 

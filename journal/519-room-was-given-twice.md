@@ -1,6 +1,6 @@
 # 519 Room was given twice
 
-Subject: rebuilding. State: current.
+Subject: rebuilding. Kind: bug. State: current.
 
 An heir that awaits its length keeps its room.
 

@@ -1,6 +1,6 @@
 # 520 A flip in unused bytes counted as a failure
 
-Subject: testing. State: current.
+Subject: testing. Kind: bug. State: current.
 
 The simulator knows which lane a damaged file costs, if any.
 

@@ -1,6 +1,6 @@
 # 521 Half the nodes vouched for an old map
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 With no store, a status needs over half.
 

@@ -1,6 +1,6 @@
 # 522 A forgotten move and a narrow code
 
-Subject: map. State: current.
+Subject: map. Kind: bug. State: current.
 
 A stripe goes on without k of its holders only once half of the nodes know.
 

@@ -1,6 +1,6 @@
 # 523 A node that was back was called unheard
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 `status` says that the map has yet to follow.
 

@@ -1,6 +1,6 @@
 # 530 A restart just after a parity was mended
 
-Subject: protocol. State: current.
+Subject: protocol. Kind: bug. State: current.
 
 The directory is marked before the checksums are mended.
 

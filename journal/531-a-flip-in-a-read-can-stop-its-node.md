@@ -1,6 +1,6 @@
 # 531 A flip in a read can stop its node
 
-Subject: protocol. State: open.
+Subject: protocol. Kind: bug. State: open.
 
 Open. No answer is wrong.
 

@@ -1,6 +1,6 @@
 # 540 A page that changed was parsed
 
-Subject: protocol. State: replaced by 2023.
+Subject: protocol. Kind: bug. State: replaced by 2023.
 
 Open: the node stops, and nothing wrong is shown or kept.
 

@@ -1,6 +1,6 @@
 # 550 Spares made a majority
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 With no store, a status counts only the holders that it hears.
 

@@ -1,6 +1,6 @@
 # 560 The other side gained nodes
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 With no store, a status claims nothing once a stripe is split in two that could each rebuild it.
 

@@ -1,6 +1,6 @@
 # 561 Two copies of a lane were taken for one
 
-Subject: testing. State: current.
+Subject: testing. Kind: bug. State: current.
 
 The simulator's oracle follows each origin.
 

@@ -1,6 +1,6 @@
 # 562 No descriptor to mark a scrub with
 
-Subject: protocol. State: current.
+Subject: protocol. Kind: bug. State: current.
 
 The mark is a rename.
 

@@ -1,6 +1,6 @@
 # 563 A dead holder came back on the other side
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 With no store, a status reckons with the dead, with layers and with moves.
 

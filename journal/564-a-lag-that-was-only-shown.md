@@ -1,6 +1,6 @@
 # 564 A lag that was only shown
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 After a move, the former owner's report aged until the new owner's next. A node now reports once it has copied a lane.
 

@@ -1,6 +1,6 @@
 # 565 A cut before the node had served
 
-Subject: testing. State: current.
+Subject: testing. Kind: bug. State: current.
 
 A test failed by chance, and could pass by chance.
 

@@ -1,6 +1,6 @@
 # 566 A restore waits for a lost stripe
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 Every slot stayed closed. The restore is now refused.
 

@@ -1,6 +1,6 @@
 # 575 No inode for the last file
 
-Subject: files. State: current.
+Subject: files. Kind: bug. State: current.
 
 A new node waits for that one too.
 

@@ -1,6 +1,6 @@
 # 576 A host was asked for that had been added
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 With no store, a status says nothing of spare hosts.
 

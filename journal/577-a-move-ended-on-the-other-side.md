@@ -1,6 +1,6 @@
 # 577 A move ended on the other side
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 With no store, a status claims nothing while it misses the target of a move.
 

@@ -1,6 +1,6 @@
 # 580 Room was still given twice
 
-Subject: rebuilding. State: current.
+Subject: rebuilding. Kind: bug. State: current.
 
 The controller keeps room for every stand-in that a node may choose.
 

@@ -1,6 +1,6 @@
 # 581 The scrub kept the borrowed room
 
-Subject: rebuilding. State: current.
+Subject: rebuilding. Kind: bug. State: current.
 
 Only reads prolong what a cache borrows.
 

@@ -1,6 +1,6 @@
 # 582 A moved lane took no room
 
-Subject: rebuilding. State: current.
+Subject: rebuilding. Kind: bug. State: current.
 
 A lane counts before its takeover ends.
 

@@ -1,6 +1,6 @@
 # 584 A second merge ended a cancel
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 The cancelling job begins at the merge.
 

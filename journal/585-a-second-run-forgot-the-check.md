@@ -1,6 +1,6 @@
 # 585 A second run forgot the check
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 It is cancelled as the first would be.
 

@@ -1,6 +1,6 @@
 # 588 A narrow fork that was never merged
 
-Subject: map. State: current.
+Subject: map. Kind: bug. State: current.
 
 A side that has won no vote yields.
 

@@ -1,6 +1,6 @@
 # 589 A node that a merge lists again
 
-Subject: map. State: current.
+Subject: map. Kind: bug. State: current.
 
 A peer that has forgotten it says so, and it takes a new id. No stream is begun twice.
 

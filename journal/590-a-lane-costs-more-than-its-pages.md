@@ -1,6 +1,6 @@
 # 590 A lane costs more than its pages
 
-Subject: memory. State: open.
+Subject: memory. Kind: bug. State: open.
 
 Lanes cost less and are charged to `--memory`. Open: over 700 can take a node past its bound.
 

@@ -1,6 +1,6 @@
 # 591 The lesser side's map was written back
 
-Subject: map. State: current.
+Subject: map. Kind: bug. State: current.
 
 One that has won a vote stays.
 

@@ -1,6 +1,6 @@
 # 592 A stand-in that was never rebuilt
 
-Subject: rebuilding. State: current.
+Subject: rebuilding. Kind: bug. State: current.
 
 A new parity's retries took the bandwidth of the rebuild that it waited for.
 

@@ -1,6 +1,6 @@
 # 593 A stripe that was called beyond repair
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 It only waited for a lane to catch up.
 

@@ -1,6 +1,6 @@
 # 594 A node that voted twice
 
-Subject: map. State: current.
+Subject: map. Kind: bug. State: current.
 
 After a gap in the store's reads, a restarted node counts against.
 

@@ -1,6 +1,6 @@
 # 595 A merge that undid a vote
 
-Subject: map. State: current.
+Subject: map. Kind: bug. State: current.
 
 A node's map shows nothing of a later vote.
 

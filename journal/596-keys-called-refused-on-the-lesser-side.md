@@ -1,6 +1,6 @@
 # 596 Keys called refused on the lesser side
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 Under a narrow code, k unheard holders may serve.
 

@@ -1,6 +1,6 @@
 # 610 A cancelled restore was revived
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 A later run is cancelled too, after a second fork.
 

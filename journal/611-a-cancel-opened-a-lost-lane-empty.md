@@ -1,6 +1,6 @@
 # 611 A cancel opened a lost lane empty
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 The job that fills it prevails.
 

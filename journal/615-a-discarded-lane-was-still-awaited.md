@@ -1,6 +1,6 @@
 # 615 A discarded lane was still awaited
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 `status` goes by what the node has kept.
 

@@ -1,6 +1,6 @@
 # 620 A second run overwrote lanes that were closed again
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 They are spared as open ones are.
 

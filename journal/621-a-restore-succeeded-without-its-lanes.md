@@ -1,6 +1,6 @@
 # 621 A restore succeeded without its lanes
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 The merge gives the job a new id.
 

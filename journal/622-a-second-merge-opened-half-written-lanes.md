@@ -1,6 +1,6 @@
 # 622 A second merge opened half-written lanes
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 A job that takes lanes over begins at the merge.
 

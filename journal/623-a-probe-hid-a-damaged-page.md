@@ -1,6 +1,6 @@
 # 623 A probe hid a damaged page
 
-Subject: protocol. State: current.
+Subject: protocol. Kind: bug. State: current.
 
 It tells every lane what is yet to be filled.
 

@@ -1,6 +1,6 @@
 # 625 A checkpoint set the lag back
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 Only a chain's first one changes it.
 

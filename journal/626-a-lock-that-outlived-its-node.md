@@ -1,6 +1,6 @@
 # 626 A lock that outlived its node
 
-Subject: files. State: current.
+Subject: files. Kind: bug. State: current.
 
 It is released before its file is closed.
 

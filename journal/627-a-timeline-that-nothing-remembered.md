@@ -1,6 +1,6 @@
 # 627 A timeline that nothing remembered
 
-Subject: map. State: open.
+Subject: map. Kind: bug. State: open.
 
 Open: no rule can tell it from a blackout.
 

@@ -1,6 +1,6 @@
 # 628 Keys that were read were called refused
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 An owner says whether it has a lease while a vote is awaited.
 

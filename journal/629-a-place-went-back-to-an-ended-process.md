@@ -1,6 +1,6 @@
 # 629 A place went back to an ended process
 
-Subject: failures. State: open.
+Subject: failures. Kind: bug. State: open.
 
 Open: a narrow stripe can have two places on a host.
 

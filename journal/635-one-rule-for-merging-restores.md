@@ -1,6 +1,6 @@
 # 635 One rule for merging restores
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 A lane is loaded only while a request for it stands, and a model checks that.
 

@@ -1,6 +1,6 @@
 # 636 A restore went on with a partly cancelled one
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 Only `--lost` does so now.
 

@@ -1,6 +1,6 @@
 # 640 Voters that came back too soon
 
-Subject: map. State: current.
+Subject: map. Kind: bug. State: current.
 
 To undo a change of the voters is a change too.
 

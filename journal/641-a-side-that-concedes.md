@@ -1,6 +1,6 @@
 # 641 A side that concedes
 
-Subject: map. State: current.
+Subject: map. Kind: bug. State: current.
 
 The store's side gives up its votes before it yields.
 

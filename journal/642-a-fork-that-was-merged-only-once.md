@@ -1,6 +1,6 @@
 # 642 A fork that was merged only once
 
-Subject: map. State: current.
+Subject: map. Kind: bug. State: current.
 
 An unsettled place goes by its lowest layer.
 

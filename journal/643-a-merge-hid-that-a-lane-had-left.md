@@ -1,6 +1,6 @@
 # 643 A merge hid that a lane had left
 
-Subject: map. State: current.
+Subject: map. Kind: bug. State: current.
 
 A node looks for missed versions below its own too.
 

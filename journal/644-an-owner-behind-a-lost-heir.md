@@ -1,6 +1,6 @@
 # 644 An owner behind a lost heir
 
-Subject: map. State: current.
+Subject: map. Kind: bug. State: current.
 
 It keeps its pages, even if it was restarted in the fork.
 

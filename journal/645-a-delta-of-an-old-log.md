@@ -1,6 +1,6 @@
 # 645 A delta of an old log
 
-Subject: files. State: current.
+Subject: files. Kind: bug. State: current.
 
 A delta is checked after each use. The node still exits.
 

@@ -1,6 +1,6 @@
 # 646 A commit hid an old log from the next start
 
-Subject: files. State: current.
+Subject: files. Kind: bug. State: current.
 
 A header that was found old keeps its old count.
 

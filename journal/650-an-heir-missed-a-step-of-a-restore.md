@@ -1,6 +1,6 @@
 # 650 An heir missed a step of a restore
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 To close or open a lane begins a new epoch.
 

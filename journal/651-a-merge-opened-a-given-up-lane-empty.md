@@ -1,6 +1,6 @@
 # 651 A merge opened a given-up lane empty
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 To give it up asks for it anew.
 

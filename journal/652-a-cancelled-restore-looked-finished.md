@@ -1,6 +1,6 @@
 # 652 A cancelled restore looked finished
 
-Subject: backups. State: current.
+Subject: backups. Kind: bug. State: current.
 
 `status` goes on hiding its source.
 

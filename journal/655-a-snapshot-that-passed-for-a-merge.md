@@ -1,6 +1,6 @@
 # 655 A snapshot that passed for a merge
 
-Subject: failures. State: current.
+Subject: failures. Kind: bug. State: current.
 
 An owner aligns with a parity only if it knows of every saved write.
 

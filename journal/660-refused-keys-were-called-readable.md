@@ -1,6 +1,6 @@
 # 660 Refused keys were called readable
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 `status` doubts the owner while a holder is unheard, or its link stalled.
 

@@ -1,6 +1,6 @@
 # 665 Keys called refused that dead holders served
 
-Subject: operating. State: current.
+Subject: operating. Kind: bug. State: current.
 
 Those that the map calls dead count towards a lease.
 

@@ -1,6 +1,6 @@
 # 666 A far node was never admitted
 
-Subject: failures. State: current.
+Subject: failures. Kind: bug. State: current.
 
 The read need only follow its first call.
 

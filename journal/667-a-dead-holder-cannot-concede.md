@@ -1,6 +1,6 @@
 # 667 A dead holder cannot concede
 
-Subject: map. State: open.
+Subject: map. Kind: bug. State: open.
 
 A parity need not. Open if it is an owner.
 

@@ -1,6 +1,6 @@
 # 668 A replaced owner had not conceded
 
-Subject: map. State: current.
+Subject: map. Kind: bug. State: current.
 
 An owner's layer must report too.
 

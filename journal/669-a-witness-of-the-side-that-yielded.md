@@ -1,6 +1,6 @@
 # 669 A witness of the side that yielded
 
-Subject: map. State: current.
+Subject: map. Kind: bug. State: current.
 
 No cut is chosen while a fork may run.
 

@@ -1,6 +1,6 @@
 # 670 A move that only the lesser side ended
 
-Subject: map. State: open.
+Subject: map. Kind: bug. State: open.
 
 Open: a narrow fork is then never merged.
 

@@ -1,6 +1,6 @@
 # 713 A repair that waited for doubted nodes
 
-Subject: map. State: current.
+Subject: map. Kind: bug. State: current.
 
 Seed 91008099 of release 0.1.0 was stuck in the old vote of narrow codes, which the vote on each version has replaced.
 

@@ -1,6 +1,6 @@
 # 714 Empty nodes refused an earlier version
 
-Subject: map. State: replaced by 831.
+Subject: map. Kind: bug. State: replaced by 831.
 
 A process that has never had a map keeps its votes on every version, so that the last resort still works after a set-back.
 

@@ -1,6 +1,6 @@
 # 734 go-redis resends a whole pipeline
 
-Subject: clients. State: current.
+Subject: clients. Kind: bug. State: current.
 
 The first reply of a go-redis pipeline has a colon after `TRYAGAIN`, `CLUSTERDOWN`, `NOREPLICAS` or `LOADING`, so that go-redis does not send the applied writes again.
 

@@ -1,6 +1,6 @@
 # 780 A read that a stand-in never finished
 
-Subject: rebuilding. State: current.
+Subject: rebuilding. Kind: bug. State: current.
 
 A large read may use private memory when the tmpfs is full, and is refused with its cause when the node's memory is.
 

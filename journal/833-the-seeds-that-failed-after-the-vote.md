@@ -1,6 +1,6 @@
 # 833 The seeds that failed after the vote
 
-Subject: testing. State: current.
+Subject: testing. Kind: bug. State: current.
 
 Of the seeds that 712 left open, most were faults of the product and are fixed; two more were left for a separate judgement.
 

@@ -1,4 +1,6 @@
-//! Writes the journal's index from the subject and state at the top of each entry.
+//! Writes the journal's index from the subject, kind and state at the top of each entry.
+//!
+//! Each subject has a page of its decisions in `subjects`, and a page of its bugs in `bugs`.
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
@@ -39,11 +41,27 @@ enum State {
     PartlyReplaced(Vec<Number>),
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Decision,
+    Bug,
+}
+
+impl Kind {
+    fn folder(self) -> &'static str {
+        match self {
+            Self::Decision => "subjects",
+            Self::Bug => "bugs",
+        }
+    }
+}
+
 struct Entry {
     file: String,
     /// Begins with the entry's number.
     title: String,
     subject: String,
+    kind: Kind,
     state: State,
     replaces: Vec<Number>,
     summary: String,
@@ -59,6 +77,11 @@ impl Entry {
         let fields: BTreeMap<_, _> = sentences.filter_map(|it| it.split_once(": ")).collect();
         let subject = *fields.get("Subject").context("it has no subject")?;
         ensure!(SUBJECTS.iter().any(|it| it.0 == subject), "`{subject}` is not a subject");
+        let kind = match fields.get("Kind") {
+            None => Kind::Decision,
+            Some(&"bug") => Kind::Bug,
+            Some(other) => bail!("`{other}` is not a kind"),
+        };
         let state = *fields.get("State").context("it has no state")?;
         let state = match state.split_once(" by ").unwrap_or((state, "")) {
             ("current", "") => State::Current,
@@ -71,6 +94,7 @@ impl Entry {
             file,
             title: title.strip_prefix("# ").context("it has no title")?.into(),
             subject: subject.into(),
+            kind,
             state,
             replaces: fields.get("Replaces").map_or(Ok(Vec::new()), |it| parse_numbers(it))?,
             summary: summary.trim().replace('\n', " "),
@@ -109,36 +133,54 @@ fn read_entries() -> Result<BTreeMap<Number, Entry>> {
     Ok(entries)
 }
 
-fn index() -> Result<String> {
-    let entries = read_entries()?;
+/// An entry's line in a page that is one folder below the entries.
+fn line_of(entry: &Entry, entries: &BTreeMap<Number, Entry>) -> Result<String> {
     let links = |numbers: &[Number]| -> Result<String> {
         let links = numbers.iter().map(|number| {
             let entry = entries.get(number).with_context(|| format!("no entry is {number}"))?;
-            Ok(format!("[{number:03}]({})", entry.file))
+            Ok(format!("[{number:03}](../{})", entry.file))
         });
         Ok(links.collect::<Result<Vec<_>>>()?.join(" and "))
     };
-    let readme = fs::read_to_string(folder().join("README.md"))?;
-    let (introduction, _) = readme.split_once(MARK).context("the index has lost its mark")?;
-    let mut page = format!("{introduction}{MARK}");
-    for (subject, heading) in SUBJECTS {
-        writeln!(page, "\n## {heading}\n")?;
-        for entry in entries.values().filter(|it| it.subject == *subject) {
-            let state = match &entry.state {
-                State::Current => String::new(),
-                State::Open => " *Open.*".into(),
-                State::Replaced(by) => format!(" *Replaced by {}.*", links(by)?),
-                State::PartlyReplaced(by) => format!(" *Replaced in part by {}.*", links(by)?),
-            };
-            writeln!(page, "- [{}]({}). {}{state}", entry.title, entry.file, entry.summary)?;
-        }
-    }
-    Ok(page)
+    let state = match &entry.state {
+        State::Current => String::new(),
+        State::Open => " *Open.*".into(),
+        State::Replaced(by) => format!(" *Replaced by {}.*", links(by)?),
+        State::PartlyReplaced(by) => format!(" *Replaced in part by {}.*", links(by)?),
+    };
+    Ok(format!("- [{}](../{}). {}{state}\n", entry.title, entry.file, entry.summary))
 }
 
-/// Rewrites the generated part of the journal's README.
+/// The text of every page of the index, by its path in the journal.
+fn index_pages() -> Result<BTreeMap<String, String>> {
+    let entries = read_entries()?;
+    let readme = fs::read_to_string(folder().join("README.md"))?;
+    let (introduction, _) = readme.split_once(MARK).context("the index has lost its mark")?;
+    let mut readme = format!("{introduction}{MARK}\n|subject|decisions|bugs|\n|---|---|---|\n");
+    let mut pages = BTreeMap::new();
+    for (subject, heading) in SUBJECTS {
+        write!(readme, "|{heading}|")?;
+        for (kind, name) in [(Kind::Decision, "decisions"), (Kind::Bug, "bugs")] {
+            let listed = entries.values().filter(|it| it.subject == *subject && it.kind == kind);
+            let lines = listed.map(|it| line_of(it, &entries)).collect::<Result<Vec<_>>>()?;
+            if !lines.is_empty() {
+                let path = format!("{}/{subject}.md", kind.folder());
+                write!(readme, "[{}]({path})", lines.len())?;
+                pages.insert(path, format!("# {heading}: {name}\n\n{MARK}\n{}", lines.concat()));
+            }
+            readme.push('|');
+        }
+        readme.push('\n');
+    }
+    pages.insert("README.md".into(), readme);
+    Ok(pages)
+}
+
+/// Rewrites the subjects' pages, and the generated part of the journal's README.
 pub fn write_index() -> Result<()> {
-    Ok(fs::write(folder().join("README.md"), index()?)?)
+    index_pages()?
+        .into_iter()
+        .try_for_each(|(path, text)| Ok(fs::write(folder().join(path), text)?))
 }
 
 #[cfg(test)]
@@ -147,8 +189,10 @@ mod tests {
 
     #[test]
     fn the_journals_index_is_current() -> Result<()> {
-        let written = fs::read_to_string(folder().join("README.md"))?;
-        ensure!(written == index()?, "journal/README.md is stale: run `cargo xtask journal`");
+        for (path, text) in index_pages()? {
+            let is_current = fs::read_to_string(folder().join(&path)).is_ok_and(|it| it == text);
+            ensure!(is_current, "journal/{path} is stale: run `cargo xtask journal`");
+        }
         Ok(())
     }
 }

@@ -1,0 +1,138 @@
+# Commands and clients: bugs
+
+<!-- generated -->
+
+- [202 A late write undid later ones](../202-a-late-write-undid-later-ones.md). A connection writes to no lane that has come back since it was made. *Replaced by [730](../730-a-refusal-closes-no-connection.md).*
+- [215 A flush or a scan missed a lane that moved](../215-a-flush-or-a-scan-missed-a-lane-that-moved.md). After any move, each connection's next sweep fails.
+- [216 Scans and counts in a halt passed over the missing keys](../216-scans-in-a-halt-passed-over-missing-keys.md). The node that shows lost slots says `CLUSTERDOWN`.
+- [217 A limit on size left a script or a transaction half applied](../217-a-limit-on-size-tore-a-script.md). Every limit rolls the request back.
+- [221 After a fast clock, expired keys came back and a new field was dropped](../221-two-holes-in-expiry-after-a-fast-clock.md). A scan deletes what it hides.
+- [223 `RANDOMKEY` found no key where there was one](../223-randomkey-found-no-key.md). It goes on as a scan.
+- [244 The clients of a node that was cut off never found its heirs](../244-clients-of-a-cut-off-node-never-found-the-heir.md). It says `CLUSTERDOWN`, and hides its map.
+- [262 `RESTORE` could not take a large `DUMP`](../262-restore-could-not-take-a-large-dump.md). It builds the collection outside the lane, in steps.
+- [309 A floor that stayed in the future](../309-a-floor-that-stays-in-the-future.md). After several clocks were fast in a stall, new keys expired early. The floor is now released.
+- [320 A node that was restarted empty answered for its address](../320-a-node-restarted-empty-answered-for-its-address.md). It flushes and counts nothing while its predecessor still has lanes.
+- [475 redis-py hid the warning of a move](../475-redis-py-hid-the-warning-of-a-move.md). It is shown an error first, and how many tries each client needs.
+- [490 Many names in a packed set](../490-many-names-in-a-packed-set.md). They are searched for in sorted order, so `SINTER` has time again.
+- [734 go-redis resends a whole pipeline](../734-go-redis-resends-a-whole-pipeline.md). The first reply of a go-redis pipeline has a colon after `TRYAGAIN`, `CLUSTERDOWN`, `NOREPLICAS` or `LOADING`, so that go-redis does not send the applied writes again.
+- [1151 A refused EXEC stayed open](../1151-a-refused-exec-stayed-open.md). Each path of a request cleaned up for itself and some forgot to, so every answered request now leaves through one exit that drops all that it holds.
+- [1152 An EXEC that waited for a lock stayed open at a stopping node](../1152-an-exec-that-waited-for-a-lock-stayed-open-at-a-stopping-node.md). A stopping node refused a waiting `EXEC` and kept its queue, and a gateway then queued other clients' writes behind it and lost them.
+- [1207 Large removals try in place first](../1207-large-removals-try-in-place-first.md). `LREM` and the trims of sorted sets remove in place if one turn allows, and otherwise copy what is left in slices.
+- [1208 Locals are read when Redis reads them](../1208-locals-are-read-when-redis-reads-them.md). A script gets Redis's result where a call changes a local in the same expression, and for `bit` on numbers over 2^51.
+- [1209 A reader's place must be saved](../1209-a-readers-place-must-be-saved.md). A blocked `XREAD` gives up a place that it took from writes which were then rolled back.
+- [1213 A sample among expired fields](../1213-a-sample-among-expired-fields.md). `HRANDFIELD` draws its fields in slices if one turn cannot find them.
+- [1214 The last batch of a trim may be short](../1214-the-last-batch-of-a-trim-may-be-short.md). An approximate trim that covers a whole stream empties it.
+- [1216 A staged script keeps its time](../1216-a-staged-script-keeps-its-time.md). `TIME` gives the same answer in every attempt of a request whose long strings are being staged.
+- [1217 A node returns the strings that it takes](../1217-a-node-returns-the-strings-that-it-takes.md). The limit on the reply to `GET` is never below the longest string that the node can be sent.
+- [1301 A refused MULTI let its commands run](../1301-a-refused-multi-let-its-commands-run.md). On a gateway's link a refused `MULTI` still queues, and a polled pop needs no `MULTI`.
+- [1302 A write that timed out at a gateway undid a later one](../1302-a-write-that-timed-out-at-a-gateway-undid-a-later-one.md). A gateway resets the link of a write whose client has waited and closed.
+- [1303 A gateway dropped a half-closed client's last writes](../1303-a-gateway-dropped-a-half-closed-clients-last-writes.md). A session looks for a hangup only when its input holds no request.
+- [1304 Libraries applied pipelines again through a gateway](../1304-libraries-applied-pipelines-again-through-a-gateway.md). A gateway words its refusals as a node does, and refuses the repeats of abandoned writes.
+- [1305 EVALSHA in a pipeline never ran](../1305-evalsha-in-a-pipeline-never-ran.md). A node skips what follows a missing script in its slot, and all of it is sent again with the body.
+- [1306 A script's own error was taken for a refusal](../1306-a-scripts-own-error-was-taken-for-a-refusal.md). A node marks the errors of scripts for a gateway.
+- [1308 One connection's messages overtook each other](../1308-one-connections-messages-overtook-each-other.md). A client's messages keep to one node until that node has stopped.
+- [1309 A gateway popped a job for a half-closed client and threw it away](../1309-a-gateway-popped-a-job-for-a-half-closed-client-and-threw-it-away.md). A hangup is passed on to the node, which alone knows whether it has popped.
+- [1310 A gateway answered QUEUED outside a transaction](../1310-a-gateway-answered-queued-outside-a-transaction.md). A link that may be inside a transaction is given up, and its writes are uncertain.
+- [1312 UNCERTAIN made an idle worker exit](../1312-uncertain-made-an-idle-worker-exit.md). A lone blocking command whose fate is unknown closes its connection.
+- [1313 Users needed rights to the gateway's own commands](../1313-users-needed-rights-to-the-gateways-own-commands.md). On a gateway's link, every user may read the map and send the gateway's pings.
+- [1314 A forbidden WATCH was answered with OK](../1314-a-forbidden-watch-was-answered-with-ok.md). Only a refusal of the slot breaks a watch in silence.
+- [1315 A flush was not repeated after a move](../1315-a-flush-was-not-repeated-after-a-move.md). A flush is repeated unless some node has yet to answer.
+- [1316 A stopping gateway left writes unanswered](../1316-a-stopping-gateway-left-writes-unanswered.md). A session looks at the stop before each wave, and closes without a reset.
+- [1317 A blocked command was retried only at its first failover](../1317-a-blocked-command-was-retried-only-at-its-first-failover.md). A try that has waited renews the time for retries.
+- [1318 Slow subscribers took a gateway to nine times its buffers](../1318-slow-subscribers-took-a-gateway-to-nine-times-its-buffers.md). A subscriber's queue is charged to its account, and holds one long message.
+- [1319 A short pipeline took a gateway to 1.3 GiB](../1319-a-short-pipeline-took-a-gateway-to-1-3-gib.md). A gateway keeps only scripts that a node has accepted, and sends a body once.
+- [1320 Requests waited behind another client's long command](../1320-requests-waited-behind-another-clients-long-command.md). A node sends a long request off a shared link.
+- [1321 A gateway's subscriber stayed with a frozen node](../1321-a-gateways-subscriber-stayed-with-a-frozen-node.md). A subscriber's link is pinged every second.
+- [1326 A gateway's cursor did not fit in a double](../1326-a-gateways-cursor-did-not-fit-in-a-double.md). The cursor of a reshaped cluster takes 53 bits.
+- [1327 A former owner's events came behind later ones](../1327-a-former-owners-events-came-behind-later-ones.md). Each event carries the version of its writer's map, and a subscriber that would get one out of order is closed.
+- [1328 A subscription that a home had not heard of](../1328-a-subscription-that-a-home-had-not-heard-of.md). A subscription is refused at a node that takes no messages, and closed later if a living home could not be told of it.
+- [1329 An answered message ended with its node](../1329-an-answered-message-ended-with-its-node.md). A node that owes another node messages says so to three witnesses, which tell of the gap if it ends.
+- [1331 A transaction ran without its watch after a gateway restarted](../1331-a-transaction-ran-without-its-watch-after-a-gateway-restarted.md). A gateway has the nodes keep the same marks for ioredis's watches as they do for their own clients.
+- [1332 A waiter's hangup hid behind its pipeline at a gateway](../1332-a-waiters-hangup-hid-behind-its-pipeline-at-a-gateway.md). A gateway reads a blocked client's input to its end.
+- [1333 A pipeline's reads ran out of order](../1333-a-pipelines-reads-ran-out-of-order.md). When a gateway sends a read again, it sends the later reads of that slot again too.
+- [1334 A repeat ran after a pause of the gateway](../1334-a-repeat-ran-after-a-pause-of-the-gateway.md). After a pause, a gateway looks for hangups before it takes new writes.
+- [1335 A long pipeline got round a gateway's guards](../1335-a-long-pipeline-got-round-a-gateways-guards.md). Once requests have waited for 50 ms, a gateway reads up to 64 MiB ahead.
+- [1336 A gateway's probe did not pass a load balancer](../1336-a-gateways-probe-did-not-pass-a-load-balancer.md). A gateway no longer probes: it stops the held writes of any client that hangs up late, and answers them with errors.
+- [1337 An idle worker's exit destroyed other workers' jobs](../1337-an-idle-workers-exit-destroyed-other-workers-jobs.md). A gateway's polls take links of their own, and a link is reset only for a write that has itself been held up.
+- [1338 A message overtook one whose link had broken](../1338-a-message-overtook-one-whose-link-had-broken.md). After a `PUBLISH` has got `UNCERTAIN`, a gateway holds that client's next message for 1.5 s. *Replaced by [1342](../1342-a-link-follows-the-link-that-it-replaces.md).*
+- [1339 A gateway's link outlasted its client's watch](../1339-a-gateways-link-outlasted-its-clients-watch.md). A broken watch on a gateway's link stops the first transaction of any newer connection, until the gateway shows that its own client is still there.
+- [1340 Events ended with their node](../1340-events-ended-with-their-node.md). The subscribers to events are closed when an owner fails, unless it had said that it had sent all its events.
+- [1341 A sender ended with all its witnesses](../1341-a-sender-ended-with-all-its-witnesses.md). A node assumes a gap if members on three hosts end before all others have answered it.
+- [1342 A link follows the link that it replaces](../1342-a-link-follows-the-link-that-it-replaces.md). A gateway names the link of an uncertain message, and the node puts the client's next message behind that link's.
+- [1343 A repeat came before the news of its timeout](../1343-a-repeat-came-before-the-news-of-its-timeout.md). Before a gateway forwards a write, it asks the kernel about the client's other connections that have the same write.
+- [1344 A client's messages came from several nodes](../1344-a-clients-messages-came-from-several-nodes.md). A gateway numbers each client's messages, and a subscriber that would get one out of order is closed.
+- [1348 A move restarted a blocked command's timeout](../1348-a-move-restarted-a-blocked-commands-timeout.md). A gateway sends a blocking command again with the time that is left.
+- [1349 A node that was called dead went on publishing](../1349-a-node-that-was-called-dead-went-on-publishing.md). A node that hears no controller and misses most of its peers takes no messages, and "dead" is no longer taken for final.
+- [1351 A lost mark is uncertain](../1351-a-lost-mark-is-uncertain.md). A transaction that may have lost its watch gets `UNCERTAIN`, since it may repeat one that was saved.
+- [1352 A mark lasts until its reply arrives](../1352-a-mark-lasts-until-its-reply-arrives.md). A watch's mark is cleared only once the client's kernel has acknowledged the reply to `EXEC`.
+- [1353 Watches of clients with no name](../1353-watches-of-clients-with-no-name.md). A client that names no library has its watches marked if it spells its commands in lower case, as the whole family of ioredis does.
+- [1354 `LOADING` speaks for a whole node](../1354-loading-speaks-for-a-whole-node.md). A slot that is being restored or flushed answers `TRYAGAIN`, since libraries take `LOADING` to mean that the node has run nothing.
+- [1355 A refusal that nobody hears closes its connection](../1355-a-refusal-that-nobody-hears-closes-its-connection.md). A connection whose replies are off is closed at the first write that is redirected, refused or uncertain.
+- [1356 Which writes of a repeat are refused](../1356-which-writes-of-a-repeat-are-refused.md). In each slot, a node refuses every write of a repeated pipeline up to the last that would change its keys or its reply.
+- [1357 valkey-go follows no redirection of `EXEC`](../1357-valkey-go-follows-no-redirection-of-exec.md). For valkey-go and rueidis, a transaction is judged at its first queued command with keys, so that the queued commands get its redirection.
+- [1358 The first reply of a pipeline of go-redis](../1358-the-first-reply-of-a-go-redis-pipeline.md). A refusal gets its colon until some request of the pipeline has been served, since go-redis may put requests of its own first.
+- [1359 A stop waits for its clients](../1359-a-stop-waits-for-its-clients.md). A node that has handed its lanes over stays until its clients have stopped coming, and for the whole limit of 6 s if go-redis is connected.
+- [1362 A waiter is read to its close](../1362-a-waiter-is-read-to-its-close.md). A blocked connection is read for as long as there is room, and its wait ends with an error when there is none.
+- [1363 A message counts as a write](../1363-a-message-counts-as-a-write.md). A request that has published gets `UNCERTAIN` if what it read is not confirmed in time, since its message may still be sent.
+- [1365 A client times out on its oldest request](../1365-a-client-times-out-on-its-oldest-request.md). A hangup is judged by the oldest unanswered request, and a broken connection's requests run for 1.5 s at most.
+- [1366 A cancelled pipeline is no timeout](../1366-a-cancelled-pipeline-is-no-timeout.md). The writes of a client that hangs up at once are remembered for 2 s at most, and a refused repeat stops the writes that build on it.
+- [1367 Keepalives outlast an outage](../1367-keepalives-outlast-an-outage.md). A client is dropped only after an hour out of reach, since one that only listens would never notice.
+- [1368 A last receipt at a reset](../1368-a-last-receipt-at-a-reset.md). When a connection is reset, the node asks the kernel once more whether the reply to its last `EXEC` had arrived.
+- [1369 A refusal holds for the later pieces](../1369-a-refusal-holds-for-the-later-pieces.md). Once a request of redis-py has got `TRYAGAIN`, the rest of its pipeline gets the same for that slot, so that the library's repeats keep their order. *Replaced by [1374](../1374-redis-py-repeats-no-part-of-a-pipeline.md) and [1374](../1374-redis-py-repeats-no-part-of-a-pipeline.md).*
+- [1372 A library that reads every reply is probed](../1372-a-library-that-reads-every-reply-is-probed.md). After any silence, nodes and gateways drop the write of redis-py, go-redis or Jedis if its connection has been closed, since those close only to give up. *Replaced by [1640](../1640-a-late-close-waits-for-its-acknowledgement.md) and [1640](../1640-a-late-close-waits-for-its-acknowledgement.md).*
+- [1373 A blocked reader stays at its node](../1373-a-blocked-reader-stays-at-its-node.md). A client that waits in `XREAD $` is not redirected when its lane leaves: its node relays the read to the owner.
+- [1374 redis-py repeats no part of a pipeline](../1374-redis-py-repeats-no-part-of-a-pipeline.md). A `TRYAGAIN` gets a colon if more of its pipeline may follow, so that redis-py hands it to the application and reorders nothing.
+- [1375 Lettuce loses watches too](../1375-lettuce-loses-watches-too.md). Lettuce's watches get marks, and the guide's settings keep a connection closed that breaks inside a transaction.
+- [1376 A hidden error hid a lost watch](../1376-a-hidden-error-hid-a-lost-watch.md). The guide's class for redis-py refuses a transaction whose connection has broken since its `WATCH`.
+- [1377 A hidden timeout dropped a subscriber](../1377-a-hidden-timeout-dropped-a-subscriber.md). The guide's dialer for go-redis leaves the errors of a subscriber's connection as they are.
+- [1380 A move ended as a parity left](../1380-a-move-ended-as-a-parity-left.md). A write can get `UNCERTAIN` in a planned restart, if one version of the map both ends its lane's move and replaces a stopping parity. *Replaced by [1643](../1643-a-parity-and-an-owner-change-apart.md) and [1643](../1643-a-parity-and-an-owner-change-apart.md).*
+- [1457 A reply waited for TCP after an outage](../1457-a-reply-waited-for-tcp-after-an-outage.md). The blocked clients that heard nothing after a cut were waiting for TCP's next resend, and a bound on that wait had to be undone, since it lost replies. *Open.*
+- [1500 Logins took turns at a busy gateway](../1500-logins-took-turns-at-a-busy-gateway.md). All clients that wait for a login or for the map are now woken together, and share the outcome.
+- [1502 A message to all members left a newcomer out](../1502-a-message-to-all-members-left-a-newcomer-out.md). A node that has lately sent a message to every member tells each new member of a gap.
+- [1503 A dead client's watch refused transactions for an hour](../1503-a-dead-clients-watch-refused-transactions-for-an-hour.md). A watch whose client is not heard of counts for two minutes, or for 10 s against a transaction with its own watch. *Replaced by [1681](../1681-what-clears-a-transaction-of-a-left-watch.md).*
+- [1504 A flush did not break a watch that was left behind](../1504-a-flush-did-not-break-a-watch-that-was-left-behind.md). A transaction now compares the keys of the watches that it may have left, just as it does its own.
+- [1505 Clients that waited for the cluster were displaced](../1505-clients-that-waited-for-the-cluster-were-displaced.md). A gateway displaces no client while it is finding out whether that needs a password.
+- [1506 A divided transaction sorted its messages by slot](../1506-a-divided-transaction-sorted-its-messages-by-slot.md). If dividing a transaction would reorder its messages, they follow all its writes.
+- [1507 Stopping drained hosts closed every subscriber](../1507-stopping-drained-hosts-closed-every-subscriber.md). Drained nodes are no witnesses, and so count as one host between them.
+- [1550 A long write of a half-closed client](../1550-a-long-write-of-a-half-closed-client.md). A long write now runs to its end whatever its client's connection looks like, and a long read ends with an error in place of a close.
+- [1641 The start of a late pipeline ran](../1641-the-start-of-a-late-pipeline-ran.md). A node reads on while a write waits for its probe, since the close is behind all of the pipeline.
+- [1642 A stopping node passes its readers on](../1642-a-stopping-node-passes-its-readers-on.md). Before a node redirects a blocked `XREAD $` in a planned stop, it sends the next node the ids that `$` stood for.
+- [1643 A parity and an owner change apart](../1643-a-parity-and-an-owner-change-apart.md). A planned change of a lane's owner and the handover of a parity of its stripe no longer come close together, in either order.
+- [1644 A mark lasts from its loss](../1644-a-mark-lasts-from-its-loss.md). The mark of an open watch is renewed every second, so that a watch which has long been open is not lost in silence.
+- [1645 Lettuce sent the rest of a `MULTI`](../1645-lettuce-sent-the-rest-of-a-multi.md). The guide's `SendOnce` fails a command that Lettuce takes for queued, if its socket has carried no `MULTI`.
+- [1646 Two needless errors of redis-py](../1646-two-needless-errors-of-redis-py.md). With the guide's settings, a subscriber listens on after its gateway restarts, and a lost watch does not outlive its transaction.
+- [1647 Rounds and dedicated connections, again](../1647-rounds-and-dedicated-connections-again.md). Two known issues were looked at afresh, and each new remedy would cost more than its bug. *Open.*
+- [1648 A close hid behind a waiting pipeline](../1648-a-close-hid-behind-a-waiting-pipeline.md). A node reads on behind any request that is stuck, so that it sees its client time out and close.
+- [1649 Nagle keeps input back too](../1649-nagle-keeps-input-back-too.md). Input that has waited for an acknowledgement is suspect only until it has run, and a slow reply no longer switches the test off.
+- [1650 A reader took its twin's place](../1650-a-reader-took-its-twins-place.md). A reader that has taken its place from a stopping node is answered only once the readers that look the same have come too.
+- [1651 A wait for a lock had no age](../1651-a-wait-for-a-lock-had-no-age.md). A close counts as a timeout if the first request has been stuck for 0.2 s, however lately the connection has sent anything.
+- [1681 What clears a transaction of a left watch](../1681-what-clears-a-transaction-of-a-left-watch.md). A watch that a gateway's client has left stops a newer connection's first transaction, unless something proves that the transaction does not need it.
+- [1682 A message came before its write](../1682-a-message-came-before-its-write.md). Through a gateway, a message now waits for the earlier writes of its pipeline or transaction in every slot.
+- [1683 A plus skipped entries at a gateway](../1683-a-plus-skipped-entries-at-a-gateway.md). A gateway replaces the `+` of a blocking `XREAD` by 0 if its stream is empty.
+- [1685 Clients were displaced while their passwords were checked](../1685-clients-were-displaced-while-their-passwords-were-checked.md). A gateway never closes a client for a wait that is its own.
+- [1687 A queued UNWATCH discarded its transaction](../1687-a-queued-unwatch-discarded-its-transaction.md). A gateway now queues `UNWATCH` after `MULTI`, as Redis does.
+- [1814 Waiters starved the holder of their lock](../1814-waiters-starved-the-holder-of-their-lock.md). Fourteen scripts that waited for a `COPY` of 0.5 s stretched it to 5.8 s, since each ran again every 4 ms.
+- [1820 A closed pipeline was cut at its first blocking command](../1820-a-closed-pipeline-was-cut-at-its-first-blocking-command.md). If a client closed while its pipeline waited for a lock, nothing behind its first `XREAD` or `BLPOP` ran, with no fault.
+- [1850 Small nodes refused reads within their limits](../1850-small-nodes-refused-reads-within-their-limits.md). A read of a stream goes on in slices when it proves long, whatever was estimated, and `DUMP` of a string has the limit of `GET`.
+- [1901 A closed client's writes keep their order](../1901-a-closed-clients-writes-keep-their-order.md). Reserving a closed client's keys let its writes run in their order, but doubled and lost others, and was taken out. *Open.*
+- [1903 A dead master stays in a round](../1903-a-dead-master-stays-in-a-round.md). Showing redis-py a master that had died since its sweep made its round fail, but stalled other clients, and was taken out. *Open.*
+- [1904 A next transaction proves nothing](../1904-a-next-transaction-proves-nothing.md). Taking valkey-go's next transaction for proof that it has read a refusal ended the errors of `Dedicated`, and let a late write undo a saved one. *Open.*
+- [1905 A starved ioredis cannot start](../1905-a-starved-ioredis-cannot-start.md). The only failure of the tests of planned operations that starved cores reproduced is ioredis timing out on its own start, as it does with Valkey. *Open.*
+- [1906 A late TLS record is not tested](../1906-a-late-tls-record-is-not-tested.md). After a short outage, a late write runs if its TLS record takes several packets. *Open.*
+- [1931 A malformed EXEC left a gateway in its transaction](../1931-a-malformed-exec-left-a-gateway-in-its-transaction.md). A gateway now ends a transaction at any `EXEC`, and spoils one for a `WATCH` that a node would refuse.
+- [1932 A gateway popped for a client that had gone](../1932-a-gateway-popped-for-a-client-that-had-gone.md). A blocking pop of a client that has hung up runs only if that client has acknowledged its earlier replies, and none of its requests was held up.
+- [1933 An event came late after its lane had returned](../1933-an-event-came-late-after-its-lane-had-returned.md). An event is compared with the latest version that its slot has been announced in, whichever node did so.
+- [1935 A proxy that loses the reply to EXEC](../1935-a-proxy-that-loses-the-reply-to-exec.md). No gateway can tell ioredis's repeat of a watched transaction from another client's, once a proxy has acknowledged the reply. *Open.*
+- [1936 A transaction outwaited its left watch](../1936-a-transaction-outwaited-its-left-watch.md). A gateway keeps a left watch for as long as a transaction that came in time can still be tried.
+- [1937 A transaction with no key ran without its watch](../1937-a-transaction-with-no-key-ran-without-its-watch.md). A node looks for a lost watch in the slot that a script turns out to use, but a transaction that uses no key is still not checked. *Open.*
+- [1938 A gateway forgot a script whose first run failed](../1938-a-gateway-forgot-a-script-whose-first-run-failed.md). A gateway keeps each script of a transaction that has compiled, whatever it has returned.
+- [1939 Events ended with their owner while no controller ran](../1939-events-ended-with-their-owner-while-no-controller-ran.md). A node's own link to an owner now shows its silence too.
+- [1940 A blocked subscriber got no messages](../1940-a-blocked-subscriber-got-no-messages.md). A gateway passes messages on while their client waits in a blocking command.
+- [1941 A stopping gateway cut a pipeline between two pieces](../1941-a-stopping-gateway-cut-a-pipeline-between-two-pieces.md). After a long piece of a pipeline, a stopping gateway keeps its last replies back until the client has been quiet for 50 ms.
+- [1942 A gateway cannot count keys while slots keep moving](../1942-a-gateway-cannot-count-keys-while-slots-keep-moving.md). `DBSIZE` and `FLUSHDB` still fail at a gateway during a reshape, but `DBSIZE` now names the cause. *Open.*
+- [1944 Retired stripes counted towards the witnesses](../1944-retired-stripes-counted-towards-the-witnesses.md). The number of witnesses now follows only from the stripes that are in use.
+- [1945 A silence was told only once](../1945-a-silence-was-told-only-once.md). A sender that the map calls silent makes another gap when its link fails.
+- [1946 BullMQ takes an uncertain completion for a failure](../1946-bullmq-takes-an-uncertain-completion-for-a-failure.md). The `completed` events that BullMQ missed through a gateway were never written, since the library had failed those jobs.
+- [1961 A cache outlasted a switch](../1961-a-cache-outlasted-a-switch.md). A node now drops its clients' caches when a reshape closes one of its lanes, and not only when it hears of the switch.
+- [2052 A dark sender's gap was never told](../2052-a-dark-senders-gap-was-never-told.md). A witness now tells of a gap once the sender has been out of its reach for 3 s, whatever the map says.
+- [2053 A deaf subscriber stayed open while a link was down](../2053-a-deaf-subscriber-stayed-open-while-a-link-was-down.md). A subscription that a living home could not be told of is now closed within 3 s of its answer.

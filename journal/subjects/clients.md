@@ -1,0 +1,57 @@
+# Commands and clients: decisions
+
+<!-- generated -->
+
+- [005 Speak Redis Cluster](../005-stock-clients.md). Speak Redis Cluster, and set clients' timeouts rather than write clients.
+- [008 Commands as transactions that may run twice](../008-commands-as-transactions.md). Every command is a transaction that may be rolled back and run again.
+- [071 One tree for three types](../071-one-tree-for-three-types.md). One tree stores large hashes, sets and sorted sets.
+- [072 The price of a large collection](../072-the-price-of-a-large-collection.md). Small leaves keep a change's delta small.
+- [073 Fields that expire](../073-fields-that-expire.md). One small write saves the expiry of any number of fields.
+- [074 Sorted sets under the promise of memory](../074-sorted-sets-under-the-promise.md). Shorter entries and larger leaves bring sorted sets under 1.7x, for more CPU.
+- [075 Invalidations without a table that moves](../075-invalidations-without-a-moving-table.md). The table of tracked keys never moves: a change of owner invalidates everything.
+- [077 Counting for dashboards, without a clock](../077-counting-without-a-clock.md). Sample commands' times, rather than read the clock for each.
+- [105 Expiry that keeps pace](../105-expiry-that-keeps-pace.md). Inserts reclaim expired keys, and expired fields go a leaf at a time.
+- [730 A refusal closes no connection](../730-a-refusal-closes-no-connection.md). A write that may be older than its lane's return gets `ASK`, and the same request after `ASKING` proves its connection recent.
+- [731 A planned stop answers all that it has run](../731-a-planned-stop.md). On SIGTERM a node finishes its writes, sends the rest of each pipeline to another node, and closes each connection in good order.
+- [732 The write of a client that has hung up](../732-the-write-of-a-client-that-has-hung-up.md). A write that follows a silence first probes its connection, and is dropped with that connection if the client has closed it.
+- [733 Watches end before a lane leaves](../733-watches-end-before-a-lane-leaves.md). Before a planned change of owner, the controller gives the owner notice, and the owner holds new watches until the open ones have ended.
+- [760 A scan of the whole cluster](../760-a-scan-of-the-whole-cluster.md). `CLUSTERSCAN` has a cursor that names lanes and hashes and never a node, while `KEYS`, `SCAN` and `FLUSHALL` stay per node, with their guards.
+- [810 A separate check of planned operations through stock clients](../810-a-separate-check-of-connections.md). A server's nodes now stop together, every user may send `ASKING`, a stand-in refuses `WATCH`, and a watch that was left behind gives no error.
+- [840 A planned stop hands its lanes over](../840-a-planned-stop-hands-its-lanes-over.md). A node that is told to stop has its places given to heirs, redirects its clients for 1.2 s, and only then ends.
+- [841 What stock libraries do when lanes move](../841-what-libraries-do-when-lanes-move.md). A node guards go-redis's `Watch`, node-redis's connections and ioredis's watches against planned changes, and the reordering of writes in a move was traced to the clients. *Open.*
+- [842 A harmless write needs no probe](../842-a-harmless-write-needs-no-probe.md). A write that follows a silence runs at once if it can be repeated and nobody has written its keys meanwhile, and any other waits for its probe before it runs. *Replaced by [930](../930-every-write-after-a-silence-is-probed.md) and [930](../930-every-write-after-a-silence-is-probed.md).*
+- [843 Clients and a silent host](../843-clients-and-a-silent-host.md). The guide's settings give a silent host one second, and the living nodes prompt go-redis and Lettuce to refresh their maps with one `ASK`.
+- [900 Homes keep lists, and carry no messages](../900-homes-keep-lists-and-carry-no-messages.md). A channel's home only says which nodes have subscribers, and the publisher's node sends to them itself, so order holds across channels and a failover loses nothing.
+- [902 What libraries made of subscriptions](../902-what-libraries-made-of-subscriptions.md). Redisson, Spring's indexed sessions, socket.io and Colyseus work through two kills, and Redisson 3 is steered away from shard channels because it loses them when a slot moves.
+- [903 Publishing beside Valkey, and a message lost in two kills](../903-publishing-beside-valkey.md). Small messages cost as much as in Valkey or half, and 1 MiB messages go at a third of its rate; a run under faults found one lost message, whose cause is fixed.
+- [923 A write behind a lost reply](../923-a-write-behind-a-lost-reply.md). No write that follows a silence runs while TCP is sending an earlier reply of its connection again, which closes the gap of 842 and an older one in the probe itself.
+- [930 Every write after a silence is probed](../930-every-write-after-a-silence-is-probed.md). A write whose client has timed out and closed is dropped whatever its command, so the table that spared plain overwrites is gone.
+- [932 Planned stops with no spare host](../932-planned-stops-with-no-spare-host.md). When hosts stop one at a time, commands fail only in a cluster with no spare host; making their writes wait was built and withdrawn, and a run with overlapping stops doubled an increment. *Open.*
+- [963 A client that follows no ASK](../963-a-client-that-follows-no-ask.md). Closing a nameless client as soon as it repeats a refused `SET` shortened its waits, and was withdrawn because it rests on a guess.
+- [991 A blocked request is run again](../991-a-blocked-request-is-run-again.md). A blocking command that finds nothing stays unanswered at the front of its connection, and is run afresh when its turn comes.
+- [1002 Large values in slices](../1002-large-values-in-slices.md). A command on millions of members locks its keys against writes, runs in slices of 2 ms, and builds its result in a hidden key that one last transaction links.
+- [1004 HyperLogLogs](../1004-hyperloglogs.md). A HyperLogLog is a string with Redis's very bytes, and `PFCOUNT` is only a read.
+- [1005 A gateway](../1005-a-gateway.md). Clients with no cluster mode go through a separate process that is itself a client of the cluster.
+- [1030 A lost watch leaves a mark](../1030-a-lost-watch-leaves-a-mark.md). A `WATCH` of ioredis saves one bit in its lane, so that whoever owns the lane next refuses the transaction that has lost that watch.
+- [1031 A write that comes again after a timeout](../1031-a-write-that-comes-again-after-a-timeout.md). A node remembers the writes that it has applied for a client which then hung up, and answers their repeats with `UNCERTAIN`, because no deadline holds on a node that is short of CPU. *Open.*
+- [1072 Opening the mesh slowly](../1072-opening-the-mesh-slowly.md). A census still links a home to every member, but those links open eight at a time, and cost less while idle. *Open.*
+- [1091 `XREAD $` after a move, and drafts in `DBSIZE`](../1091-a-dollar-after-a-move.md). A gateway turns `$` into an id before it waits, a node goes on answering `MOVED` as Redis does, and a lane's header counts its drafts.
+- [1092 A gateway divides only what caches send](../1092-a-gateway-divides-only-what-caches-send.md). A transaction on several slots is refused unless it only reads, or only sets, expires and deletes keys. *Replaced by [1307](../1307-a-gateway-divides-no-transaction-by-default.md).*
+- [1093 Two million members](../1093-two-million-members.md). Searches of lists, reads of streams and payloads of up to 200 MiB now run in slices, while `SORT`, and pops or samples of very many members at once, are still refused. *Open.*
+- [1200 A cursor that survives packing](../1200-a-cursor-that-survives-packing.md). A cursor means "the members whose names hash to at least this" in both forms of a collection, and a draft refuses members that come out of order.
+- [1204 A request that has begun is resumed](../1204-a-request-that-has-begun-is-resumed.md). A sliced request goes on from its saved place whatever its command's flags.
+- [1205 Waiters claim their keys](../1205-waiters-claim-their-keys.md). A request that has waited for a locked key keeps later sliced commands off that key until it is answered.
+- [1206 Drafts live as long as their request](../1206-drafts-live-as-long-as-their-request.md). A sliced request renews its drafts every second, and starts again at most eight times.
+- [1300 A node tells a gateway what has run](../1300-a-node-tells-a-gateway-what-has-run.md). A gateway declares its links, and a node then says what has run in words that no script can forge.
+- [1307 A gateway divides no transaction by default](../1307-a-gateway-divides-no-transaction-by-default.md). A transaction on several slots gets `CROSSSLOT` unless `--divide` says otherwise.
+- [1350 A late write needs evidence](../1350-a-late-write-needs-evidence.md). A node drops the write of a client that has closed only if it has seen that write held up, since a silence alone proves nothing.
+- [1361 No node can tell a repeat from a new write](../1361-no-node-can-tell-a-repeat-from-a-new-write.md). No rule in the nodes can be exact about a write that a library sends again, so the guide gives each library settings with which it never does. *Open.*
+- [1364 Keepalives stay a second apart](../1364-keepalives-stay-a-second-apart.md). Every client is tested once a second, however many there are, since a longer period hides outages that outlast the guide's timeout.
+- [1378 A rule with no names was built, and lost](../1378-a-rule-with-no-names-was-built-and-lost.md). A receipt in the lane stops a library's repeats, but refuses many more new writes than that, so it was not kept. *Open.*
+- [1640 A late close waits for its acknowledgement](../1640-a-late-close-waits-for-its-acknowledgement.md). A write that could undo another is left unacknowledged for a moment, since only a kernel that has lost packets keeps its close back until then.
+- [1851 A staged string is patched](../1851-a-staged-string-is-patched.md). A script's long string may differ from the one that its earlier run had staged.
+- [1900 A late close shows in its header](../1900-a-late-close-shows-in-its-header.md). Reading a close's IP header spared healthy clients, but let other late writes through, and was taken out. *Open.*
+- [1902 Copies of a request show its delay](../1902-copies-of-a-request-show-its-delay.md). A request that arrives three times has been held up, and a late write with no sign at all cannot be told from a healthy one.
+- [2125 Nothing is delivered past a gap](../2125-nothing-is-delivered-past-a-gap.md). A subscription is answered only once no publisher that its node hears from can be given a list without it.
+- [2200 Where receipts are kept](../2200-where-receipts-are-kept.md). Receipts are in a hidden hash table of fixed slots in each lane, in which most writes overwrite one slot.
+- [2250 A publisher leaves a node only once that owes nothing](../2250-a-publisher-leaves-a-node-only-once-that-owes-nothing.md). A gateway asks a node whether its answered messages have been delivered, and until then lets their publishers reach no other process.

@@ -1,0 +1,14 @@
+# Runs on separate machines: decisions
+
+<!-- generated -->
+
+- [021 What separate machines showed that loopback had not](../021-separate-machines.md). 12 machines, and what loopback had hidden. *Replaced in part by [038](../038-more-than-one-pod.md) and [052](../052-240-machines-and-large-nodes.md).*
+- [038 More than one pod, and what a falling throughput means](../038-more-than-one-pod.md). 48 and 96 machines: the tunnels limit throughput, for Redis too. *Replaced in part by [052](../052-240-machines-and-large-nodes.md).*
+- [052 240 machines, and nodes of a real size](../052-240-machines-and-large-nodes.md). Kestrel's whole load on 240 machines, with living nodes replaced, and slow rebuilds at 20 GiB.
+- [056 Large nodes on separate machines: coming back, and a death](../056-large-nodes-on-separate-machines.md). At 20 GiB a node, a pause or a restart heals in seconds.
+- [057 Slow nodes and restarts on separate machines](../057-slow-nodes-on-separate-machines.md). Restarts and slow nodes at 10 GiB a node, and a needless probation.
+- [970 Drills, and 960 nodes on one machine](../970-drills-and-960-nodes-on-one-machine.md). Kestrel's layout forms on one machine, and gave no wrong answer in the two runs that finished, but no single run has got through a surge, a death and a rolling restart. *Replaced by [1073](../1073-960-nodes-get-through.md).*
+- [972 Ten real hosts again](../972-ten-real-hosts-again.md). On separate machines a pause or a death keeps keys waiting for under a second, but a rebuild is no gentler than in 0.1.0, and living nodes are still put on probation. *Open.*
+- [1073 960 nodes get through a surge, a death and restarts](../1073-960-nodes-get-through.md). Kestrel's layout now gets through all three on one machine, and what had stopped the restarts was a storm of handshakes with each restarted node's successor.
+- [1074 A surge on ten real servers](../1074-ten-servers-at-kestrels-rate.md). Ten servers hold Kestrel's rate through a pause and a death, and serve three times that rate in a surge, but little of the excess is refused, and once it took 17 s to drain. *Open.*
+- [1075 Kestrel's layout on 240 machines, again](../1075-240-machines-again.md). 960 nodes answered 97% to 99% of Kestrel's load in time, served 8 million a second in a surge, and gave no wrong answer of 1.76 billion, but the highest rate with 99% good was three quarters of Kestrel's. *Open.*

@@ -1,0 +1,12 @@
+# Operating: decisions
+
+<!-- generated -->
+
+- [113 A status that says only what it knows](../113-a-status-that-says-only-what-it-knows.md). A node is living, away or neither; the third makes the health `unknown`, and the simulator judges every claim.
+- [115 A dashboard that is tested, and the flags that could go](../115-a-dashboard-and-fewer-flags.md). Each query is put to a real Prometheus through failures; few flags could be worked out.
+- [751 Ready means that the next server may stop](../751-ready-means-the-next-may-stop.md). A controller decides a node's `/readyz` with the check of `safe-to-stop`, and a node that is ready stays ready.
+- [761 A flush of the whole cluster](../761-a-flush-of-the-whole-cluster.md). `stripewell flush` is a job in the map that closes every lane, empties each by one write, and opens any that it cannot write.
+- [764 No live move by replaying the stream](../764-no-live-move-by-replaying-the-stream.md). The documents no longer advise a live move with a tool that replays the source's stream, and the only safe way in stops the writes. *Replaced by [891](../891-a-live-import-as-a-client-of-the-lanes.md).*
+- [912 A build with no protoc, and a Helm chart](../912-a-newcomer-and-kubernetes.md). The controller speaks etcd's few messages itself, leaves compaction to etcd, and has a chart that was run on a real control plane.
+- [1100 A manual by task](../1100-a-manual-by-task.md). The guides were rewritten with one job for each page, plain sentences, and no budget of words.
+- [1101 A reader follows the manual](../1101-a-reader-follows-the-manual.md). A cluster was deployed, broken, upgraded and given another code from the guides alone; no write was lost, one step of the upgrade was harmful, and several steps were missing.

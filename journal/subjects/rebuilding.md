@@ -1,0 +1,24 @@
+# Rebuilding: decisions
+
+<!-- generated -->
+
+- [026 Pacing a rebuild, and the width of a pod](../026-pacing-a-rebuild.md). Pace a rebuild at its senders, and give a pod 24 hosts. *Replaced in part by [035](../035-windows-that-follow-the-path.md).*
+- [034 What is left of an outage: the lease and the queue](../034-what-is-left-of-an-outage.md). Run waiting requests dry and read ahead, so that a cold lane's decodes overlap. *Replaced in part by [045](../045-leases-from-the-stripe.md).*
+- [035 Windows that follow the path, and who goes first](../035-windows-that-follow-the-path.md). Size a rebuild's windows by what the path delivers, and repair stripes with no slack first. *Replaced in part by [136](../136-one-window-steered-by-delay.md).*
+- [087 What a rebuild costs](../087-what-a-rebuild-costs.md). Larger batches and fewer copies take a rebuild's CPU to 0.6 of what it was.
+- [088 An empty node in a rebuild](../088-an-empty-node-in-a-rebuild.md). A node that joins in mid-rebuild takes parities that are still waiting. *Replaced by [093](../093-layers.md).*
+- [094 What layers cost](../094-what-layers-cost.md). Four lanes share a node's window of spans. Fills against folds, and the time to heal a pause or a restart.
+- [126 Heirs, and the order of a fill](../126-heirs-and-fills.md). A lost host's lanes go to the nodes with the fewest to rebuild, and a new host gets its data lanes first.
+- [129 The first second of a failover](../129-the-first-second.md). Four changes to cold keys were tried, and none was kept. *Replaced by [139](../139-what-a-cold-key-fetches.md).*
+- [133 Failures at real size, and a run on 240 machines that collapsed](../133-real-size-and-240-machines.md). Ten hosts of 16 GiB miss most goals, and the guide's layout is still unproven on 240.
+- [134 Each link's share of the room for background pages](../134-shares-of-the-room-for-pages.md). Equal shares stay, since larger ones rebuilt no sooner.
+- [136 One window of background pages, steered by delay](../136-one-window-steered-by-delay.md). The node that asks for pages paces them by the delay of its pings, so nodes share a link with no message.
+- [139 What a cold key fetches](../139-what-a-cold-key-fetches.md). No read-ahead in the stripe, and no wait for a hole or for expired keys.
+- [140 A rebuild's CPU beside its floor](../140-a-rebuild-beside-its-floor.md). The benchmark measures the floor too; larger writes through TLS.
+- [141 Why a return keeps keys out](../141-why-a-return-keeps-keys-out.md). The wait is the time to fetch the changed pages; nothing was changed.
+- [881 A window below one span](../881-a-window-below-one-span.md). A node whose window is under one span rests between spans, which cuts read p99 in a rebuild on full links to about a third, with no later protection. *Replaced by [960](../960-a-span-is-its-own-probe.md).*
+- [913 A shorter rest for a busy host](../913-a-shorter-rest-for-a-busy-host.md). A paced rebuild rests for 6 ms at most, and not 40, since waits for a core held it at its floor; it is still slower on shared cores than before pacing. *Replaced by [960](../960-a-span-is-its-own-probe.md).*
+- [960 A span is its own probe](../960-a-span-is-its-own-probe.md). A node that needs only one span in flight sets its rate by the time that its own spans take, which cuts what a silent host costs to about a third, and brings protection back 10% to 30% later.
+- [1060 A rebuild on shared cores](../1060-a-rebuild-on-shared-cores.md). A node that waits for cores takes no rests, and one whose cuts bring no relief starts again at full speed, so a crowded machine is protected about as soon as under 0.1.0. *Open.*
+- [1403 A floor under every rebuild](../1403-a-floor-under-every-rebuild.md). A node checks by experiment that its rests are needed, and a repair yields to clients only down to the rate that ends it in five minutes.
+- [1729 What quicker rebuilds cost clients](../1729-what-quicker-rebuilds-cost-clients.md). A rebuild under load now takes under half as long as in 0.2.0, and in two runs of three its reads' p99 was nearly three times as high.
