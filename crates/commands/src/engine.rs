@@ -111,6 +111,7 @@ impl CommandEngine {
         self.shared.lost_watches.handle_close(client, session.latest_us);
         let observers = &mut self.shared.observers;
         observers.long.locks.release(client, &mut observers.watches);
+        observers.long.locks.drop_claims(client);
         observers.long.forget_request(client);
         observers.long.suspended.remove(&client);
         self.shared.observers.tracker.disable(client);
@@ -207,11 +208,24 @@ impl CommandEngine {
         open.chain(self.shared.lost_watches.answered_slots().map(|slot| (slot, WatchKind::Marked)))
     }
 
-    /// A client's connection has broken. Returns whether its last requests may still run. They may not if it has a
-    /// marked watch, which must count as lost before its library sends the transaction again.
-    pub fn handle_break(&mut self, client: ClientId) -> bool {
+    /// A client's connection has broken. Any program may end so, with a reply unread, and so it gives its watches up unless
+    /// the node `has_seen_fault`. A gateway's link breaks only in a fault.
+    ///
+    /// Returns whether its last requests may still run. They may not if it loses a marked watch, which must count as lost
+    /// before its library sends the transaction again.
+    pub fn handle_break(
+        &mut self,
+        client: ClientId,
+        has_seen_fault: bool,
+        now: cluster::MonoTime,
+    ) -> bool {
         let Some(session) = self.shared.sessions.get_mut(&client) else { return false };
         session.is_broken = true;
+        if !has_seen_fault && session.gateway_link.is_none() {
+            session.watches.marks().handle_finish(now);
+            while self.shared.lost_watches.handle_receipt(client) {}
+            return true;
+        }
         session.watches.kind() != WatchKind::Marked
             && !self.shared.lost_watches.awaits_receipt(client)
     }

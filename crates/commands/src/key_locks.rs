@@ -2,13 +2,17 @@
 //!
 //! A locked key is also in the table of watches, so that a write to any other key pays for no further test.
 //!
-//! A request that has had to wait for a key *claims* it until it is answered, and no request that began to wait later
-//! may lock a claimed key. So a request waits for each of its keys at most once behind those that came before it.
+//! A request that has had to wait for a key *claims* it until it is answered, and no request that came later may lock or
+//! write a claimed key. So writes run in their order of arrival, and none that is late can undo a later one (journal/2151).
+//!
+//! A client that hangs up may go on over another connection. So all the writes that it has left behind a slow request
+//! then claim their keys too. Until then they are concurrent with other connections' writes, and hold up none of them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cluster::MonoTime;
+use probes::{Rule, follows_rule};
 
 use crate::client_id::ClientId;
 use crate::watch::WatchTable;
@@ -17,8 +21,10 @@ use crate::watch::WatchTable;
 pub const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(4);
 /// A request that has not run for this long, as when its client has stopped reading, loses its locks and claims.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
+/// Beyond this many claims, the writes that closed connections have left still run, but in no promised order.
+const MAX_CLAIMS: usize = 1 << 16;
 
-/// Requests are numbered as they begin to wait.
+/// Requests are numbered as they begin to wait, or take their locks.
 type Ticket = u64;
 
 /// Invariant: each key is held by one request at most, which took all its keys at once. A request waits only for
@@ -32,6 +38,10 @@ pub struct KeyLocks {
     /// The claimants of each key, the earliest first.
     claims: BTreeMap<(u64, Ticket), ClientId>,
     last_ticket: Ticket,
+    /// The claimants that have come to the front of some key's line, and have yet to be told.
+    called: BTreeMap<Ticket, ClientId>,
+    /// Whose request is running. It is kept up only while there are claims.
+    caller: Option<ClientId>,
     /// The holder whose request is running, and so may write its own keys.
     running: Option<ClientId>,
     /// That of the running request.
@@ -43,12 +53,9 @@ struct LockHolder {
     ran_at: MonoTime,
 }
 
-/// What a request was not let do to the key with this hash.
+/// A request was not let write or lock the key with this hash.
 #[derive(Clone, Copy)]
-pub enum LockRefusal {
-    Write(u64),
-    Lock(u64),
-}
+pub struct LockRefusal(u64);
 
 struct Claimant {
     ticket: Ticket,
@@ -56,6 +63,8 @@ struct Claimant {
     refusal: Option<LockRefusal>,
     keys: Vec<u64>,
     ran_at: MonoTime,
+    /// Whether its client has hung up, so that the claims are for all its remaining requests.
+    has_left: bool,
 }
 
 impl KeyLocks {
@@ -68,11 +77,13 @@ impl KeyLocks {
         now: MonoTime,
     ) -> bool {
         let mut keys = Vec::from_iter(keys.map(|key| watches.hash_of(key)));
-        let mut refusals = keys.iter().map(|&key| LockRefusal::Lock(key));
+        let mut refusals = keys.iter().map(|&key| LockRefusal(key));
         self.refusal = refusals.find(|&refusal| self.stands(refusal, client, now));
         if self.refusal.is_some() {
             return false;
         }
+        // If the request has to start again, it is still ahead of those that have waited for it.
+        self.claimant(client, now);
         keys.retain(|&key| self.by_key.insert(key, client).is_none());
         keys.iter().for_each(|&key| watches.pin(key));
         let former = self.holders.insert(client, LockHolder { keys, ran_at: now });
@@ -81,12 +92,7 @@ impl KeyLocks {
     }
 
     fn stands(&mut self, refusal: LockRefusal, client: ClientId, now: MonoTime) -> bool {
-        match refusal {
-            LockRefusal::Write(key) => self.by_key.contains_key(&key),
-            LockRefusal::Lock(key) => {
-                self.by_key.contains_key(&key) || self.has_earlier_claim(key, client, now)
-            }
-        }
+        self.by_key.contains_key(&refusal.0) || self.has_earlier_claim(refusal.0, client, now)
     }
 
     /// The refusal for which `client` waits, if to run its request would only meet that again.
@@ -96,6 +102,7 @@ impl KeyLocks {
         client: ClientId,
         now: MonoTime,
     ) -> Option<LockRefusal> {
+        self.caller = Some(client);
         let refusal = self.claimants.get_mut(&client)?.refusal.take()?;
         self.stands(refusal, client, now).then_some(refusal)
     }
@@ -111,16 +118,62 @@ impl KeyLocks {
         false
     }
 
-    /// Keeps later requests from locking the key for which `client` waits.
+    /// Keeps later requests from the key for which `client` waits.
     pub fn claim(&mut self, client: ClientId, refusal: LockRefusal, now: MonoTime) {
-        let (LockRefusal::Write(key) | LockRefusal::Lock(key)) = refusal;
+        self.claimant(client, now).refusal = Some(refusal);
+        self.add_claim(client, refusal.0);
+    }
+
+    /// Keeps later requests from `keys`, which a client that has hung up has yet to write.
+    pub fn claim_left_keys(&mut self, client: ClientId, keys: &[u64], now: MonoTime) {
+        self.claimant(client, now).has_left = true;
+        let room = MAX_CLAIMS.saturating_sub(self.claims.len());
+        keys.iter().take(room).for_each(|&key| self.add_claim(client, key));
+    }
+
+    fn claimant(&mut self, client: ClientId, now: MonoTime) -> &mut Claimant {
         let claimant = self.claimants.entry(client).or_insert_with(|| {
             self.last_ticket += 1;
-            Claimant { ticket: self.last_ticket, refusal: None, keys: Vec::new(), ran_at: now }
+            let ticket = self.last_ticket;
+            Claimant { ticket, refusal: None, keys: Vec::new(), ran_at: now, has_left: false }
         });
-        (claimant.ran_at, claimant.refusal) = (now, Some(refusal));
+        claimant.ran_at = now;
+        claimant
+    }
+
+    fn add_claim(&mut self, client: ClientId, key: u64) {
+        let claimant = self.claimants.get_mut(&client).expect("it has a ticket");
         if self.claims.insert((key, claimant.ticket), client).is_none() {
             claimant.keys.push(key);
+        }
+    }
+
+    /// Whether the client's request has met a lock or an earlier claim, and has not run since.
+    pub fn is_waiting(&self, client: ClientId) -> bool {
+        self.claimants.get(&client).is_some_and(|claimant| claimant.refusal.is_some())
+    }
+
+    /// The earliest claimant whose turn may have come.
+    #[inline]
+    pub fn poll_called(&mut self) -> Option<ClientId> {
+        self.called.pop_first().map(|(_, client)| client)
+    }
+
+    #[inline]
+    pub fn has_called(&self) -> bool {
+        !self.called.is_empty()
+    }
+
+    fn call_first_claimant(&mut self, key: u64) {
+        let first = self.claims.range((key, 0)..=(key, Ticket::MAX)).next();
+        self.called.extend(first.map(|(&(_, ticket), &client)| (ticket, client)));
+    }
+
+    /// The client's request has been answered, or has blocked.
+    pub fn end_request(&mut self, client: ClientId) {
+        match self.claimants.get_mut(&client) {
+            Some(claimant) if claimant.has_left => claimant.refusal = None,
+            _ => self.drop_claims(client),
         }
     }
 
@@ -131,8 +184,10 @@ impl KeyLocks {
 
     pub fn drop_claims(&mut self, client: ClientId) {
         let Some(Claimant { ticket, keys, .. }) = self.claimants.remove(&client) else { return };
+        self.called.remove(&ticket);
         for key in keys {
             self.claims.remove(&(key, ticket));
+            self.call_first_claimant(key);
         }
     }
 
@@ -143,6 +198,7 @@ impl KeyLocks {
         for key in keys {
             self.by_key.remove(&key);
             watches.end(key);
+            self.call_first_claimant(key);
         }
     }
 
@@ -178,9 +234,24 @@ impl KeyLocks {
     pub fn admit_write(&mut self, key: u64) -> bool {
         let is_locked = self.by_key.get(&key).is_some_and(|&holder| Some(holder) != self.running);
         if is_locked {
-            self.refusal = Some(LockRefusal::Write(key));
+            self.refusal = Some(LockRefusal(key));
         }
         !is_locked
+    }
+
+    /// Whether no earlier write waits for the key with this hash. A write that would change nothing must ask too: the
+    /// `DEL` of an absent key would be undone by a `SET` that waits. A holder had no claim ahead of it when it began.
+    #[cold]
+    pub fn admit_in_order(&mut self, key: u64) -> bool {
+        let own = self.caller.and_then(|client| self.claimants.get(&client));
+        let ticket = own.map_or(Ticket::MAX, |own| own.ticket);
+        let is_behind = follows_rule(Rule::WritesInOrder)
+            && self.running.is_none()
+            && self.claims.range((key, 0)..(key, ticket)).next().is_some();
+        if is_behind {
+            self.refusal = Some(LockRefusal(key));
+        }
+        !is_behind
     }
 
     /// The latest refusal, if there has been one since the last call.

@@ -2,19 +2,25 @@
 //!
 //! A write whose client may have given up on it must wait, and would otherwise run twice (journal/930).
 
-use cluster::HashSlot;
-use resp::{ParsedRequest, RequestArgs, RequestParser};
+use cluster::{HashSlot, MonoTime};
+use resp::{ParseProgress, ParsedRequest, RequestArgs, RequestParser};
 
+use crate::acl::AclUser;
 use crate::arg::ArgExt;
 use crate::category::Category;
 use crate::dispatch::parse_limits;
 use crate::engine::CommandEngine;
 use crate::groups::COMMAND_TABLE;
-use crate::request::{ClientId, ClientSession, CommandFlag, CommandHandler, CommandSpec};
+use crate::observers::TxnObservers;
+use crate::request::{
+    ClientId, ClientSession, CommandFlag, CommandHandler, CommandSpec, missing_right,
+};
 use crate::settings::RequestLimits;
 
 /// A transaction with more commands is taken to write, so that judging it takes little time.
 const MAX_JUDGED_COMMANDS: usize = 256;
+/// So much input takes a few milliseconds to parse.
+const MAX_CLAIMED_BYTES_PER_CALL: usize = 1 << 20;
 /// Neither what these write nor their replies depend on what was there.
 const BLIND_WRITES: [&str; 4] = ["setex", "psetex", "mset", "hmset"];
 /// The options with which the reply to `SET` tells of the old value.
@@ -41,6 +47,75 @@ impl SecondRun {
 }
 
 impl CommandEngine {
+    /// Whether the client's request waits for a key that another has locked or claimed.
+    pub fn awaits_lock(&self, client: ClientId) -> bool {
+        self.shared.observers.long.locks.is_waiting(client)
+    }
+
+    /// The next client that waits for a key, and whose turn may have come.
+    #[inline]
+    pub fn poll_lock_waiter(&mut self) -> Option<ClientId> {
+        self.shared.observers.long.locks.poll_called()
+    }
+
+    /// Whether [`Self::poll_lock_waiter`] has a client.
+    #[inline]
+    pub fn has_lock_waiter(&self) -> bool {
+        self.shared.observers.long.locks.has_called()
+    }
+
+    /// Claims the keys of the writes in `input`, which a client has left behind a slow request, and with `is_first` those
+    /// of its open transaction. Returns how much of `input` it has been through. The claims lapse unless this is called
+    /// every second or so.
+    #[cold]
+    pub fn claim_left_writes(
+        &mut self,
+        client: ClientId,
+        input: &[u8],
+        is_first: bool,
+        now: MonoTime,
+    ) -> usize {
+        self.meter.start(0);
+        let session = &self.shared.sessions[&client];
+        let TxnObservers { long, watches, .. } = &mut self.shared.observers;
+        let (mut keys, mut used) = (Vec::new(), 0);
+        let mut add_keys = |command: &CommandSpec, args: RequestArgs<'_>| {
+            // A client must not hold up the writers of keys that it may not write itself.
+            let may_run = |user: &AclUser| {
+                user.is_unrestricted
+                    || matches!(missing_right(user, command, args, &self.meter), Ok(None))
+            };
+            if command.may_write() && session.user.as_deref().is_some_and(may_run) {
+                keys.extend(command.keys_in(args).map(|key| watches.hash_of(key)));
+            }
+        };
+        if let Some(queue) = session.queue.as_ref().filter(|_| is_first) {
+            queue.iter().for_each(|(command, args)| add_keys(command, args));
+        }
+        while used < MAX_CLAIMED_BYTES_PER_CALL {
+            let rest = &input[used..];
+            let limits = parse_limits(session, rest, RequestLimits::MAX);
+            let Ok(Some(request)) = self.parser.parse(rest, &mut ParseProgress::default(), limits)
+            else {
+                break;
+            };
+            used += request.length;
+            let (_, args) = request.args.split_ticket();
+            if !args.is_empty()
+                && let Ok(command) = COMMAND_TABLE.resolve(args)
+            {
+                add_keys(command, args);
+            }
+        }
+        long.locks.claim_left_keys(client, &keys, now);
+        used
+    }
+
+    /// All that such a client had left has run.
+    pub fn drop_claims(&mut self, client: ClientId) {
+        self.shared.observers.long.locks.drop_claims(client);
+    }
+
     /// Judges the request that `input` begins with.
     pub fn second_run_of(&mut self, client: ClientId, input: &[u8]) -> SecondRun {
         let session = &self.shared.sessions[&client];

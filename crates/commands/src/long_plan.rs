@@ -43,7 +43,7 @@ impl LongRequestState {
     #[inline]
     pub fn forget_request(&mut self, client: ClientId) {
         if self.locks.has_claims() || !self.restarts.is_empty() {
-            self.locks.drop_claims(client);
+            self.locks.end_request(client);
             self.restarts.remove(&client);
         }
     }

@@ -3,7 +3,7 @@
 //! ioredis routes each command by its latest map, and replaces a closed connection in silence. So after a failover
 //! it sends `MULTI` on a connection that has no watch. To let the next owner know, a `WATCH` of that library saves
 //! a *mark* in the lane: one bit, chosen by the client's identity and the slot. The mark is cleared when the client
-//! has the reply that ends the watch. If the lane changes owner first, or the connection breaks, the mark is *lost*.
+//! has the reply that ends the watch. If the lane changes owner first, or a fault that the node has seen ends the connection, the mark is *lost*.
 //! The library also sends a transaction again if its reply is lost, so a lost mark does not say whether that has run.
 //!
 //! A transaction is refused if its mark is lost and it is its connection's first since the loss. A later one cannot
@@ -89,7 +89,7 @@ pub struct SessionMarks {
     by_slot: BTreeMap<HashSlot, Mark>,
     /// The Unix time of the connection's last request, if it has ended with the watches open.
     last_used_us: Option<u64>,
-    /// When the client closed it in good order, if it did.
+    /// When the client closed or reset it, if the node has seen no fault that made it do so.
     finished_at: Option<MonoTime>,
     /// It is there if the connection is a gateway's link.
     relayed_client: Option<RelayedClient>,

@@ -25,8 +25,6 @@ const ABANDONED_WRITE_LIFETIME_S: u8 = 5;
 const SLOWLY_RESENT_WRITE_LIFETIME_S: u8 = 60;
 /// A client that hangs up this long after its last request has waited for the reply, and given up.
 pub const MIN_PATIENCE: Duration = Duration::from_millis(200);
-/// One that hangs up sooner has not timed out. It sends its requests again at once, if at all.
-const CANCELLED_WRITE_LIFETIME_S: u8 = 2;
 /// A client may have timed out on a reply that took this long, even though the reply was sent.
 const SLOW_REPLY_TIME: Duration = Duration::from_millis(500);
 /// The reset of such a client follows the reply within this time.
@@ -68,7 +66,6 @@ pub struct AppliedWrites {
     /// A client times its pipeline from its last byte, and may have sent the first long before.
     waiting_since: MonoTime,
     answered_at: MonoTime,
-    hung_up_at: Option<MonoTime>,
     /// The slots in which a write of the latest piece has been refused as a repeat, in ascending order.
     refused_slots: Vec<HashSlot>,
 }
@@ -106,11 +103,6 @@ impl AppliedWrites {
         }
         self.waiting_since = now;
         self.piece_bytes += bytes;
-    }
-
-    /// The client has hung up, and nothing shows that its requests were held up before they were read.
-    pub fn handle_hangup(&mut self, now: MonoTime) {
-        self.hung_up_at = Some(now);
     }
 
     /// A write of this connection has been refused as a repeat.
@@ -266,13 +258,11 @@ impl AbandonedWrites {
         }
     }
 
-    /// A connection ends before its pipeline has been answered.
+    /// A fault has ended a connection before its pipeline was answered. A client that merely cancels a call, or wants no
+    /// reply, sends nothing again, and its next equal write must run.
     pub fn take_over(&mut self, applied: &mut AppliedWrites) {
-        let is_cancelled =
-            applied.hung_up_at.is_some_and(|at| at < applied.waiting_since + MIN_PATIENCE);
         let seconds_left = match applied.library() {
             None => return,
-            Some(_) if is_cancelled => CANCELLED_WRITE_LIFETIME_S,
             Some(ResendingLibrary::RedisPy) => SLOWLY_RESENT_WRITE_LIFETIME_S,
             Some(_) => ABANDONED_WRITE_LIFETIME_S,
         };

@@ -15,7 +15,27 @@ use runtime::client_path::{self, FIRST_LOOK_DELAY, PacketCounts};
 pub struct Look {
     due_at: MonoTime,
     pub token: Token,
-    is_first: bool,
+    stage: PathStage,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum PathStage {
+    /// There has been no look yet.
+    New,
+    Sound,
+    /// The path has been broken, and no input has come since. An answered keepalive proves nothing: the client's kernel
+    /// sends a lost request again only on its own timer.
+    Suspect,
+    /// Input has come since, and some reply has yet to be acknowledged.
+    Mending,
+}
+
+/// What a look has found that the node must know.
+#[derive(Debug, PartialEq, Eq)]
+pub enum PathNews {
+    /// A request that the path has held up may arrive until then.
+    BrokenUntil(MonoTime),
+    Mended,
 }
 
 /// Watches the paths to all clients.
@@ -26,7 +46,11 @@ pub struct PathWatch {
 
 impl PathWatch {
     pub fn add(&mut self, token: Token, now: MonoTime) {
-        self.looks.push(Reverse(Look { due_at: now + FIRST_LOOK_DELAY, token, is_first: true }));
+        self.looks.push(Reverse(Look {
+            due_at: now + FIRST_LOOK_DELAY,
+            token,
+            stage: PathStage::New,
+        }));
     }
 
     /// Takes a look that is due. Its connection is watched no further unless it is passed to [`Self::look`].
@@ -37,22 +61,25 @@ impl PathWatch {
         Some(look)
     }
 
-    /// If the path is broken, returns until when a request that it has held up may arrive.
     pub fn look(
         &mut self,
         look: Look,
         socket: BorrowedFd<'_>,
         packets: &mut PacketCounts,
         now: MonoTime,
-    ) -> Option<MonoTime> {
-        let report = client_path::look(socket, look.is_first).ok()?;
-        self.looks.push(Reverse(Look {
-            due_at: now + report.next_look_in,
-            is_first: false,
-            ..look
-        }));
+    ) -> Option<PathNews> {
+        let report = client_path::look(socket, look.stage == PathStage::New).ok()?;
+        let has_input = report.packets.has_input_since(*packets);
+        let (stage, news) = match (look.stage, report.suspect_for) {
+            (_, Some(span)) => (PathStage::Suspect, Some(PathNews::BrokenUntil(now + span))),
+            (PathStage::New | PathStage::Sound, None) => (PathStage::Sound, None),
+            (PathStage::Suspect, None) if !has_input => (PathStage::Suspect, None),
+            _ if report.is_all_acknowledged => (PathStage::Sound, Some(PathNews::Mended)),
+            _ => (PathStage::Mending, None),
+        };
+        self.looks.push(Reverse(Look { due_at: now + report.next_look_in, stage, ..look }));
         *packets = report.packets;
-        report.suspect_for.map(|span| now + span)
+        news
     }
 
     pub fn shrink(&mut self) {
@@ -99,6 +126,43 @@ mod tests {
             let is_held_up = packets.has_repeated_input(server.as_fd(), &info);
             assert_eq!(is_held_up, requests == 1);
         }
+        Ok(())
+    }
+
+    #[test]
+    fn only_a_close_in_a_packet_of_its_own_shows_that_the_path_works() -> std::io::Result<()> {
+        for is_in_one_packet in [false, true] {
+            let listener = TcpListener::bind("127.0.0.1:0")?;
+            let mut client = TcpStream::connect(listener.local_addr()?)?;
+            let (mut server, _) = listener.accept()?;
+            client.set_nodelay(true)?;
+            SockRef::from(&client).set_tcp_cork(is_in_one_packet)?;
+            SockRef::from(&server).set_tcp_quickack(false)?;
+            let packets = client_path::look(server.as_fd(), false)?.packets;
+            let sent_before = runtime::tcp_info::tcp_info(&server)?.tcpi_segs_out;
+            std::io::Write::write_all(&mut client, b"PING\r\n")?;
+            drop(client);
+            std::io::Read::read_to_end(&mut server, &mut Vec::new())?;
+            let info = runtime::tcp_info::tcp_info(&server)?;
+            // If this test has stalled, TCP has sent its acknowledgement.
+            let was_asked = info.tcpi_segs_out != sent_before;
+            assert_eq!(packets.has_closed_unasked(&info), !is_in_one_packet && !was_asked);
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn a_broken_path_has_mended_once_it_has_brought_input() -> std::io::Result<()> {
+        let listener = TcpListener::bind("127.0.0.1:0")?;
+        let mut client = TcpStream::connect(listener.local_addr()?)?;
+        let (server, _) = listener.accept()?;
+        let (mut paths, mut packets) = (PathWatch::default(), PacketCounts::default());
+        let look = Look { due_at: MonoTime(0), token: Token(0), stage: PathStage::Suspect };
+        assert_eq!(paths.look(look, server.as_fd(), &mut packets, MonoTime(0)), None);
+        std::io::Write::write_all(&mut client, b"PING\r\n")?;
+        server.peek(&mut [0])?;
+        let news = paths.look(look, server.as_fd(), &mut packets, MonoTime(0));
+        assert_eq!(news, Some(PathNews::Mended));
         Ok(())
     }
 

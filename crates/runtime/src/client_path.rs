@@ -21,6 +21,8 @@ const KEEPALIVE_PERIOD: Duration = Duration::from_secs(1);
 const MAX_OUTAGE: Duration = Duration::from_secs(3600);
 /// How late the kernel may send a keepalive: an eighth of its period, by the grain of its timers.
 const KEEPALIVE_SLACK: Duration = Duration::from_millis(125);
+/// How often a broken path is looked at, so that its counts of packets seldom have a lost keepalive among them.
+const BROKEN_LOOK_PERIOD: Duration = Duration::from_millis(250);
 const ANSWER_SLACK: Duration = Duration::from_millis(30);
 /// Linux waits no longer than this to send a lost packet again.
 const MAX_RESEND_DELAY: Duration = Duration::from_secs(120);
@@ -35,12 +37,32 @@ pub struct PacketCounts {
     all: u32,
     with_data: u32,
     dropped: u32,
+    sent: u32,
 }
 
 impl PacketCounts {
     fn of(socket: BorrowedFd<'_>, info: &libc::tcp_info) -> Self {
         let dropped = dropped_packets(socket).unwrap_or_default();
-        Self { all: info.tcpi_segs_in, with_data: info.tcpi_data_segs_in, dropped }
+        Self {
+            all: info.tcpi_segs_in,
+            with_data: info.tcpi_data_segs_in,
+            dropped,
+            sent: info.tcpi_segs_out,
+        }
+    }
+
+    /// Whether any input has come since the `earlier` counts.
+    pub fn has_input_since(self, earlier: Self) -> bool {
+        self.with_data != earlier.with_data
+    }
+
+    /// Whether the client has since sent one packet of input, and then its close without being asked. That shows the path
+    /// to work: after a loss, a kernel sends one packet, and any other only in answer to one of ours (journal/2152).
+    pub fn has_closed_unasked(self, info: &libc::tcp_info) -> bool {
+        let answers = info.tcpi_segs_in.wrapping_sub(self.all).saturating_sub(1);
+        (info.tcpi_state == TCP_CLOSE_WAIT)
+            && (info.tcpi_data_segs_in.wrapping_sub(self.with_data) == 1)
+            && (answers > info.tcpi_segs_out.wrapping_sub(self.sent))
     }
 
     /// Whether the only input since then is one packet, which the client's kernel has had to send again and again.
@@ -63,6 +85,8 @@ pub struct PathReport {
     pub next_look_in: Duration,
     /// If the path is broken, for how long a request that it has held up may still arrive.
     pub suspect_for: Option<Duration>,
+    /// Whether the client's kernel has acknowledged all that was sent to it.
+    pub is_all_acknowledged: bool,
     /// The caller must keep these until the next look.
     pub packets: PacketCounts,
 }
@@ -77,8 +101,11 @@ pub fn look(socket: BorrowedFd<'_>, is_first: bool) -> io::Result<PathReport> {
     let silence = Duration::from_millis(info.tcpi_last_ack_recv.into());
     let round_trip = Duration::from_micros(info.tcpi_rtt.into());
     let overdue_after = KEEPALIVE_PERIOD + KEEPALIVE_SLACK + 2 * round_trip + ANSWER_SLACK;
-    let next_look_in =
-        if silence < overdue_after { overdue_after - silence } else { KEEPALIVE_PERIOD };
+    let next_look_in = match silence {
+        _ if silence < overdue_after => overdue_after - silence,
+        _ if silence < MAX_RESEND_DELAY => BROKEN_LOOK_PERIOD,
+        _ => KEEPALIVE_PERIOD,
+    };
 
     let is_keepalive_lost = (info.tcpi_probes > 0) && (silence >= overdue_after);
     let is_reply_lost = info.tcpi_retransmits > 0;
@@ -86,7 +113,13 @@ pub fn look(socket: BorrowedFd<'_>, is_first: bool) -> io::Result<PathReport> {
     // most as long after that as the path was broken.
     let longest_wait = MAX_RESEND_DELAY.min(silence + next_look_in);
     let suspect_for = (is_keepalive_lost || is_reply_lost).then(|| next_look_in + longest_wait);
-    Ok(PathReport { next_look_in, suspect_for, packets: PacketCounts::of(socket, &info) })
+    let is_all_acknowledged = info.tcpi_unacked == 0;
+    Ok(PathReport {
+        next_look_in,
+        suspect_for,
+        is_all_acknowledged,
+        packets: PacketCounts::of(socket, &info),
+    })
 }
 
 fn start_keepalives(socket: BorrowedFd<'_>) -> io::Result<()> {

@@ -1,4 +1,5 @@
-//! Tests of bugs that are still open, which `docs/known-issues.md` lists.
+//! Tests of bugs that are still open, which `docs/known-issues.md` lists as `known_bug_…`, and of the limits that no
+//! server can lift, which are named `limit_…`.
 //!
 //! Such a test is expected to show its bug. It fails only if it cannot set itself up, so a broken
 //! test is never mistaken for the bug.

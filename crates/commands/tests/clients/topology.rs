@@ -411,7 +411,7 @@ fn clusterscan_misses_no_key_for_a_client_that_connects_long_after_a_move() {
 
 #[test]
 #[should_panic(expected = "expected \"slots have moved\" in OK")]
-fn known_bug_a_client_that_connects_after_its_twin_has_closed_is_told_of_a_move() {
+fn limit_a_client_that_connects_after_its_twin_has_closed_is_told_of_a_move() {
     let mut clients = filled(100);
     note_move(&mut clients, SWEEP_BLACKOUT, false);
     assert_contains(clients.ask("flushall"), "UNCERTAIN");
@@ -421,7 +421,7 @@ fn known_bug_a_client_that_connects_after_its_twin_has_closed_is_told_of_a_move(
 
 #[test]
 #[should_panic(expected = "expected \"slots have moved\" in OK")]
-fn known_bug_a_client_that_connects_long_after_a_move_is_told_of_it() {
+fn limit_a_client_that_connects_long_after_a_move_is_told_of_it() {
     let mut clients = filled(100);
     note_move(&mut clients, SWEEP_WARNING_PERIOD, false);
     assert_contains(clients.ask("flushall"), "slots have moved");

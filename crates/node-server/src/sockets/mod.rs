@@ -33,7 +33,7 @@ use crate::cluster_tls::LongWrites;
 use crate::conn_errors::ConnErrorLog;
 use crate::connection::{ConnStage, DialRequest, PEER_READ_BYTES, SocketConn};
 use crate::crew::BATCH_BYTES;
-use crate::delays::{PathWatch, has_waited_before_hangup};
+use crate::delays::{PathNews, PathWatch, has_waited_before_hangup};
 use crate::pending_conns::PendingConns;
 use crate::resolver::DnsResolver;
 use crate::standby::StandbyConns;
@@ -96,6 +96,7 @@ pub struct SocketTable {
     paths: PathWatch,
 }
 
+#[derive(Clone, Copy)]
 struct Hangup {
     id: ConnId,
     is_reset: bool,
@@ -103,6 +104,8 @@ struct Hangup {
     has_waited: bool,
     /// Whether the network has held that request up.
     was_held_up: bool,
+    /// Whether the close itself shows that the network has not.
+    is_unasked: bool,
 }
 
 impl SocketTable {
@@ -186,7 +189,8 @@ impl SocketTable {
             let has_waited = info.is_some_and(|it| has_waited_before_hangup(&it, is_reset));
             let was_held_up =
                 info.is_some_and(|it| connection.packets.has_repeated_input(socket, &it));
-            self.hung_up.push(Hangup { id, is_reset, has_waited, was_held_up });
+            let is_unasked = info.is_some_and(|it| connection.packets.has_closed_unasked(&it));
+            self.hung_up.push(Hangup { id, is_reset, has_waited, was_held_up, is_unasked });
             if connection.is_probed && is_reset {
                 self.gone.push(token);
             }
@@ -197,12 +201,18 @@ impl SocketTable {
 
     /// Reads the ready sockets, and passes their input and events to the node.
     pub fn deliver(&mut self, node: &mut Node) {
-        while let Some(Hangup { id, is_reset, has_waited, was_held_up }) = self.hung_up.pop() {
-            let now = clock::instant();
-            if has_waited || was_held_up {
+        while let Some(hangup) = self.hung_up.pop() {
+            let (Hangup { id, is_reset, .. }, now) = (hangup, clock::instant());
+            if hangup.was_held_up {
                 node.handle_delay(id, now + MIN_PATIENCE);
+            } else if hangup.is_unasked {
+                node.handle_working_path(id, now);
             }
-            node.handle_hangup(id, now);
+            if hangup.has_waited {
+                node.handle_late_hangup(id, now);
+            } else {
+                node.handle_hangup(id, now);
+            }
             if is_reset {
                 node.handle_reset(id, now);
                 if let Some(bytes) = self.unacknowledged_bytes(id) {
@@ -329,10 +339,14 @@ impl SocketTable {
             let Some(look) = self.paths.next_due(now) else { return };
             if let Some(connection) = self.connections.get_mut(&look.token)
                 && let Some(id) = connection.open()
-                && let Some(until) =
+                && let Some(news) =
                     self.paths.look(look, connection.channel.socket(), &mut connection.packets, now)
             {
-                node.handle_delay(id, until);
+                match news {
+                    PathNews::BrokenUntil(until) => node.handle_delay(id, until),
+                    // The rest of a late pipeline, and its close, may be just behind that input.
+                    PathNews::Mended => node.handle_working_path(id, now + MIN_PATIENCE),
+                }
             }
         }
     }

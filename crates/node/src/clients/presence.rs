@@ -4,10 +4,12 @@
 //! undo later ones. But a client may also write and close at once, and that write must run. Neither a close nor a
 //! silence tells the two apart. So a write is in doubt only on evidence that it has been held up:
 //!
-//! - its client waited for it, and hung up while it had yet to run; or
+//! - its client waited for it, and hung up while a fault kept it from running; or
 //! - the driver has seen the path to the client broken, so that the request may be an old one that TCP sends again.
 //!
-//! Such a write waits for a [`Probe`], and runs if its client is still there. That rests on the client's kernel
+//! A wait that needs no fault, such as one for a lock, is no evidence (journal/2150).
+//!
+//! A write that is in doubt waits for a [`Probe`], and runs if its client is still there. That rests on the client's kernel
 //! getting what the node sends, so the write does not run while an earlier reply is being sent again (journal/923).
 
 use std::time::Duration;
@@ -18,6 +20,9 @@ pub use commands::MIN_PATIENCE;
 
 /// What the two kernels may take over an urgent byte, besides two round trips.
 const URGENT_BYTE_SLACK: Duration = Duration::from_millis(20);
+/// A client that writes and closes at once has closed by then. Its close shows that the path works only if it comes
+/// before the probe.
+const CLOSE_TIME: Duration = Duration::from_millis(3);
 /// TCP doubles what it sends in each round trip, so a few of them bring any pipeline that a node buffers.
 const MAX_PROBE_EXTENSIONS: u8 = 8;
 /// One round trip can bring many reads of this size, so they use no extension up.
@@ -43,13 +48,27 @@ pub struct ProbeOutcome {
     pub is_reply_lost: bool,
 }
 
+/// What is known of a connection when its client hangs up.
+#[derive(Clone, Copy, Default)]
+pub struct Hangup {
+    /// Whether the kernel got it long after the last request, which may be unread.
+    pub has_waited: bool,
+    /// When the oldest unanswered request arrived, if there is one.
+    pub unanswered_since: Option<MonoTime>,
+    /// Whether a complete request has yet to run.
+    pub has_waiting_request: bool,
+}
+
 #[derive(Default)]
 pub struct Presence {
     /// When the connection was made, or last brought input.
     heard_at: MonoTime,
+    /// When its client was last kept waiting with no fault.
+    excused_at: MonoTime,
     /// Until when input, or a hangup, may come from a client that has given up.
     suspect_until: MonoTime,
     may_have_given_up: bool,
+    has_seen_fault: bool,
     state: State,
 }
 
@@ -57,8 +76,8 @@ pub struct Presence {
 enum State {
     #[default]
     Present,
-    /// A write must wait for a probe.
-    InDoubt(Probe),
+    /// A write must wait for a probe, which is sent no sooner than this.
+    InDoubt(Probe, MonoTime),
     /// The driver has been asked for the probe.
     Requested(Probe),
     Probing {
@@ -79,6 +98,16 @@ impl Presence {
         self.suspect_until = self.suspect_until.max(until);
     }
 
+    /// Nothing that the connection brings `from` then on has been held up by the delays so far.
+    pub fn handle_working_path(&mut self, from: MonoTime) {
+        self.suspect_until = self.suspect_until.min(from);
+    }
+
+    /// The client's wait until `now` is no sign of a fault.
+    pub fn excuse_wait(&mut self, now: MonoTime) {
+        self.excused_at = now;
+    }
+
     #[inline]
     fn is_suspect(&self, now: MonoTime) -> bool {
         now < self.suspect_until
@@ -87,10 +116,11 @@ impl Presence {
     #[inline]
     pub fn handle_input(&mut self, bytes: usize, now: MonoTime) {
         self.heard_at = now;
+        self.has_seen_fault |= self.may_have_given_up;
         let is_suspect = self.is_suspect(now);
         match &mut self.state {
             State::Present if is_suspect => {
-                self.state = State::InDoubt(Probe::Acknowledge);
+                self.state = State::InDoubt(Probe::Acknowledge, now + CLOSE_TIME);
             }
             // A hangup would be behind this input too.
             State::Probing { until, wait, extensions_left, latest_end } if *extensions_left > 0 => {
@@ -105,22 +135,31 @@ impl Presence {
     #[inline]
     pub fn handle_input_drained(&mut self) {
         // The socket may still hold input from before the hangup.
-        if !matches!(self.state, State::Present | State::InDoubt(Probe::UrgentByte)) {
+        if !matches!(self.state, State::Present | State::InDoubt(Probe::UrgentByte, _)) {
             self.state = State::Present;
         }
     }
 
-    /// If a complete request has yet to run, `unanswered_since` is when the oldest unanswered one arrived.
-    pub fn handle_hangup(&mut self, unanswered_since: Option<MonoTime>, now: MonoTime) {
-        let has_waited =
-            unanswered_since.is_some_and(|since| now - since.min(self.heard_at) >= MIN_PATIENCE);
-        if has_waited {
+    pub fn handle_hangup(&mut self, hangup: Hangup, now: MonoTime) {
+        let is_long_ago = |at: MonoTime| now - at.max(self.excused_at) >= MIN_PATIENCE;
+        let is_overdue =
+            hangup.unanswered_since.is_some_and(|at| is_long_ago(at.min(self.heard_at)));
+        let has_waited = hangup.has_waited && is_long_ago(MonoTime::default());
+        self.has_seen_fault =
+            self.is_suspect(now) || is_overdue || (has_waited && hangup.unanswered_since.is_some());
+        if has_waited || (is_overdue && hangup.has_waiting_request) {
             self.handle_delay(now + MIN_PATIENCE);
         }
         if self.is_suspect(now) {
             self.may_have_given_up = true;
-            self.state = State::InDoubt(Probe::UrgentByte);
+            self.state = State::InDoubt(Probe::UrgentByte, now);
         }
+    }
+
+    /// Whether the client has hung up on a broken path, or on a request that a fault has left unanswered.
+    #[inline]
+    pub fn has_seen_fault(&self) -> bool {
+        self.has_seen_fault
     }
 
     /// Whether the client's hangup came with evidence that its requests were held up.
@@ -132,22 +171,26 @@ impl Presence {
     pub fn is_in_doubt(&self, now: MonoTime) -> bool {
         match self.state {
             State::Present => false,
-            State::InDoubt(_) | State::Requested(_) => true,
+            State::InDoubt(..) | State::Requested(_) => true,
             State::Probing { until, .. } => now < until,
         }
     }
 
-    /// When a write that is in doubt may run, unless the probe has yet to be sent.
-    pub fn deadline(&self) -> Option<MonoTime> {
+    /// When a write that is in doubt should be tried again, unless it awaits the driver.
+    pub fn deadline(&self, now: MonoTime) -> Option<MonoTime> {
         match self.state {
             State::Probing { until, .. } => Some(until),
+            State::InDoubt(_, from) if now < from => Some(from),
             _ => None,
         }
     }
 
     /// A write is in doubt. Returns the probe to send for it, once.
-    pub fn request_probe(&mut self) -> Option<Probe> {
-        let State::InDoubt(probe) = self.state else { return None };
+    pub fn request_probe(&mut self, now: MonoTime) -> Option<Probe> {
+        let State::InDoubt(probe, from) = self.state else { return None };
+        if now < from {
+            return None;
+        }
         self.state = State::Requested(probe);
         Some(probe)
     }
@@ -178,19 +221,44 @@ mod tests {
     const ROUND_TRIP: Duration = Duration::from_millis(1);
     const CLEAR: ProbeOutcome = ProbeOutcome { round_trip: ROUND_TRIP, is_reply_lost: false };
 
+    fn hangup_with(waiting_since: Option<MonoTime>) -> Hangup {
+        let has_waiting_request = waiting_since.is_some();
+        Hangup { has_waited: false, unanswered_since: waiting_since, has_waiting_request }
+    }
+
+    #[test]
+    fn a_wait_that_needs_no_fault_raises_no_doubt() {
+        let (mut presence, later) = (Presence::new(MonoTime(0)), MonoTime(5_000_000));
+        presence.excuse_wait(later);
+        let hangup = Hangup { has_waited: true, ..hangup_with(Some(MonoTime(0))) };
+        presence.handle_hangup(hangup, later + ROUND_TRIP);
+        assert!(!presence.is_in_doubt(later + ROUND_TRIP) && !presence.has_seen_fault());
+    }
+
+    #[test]
+    fn the_close_of_an_idle_connection_is_a_fault_only_if_input_lies_behind_it() {
+        let (mut presence, later) = (Presence::new(MonoTime(0)), MonoTime(5_000_000));
+        presence.handle_hangup(Hangup { has_waited: true, ..Hangup::default() }, later);
+        assert!(!presence.has_seen_fault());
+        presence.handle_input(1, later);
+        assert!(presence.has_seen_fault());
+    }
+
     #[test]
     fn a_write_behind_a_broken_path_waits_for_a_hangup_that_is_a_round_trip_behind_it() {
         let (mut presence, arrival) = (Presence::new(MonoTime(0)), MonoTime(5_000_000));
         presence.handle_delay(arrival + Duration::from_secs(1));
         presence.handle_input(1, arrival);
-        assert_eq!(presence.request_probe(), Some(Probe::Acknowledge));
+        assert_eq!(presence.request_probe(arrival), None);
+        let arrival = arrival + CLOSE_TIME;
+        assert_eq!(presence.request_probe(arrival), Some(Probe::Acknowledge));
         presence.handle_probe_sent(CLEAR, arrival);
         assert!(presence.is_in_doubt(arrival + ROUND_TRIP));
         assert!(!presence.is_in_doubt(arrival + 3 * ROUND_TRIP));
 
-        presence.handle_hangup(Some(arrival), arrival + ROUND_TRIP);
+        presence.handle_hangup(hangup_with(Some(arrival)), arrival + ROUND_TRIP);
         assert!(presence.is_in_doubt(arrival + 3 * ROUND_TRIP));
-        assert_eq!(presence.request_probe(), Some(Probe::UrgentByte));
+        assert_eq!(presence.request_probe(arrival + ROUND_TRIP), Some(Probe::UrgentByte));
     }
 
     #[test]
@@ -209,7 +277,7 @@ mod tests {
     fn a_hangup_after_a_silence_raises_doubt_only_if_a_request_has_waited_through_it() {
         for has_waiting_request in [false, true] {
             let (mut presence, later) = (Presence::new(MonoTime(0)), MonoTime(5_000_000));
-            presence.handle_hangup(has_waiting_request.then_some(later), later);
+            presence.handle_hangup(hangup_with(has_waiting_request.then_some(later)), later);
             presence.handle_input(1, later);
             assert_eq!(presence.is_in_doubt(later), has_waiting_request);
         }

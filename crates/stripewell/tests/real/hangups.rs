@@ -116,7 +116,6 @@ fn the_start_of_a_long_pipeline_that_arrives_late_undoes_nothing() -> Result<()>
     })
 }
 
-/// A pause holds a write as another client's lock on its key does.
 #[test]
 fn a_long_pipeline_that_has_timed_out_at_its_node_undoes_nothing() -> Result<()> {
     let cluster = TestCluster::start(small_plan())?;
@@ -275,10 +274,8 @@ fn nothing_is_popped_for_a_client_that_has_closed_while_its_request_was_held() -
     Ok(())
 }
 
-/// A client that closes so soon may not have wanted a reply.
 #[test]
-fn known_bug_a_write_behind_a_long_request_runs_late_if_its_client_has_closed_at_once() -> Result<()>
-{
+fn a_write_that_is_left_behind_a_long_request_runs_before_later_ones() -> Result<()> {
     let cluster = TestCluster::start(small_plan())?;
     let mut client = RawClient::connect(cluster.address(0))?;
     let (key, name) = (client.own_key()?, "a".repeat(1000));
@@ -291,10 +288,33 @@ fn known_bug_a_write_behind_a_long_request_runs_late_if_its_client_has_closed_at
         .write_all(format!("PING\r\nKEYS *{}b\r\nSET {key} late\r\n", &name[..500]).as_bytes())?;
     writer.reply()?;
     drop(writer);
-    assert_eq!(client.call(&["SET", &key, "latest"])?, "OK");
+    // The node has seen the close by the time that it answers this.
+    client.call(&["PING"])?;
+    assert_eq!(client.call(&["SET", &key, "latest", "GET"])?, "late");
     await_only_client(&mut client)?;
-    let value = client.call(&["GET", &key])?;
-    expect_failure(|| Ok(if value == "latest" { Outcome::Held } else { Outcome::Shown(value) }))
+    assert_eq!(client.call(&["GET", &key])?, "latest");
+    Ok(())
+}
+
+#[test]
+fn a_client_that_exits_with_a_watch_and_an_unread_reply_costs_no_other_its_transaction()
+-> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let mut client = RawClient::connect(cluster.address(0))?;
+    let key = client.own_key()?;
+    for pause in [Duration::ZERO, SILENCES[0]] {
+        let mut leaver = RawClient::connect(cluster.address(0))?;
+        assert_eq!(leaver.call(&["watch", &key])?, "OK");
+        leaver.send(&["get", &key], 1)?;
+        leaver.stream.peek(&mut [0])?;
+        sleep(pause);
+        drop(leaver);
+        await_only_client(&mut client)?;
+        let mut socket = connect(cluster.address(0))?;
+        socket.write_all(format!("multi\r\nset {key} v\r\nexec\r\nquit\r\n").as_bytes())?;
+        assert_eq!(read_until_closed(socket)?, b"+OK\r\n+QUEUED\r\n*1\r\n+OK\r\n+OK\r\n");
+    }
+    Ok(())
 }
 
 /// ioredis would send the transaction again on a new connection, where it has no watch.

@@ -128,8 +128,7 @@ fn redis_py_misses_no_key_of_a_master_that_dies_during_its_round() -> Result<()>
 
 /// It hides the broken connection to the last master, and asks no node again (journal/475).
 #[test]
-fn known_bug_redis_py_misses_the_keys_of_the_last_master_if_that_dies_during_its_round()
--> Result<()> {
+fn limit_redis_py_misses_the_keys_of_the_last_master_if_that_dies_during_its_round() -> Result<()> {
     let count = keys_around_a_death("keys up to the last")?;
     expect_failure(|| Ok(if count == "1000" { Outcome::Held } else { Outcome::Shown(count) }))
 }

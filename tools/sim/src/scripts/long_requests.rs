@@ -134,3 +134,81 @@ fn long_requests_set_no_reshape_back_and_start_again_in_their_new_lane() {
     }
     assert_eq!(call(&mut world, &board, &format!("ZCARD {week}")), format!(":{MEMBERS}"));
 }
+
+/// A long request takes many round trips, which are slow here.
+fn distant_cluster_with_a_board() -> (World, [String; 2]) {
+    let (mut world, keys) = cluster_with_a_board();
+    let (owner, parity) = (vec![world.holder(0)], vec![world.holder(4)]);
+    world.inject(Fault::Delay(parity, owner, millis(12), millis(5000)));
+    (world, keys)
+}
+
+/// Begins a long request that locks both keys of the board, and takes some tenths of a second.
+fn begin_slow_union(world: &mut World, [board, week]: &[String; 2]) -> DirectClient {
+    let client = DirectClient::connect(world, board);
+    let sources = vec![&**board; 150];
+    client.send_and_forget(world, &[&["ZUNIONSTORE", week, "150"], &sources[..]].concat());
+    world.wait(20);
+    client
+}
+
+#[test]
+fn writes_that_a_client_has_left_behind_a_lock_all_run_and_undo_no_later_one() {
+    for (patience_ms, is_reset) in [(30, false), (250, false), (30, true), (250, true)] {
+        let (mut world, keys) = distant_cluster_with_a_board();
+        let board = &keys[0];
+        let [other, count] = ["other", "count"].map(|name| format!("{board}:{name}"));
+        let [leaver, remover, deleter] = [(); 3].map(|()| DirectClient::connect(&mut world, board));
+        let holder = begin_slow_union(&mut world, &keys);
+        let writes =
+            [vec!["ZADD", board, "1", "late"], vec!["SET", &other, "late"], vec!["INCR", &count]];
+        // A client that closes with a reply unread resets its connection.
+        if is_reset {
+            leaver.send_and_forget(&mut world, &["PING"]);
+        }
+        leaver.send_pipeline(&mut world, writes.into_iter());
+        world.wait(patience_ms);
+        leaver.hang_up(&mut world);
+        world.wait(20);
+        assert_eq!(
+            call(&mut world, board, &format!("EXISTS {other}")),
+            ":0",
+            "no write has waited"
+        );
+        // Neither would change anything if it ran now.
+        remover.send_and_forget(&mut world, &["ZREM", board, "late"]);
+        deleter.send_and_forget(&mut world, &["DEL", &other]);
+        world.wait(20);
+        assert_eq!(holder.take_replies(&mut world), "", "the lock has ended too soon");
+        for later in [remover, deleter] {
+            assert_eq!(await_reply(&mut world, later), ":1", "the late write has not run first");
+        }
+        assert_eq!(call(&mut world, board, &format!("INCR {count}")), ":2");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the late write has not run first")]
+fn the_rule_of_arrival_is_needed() {
+    probes::plant_bug(Some(probes::Rule::WritesInOrder));
+    writes_that_a_client_has_left_behind_a_lock_all_run_and_undo_no_later_one();
+}
+
+#[test]
+fn writes_to_a_locked_key_run_in_their_order_of_arrival_and_hold_up_no_other_key() {
+    let (mut world, keys) = distant_cluster_with_a_board();
+    let (board, other) = (&keys[0], format!("{}:other", keys[0]));
+    let writers = [(); 20].map(|()| DirectClient::connect(&mut world, board));
+    let holder = begin_slow_union(&mut world, &keys);
+    for writer in writers.into_iter().rev() {
+        let writes = [vec!["ZINCRBY", board, "1", "tally"], vec!["SET", &other, "v"]];
+        writer.send_pipeline(&mut world, writes.into_iter());
+        world.wait(15);
+    }
+    assert_eq!(call(&mut world, board, &format!("SET {other} first")), "+OK");
+    assert_eq!(holder.take_replies(&mut world), "", "the lock has ended too soon");
+    for (tally, writer) in (1..).zip(writers.into_iter().rev()) {
+        let reply = await_reply(&mut world, writer);
+        assert_eq!(reply.lines().nth(1), Some(&*tally.to_string()));
+    }
+}

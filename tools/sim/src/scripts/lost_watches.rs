@@ -67,7 +67,10 @@ fn disturb_owner(world: &mut World, way: usize) {
         1 => world.end_all(&[owner], MachineState::PoweredOff),
         2 => world.restart_all(&[owner]),
         3 => world.inject(Fault::Pause(vec![owner], millis(700))),
-        _ => world.inject(Fault::Reset(ActorId::Nemesis, owner)),
+        _ => {
+            let operator = DirectClient::connect_to(world, owner);
+            operator.send_and_forget(world, &["CLIENT", "KILL", "TYPE", "normal"]);
+        }
     }
     world.wait(2000);
 }
@@ -224,7 +227,7 @@ fn overwrite_a_rival_after(lose: impl FnOnce(&mut World, Ioredis)) {
 
 #[test]
 #[should_panic(expected = "it has run without its watch")]
-fn known_bug_a_lost_watch_is_forgotten_after_ten_seconds() {
+fn limit_a_lost_watch_is_forgotten_after_ten_seconds() {
     overwrite_a_rival_after(|world, _| {
         disturb_owner(world, 0);
         world.wait(2 * LOST_WATCH_MEMORY.as_millis() as u64);
@@ -233,19 +236,29 @@ fn known_bug_a_lost_watch_is_forgotten_after_ten_seconds() {
 
 #[test]
 #[should_panic(expected = "it has run without its watch")]
-fn known_bug_a_watch_is_lost_in_silence_if_only_the_client_sees_its_connection_break() {
+fn limit_a_watch_is_lost_in_silence_if_only_the_client_sees_its_connection_break() {
     overwrite_a_rival_after(|_, _| {});
+}
+
+/// Any program that exits with a reply unread resets its connection too.
+#[test]
+#[should_panic(expected = "it has run without its watch")]
+fn limit_a_watch_is_lost_in_silence_if_its_connection_is_reset_with_no_other_sign() {
+    overwrite_a_rival_after(|world, watcher| {
+        world.inject(Fault::Reset(ActorId::Nemesis, watcher.0.owner));
+        world.wait(2000);
+    });
 }
 
 #[test]
 #[should_panic(expected = "it has run without its watch")]
-fn known_bug_a_watch_is_lost_in_silence_if_a_proxy_closes_its_connection_in_good_order() {
+fn limit_a_watch_is_lost_in_silence_if_a_proxy_closes_its_connection_in_good_order() {
     overwrite_a_rival_after(|world, watcher| watcher.0.hang_up(world));
 }
 
 #[test]
 #[should_panic(expected = "it has run without its watch")]
-fn known_bug_a_watch_is_lost_in_silence_if_its_client_comes_back_from_another_address() {
+fn limit_a_watch_is_lost_in_silence_if_its_client_comes_back_from_another_address() {
     let (mut world, key) = cluster_and_key();
     let owner = world.holder(0);
     let socket = world.network.dial(crate::late_requests::LATE_CLIENT, owner, PortKind::Client);
@@ -290,7 +303,7 @@ fn a_watch_of_a_lettuce_that_gives_no_name_is_marked() {
 
 #[test]
 #[should_panic(expected = "it has run without its watch")]
-fn known_bug_a_watch_of_a_lettuce_that_gives_no_name_is_not_marked_over_resp2() {
+fn limit_a_watch_of_a_lettuce_that_gives_no_name_is_not_marked_over_resp2() {
     let (mut world, key) = cluster_and_key();
     let first = Ioredis(DirectClient::connect(&mut world, &key));
     assert_eq!(first.ask(&mut world, &["WATCH", &key]), "+OK\r\n");

@@ -112,18 +112,15 @@ fn no_write_of_a_repeated_pipeline_undoes_a_later_one_that_is_refused() {
 }
 
 #[test]
-fn a_cancelled_pipeline_is_soon_forgotten_and_makes_no_other_run_by_half() {
-    for (pause_ms, replies, list) in [(100, "-UNCERTAIN -UNCERTAIN", "old"), (2500, ":1 :1", "new")]
-    {
-        let mut world = calm_cluster();
-        let [first, second] = [(); 2].map(|()| connect(&mut world, "redis-py"));
-        assert_eq!(exchange(&mut world, second, "RPUSH @a first", 50), ":1");
-        exchange(&mut world, first, "DEL @a; RPUSH @a old", 0);
-        first.hang_up(&mut world);
-        world.wait(pause_ms);
-        assert_eq!(exchange(&mut world, second, "DEL @a; RPUSH @a new", 50), replies);
-        assert_eq!(exchange(&mut world, second, "LRANGE @a 0 9", 50), format!("*1 $3 {list}"));
-    }
+fn a_cancelled_pipeline_keeps_no_equal_one_from_running() {
+    let mut world = calm_cluster();
+    let [first, second] = [(); 2].map(|()| connect(&mut world, "redis-py"));
+    assert_eq!(exchange(&mut world, second, "RPUSH @a first", 50), ":1");
+    exchange(&mut world, first, "DEL @a; RPUSH @a old", 0);
+    first.hang_up(&mut world);
+    world.wait(100);
+    assert_eq!(exchange(&mut world, second, "DEL @a; RPUSH @a new", 50), ":1 :1");
+    assert_eq!(exchange(&mut world, second, "LRANGE @a 0 9", 50), "*1 $3 new");
 }
 
 #[test]
@@ -227,7 +224,7 @@ fn a_pipeline_that_has_counted_is_answered_before_its_client_times_out_whatever_
 /// Only the node that applied the write knows that its client has hung up.
 #[test]
 #[should_panic(expected = "the increment has run twice")]
-fn known_bug_a_write_that_is_sent_again_to_a_new_owner_runs_twice() {
+fn limit_a_write_that_is_sent_again_to_a_new_owner_runs_twice() {
     let mut world = cluster("3+2", 7, |it| it.controllers = 1);
     let first = connect(&mut world, "redis-py");
     assert_eq!(exchange(&mut world, first, "INCR @a", 50), ":1");
@@ -245,7 +242,7 @@ fn known_bug_a_write_that_is_sent_again_to_a_new_owner_runs_twice() {
 /// read, and `:2` is the right answer to that, so only the library can mend this.
 #[test]
 #[should_panic(expected = "the increment has run twice")]
-fn known_bug_a_write_runs_twice_if_its_library_discards_a_prompt_reply() {
+fn limit_a_write_runs_twice_if_its_library_discards_a_prompt_reply() {
     let mut world = calm_cluster();
     let [first, second] = [(); 2].map(|()| connect(&mut world, "valkey-py"));
     assert_eq!(exchange(&mut world, first, "INCR @a", 50), ":1");

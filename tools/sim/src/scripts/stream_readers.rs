@@ -186,7 +186,7 @@ fn a_readers_place_follows_a_handover_that_its_node_had_given_up_on() {
 
 #[test]
 #[should_panic(expected = "the reader has skipped the entry")]
-fn known_bug_a_reader_skips_an_entry_if_its_next_node_is_stopped_before_it_comes() {
+fn limit_a_reader_skips_an_entry_if_its_next_node_is_stopped_before_it_comes() {
     let (world, key) = &mut readers_at_a_node_that_keeps_its_lanes(1);
     for _ in 0..2 {
         world.terminate(world.holder(0));
@@ -260,7 +260,7 @@ fn readers_that_have_just_blocked_behind_unsaved_writes_keep_their_places_in_a_d
 
 #[test]
 #[should_panic(expected = "the reader has skipped the entry")]
-fn known_bug_a_blocked_xread_of_new_entries_skips_one_when_its_node_dies() {
+fn limit_a_blocked_xread_of_new_entries_skips_one_when_its_node_dies() {
     let (world, key, reader) = &mut waiting_reader("2", "0");
     world.end_all(&[reader.owner], MachineState::Stopped);
     world.wait(2000);

@@ -276,7 +276,7 @@ fn no_script_that_declares_no_key_runs_without_the_watch_of_its_transaction() ->
 }
 
 #[test]
-fn known_bug_a_transaction_that_only_publishes_runs_without_its_lost_watch() -> Result<()> {
+fn limit_a_transaction_that_only_publishes_runs_without_its_lost_watch() -> Result<()> {
     let cluster = TestCluster::start(small_plan())?;
     let gateway = TestGateway::start(&cluster, "")?;
     reset(break_watch(&gateway, "coins")?)?;
@@ -303,7 +303,7 @@ fn known_bug_a_dead_client_s_watch_refuses_the_first_transaction_of_another() ->
 
 /// A gateway gets these very bytes if one client has its reply and exits, and another sends the same transaction.
 #[test]
-fn known_bug_a_watched_transaction_runs_twice_if_a_proxy_loses_its_reply() -> Result<()> {
+fn limit_a_watched_transaction_runs_twice_if_a_proxy_loses_its_reply() -> Result<()> {
     let cluster = TestCluster::start(small_plan())?;
     let gateway = TestGateway::start(&cluster, "")?;
     let mut proxy = gateway.client()?;
