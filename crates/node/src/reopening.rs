@@ -4,6 +4,9 @@
 //! know. So a holder of a closed stripe holds [the vote](cluster::Vote) on the next version itself. It finishes the
 //! change that voters have accepted, or else proposes to cancel the closed batches, and tells every member of the
 //! result. A controller takes that version from the nodes, as it does after its store has been set back.
+//!
+//! That takes over half of the votes. Reads need less: they go on once the holders of a target say that they have not
+//! heard of the switch. Those questions are carried here too.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -17,7 +20,7 @@ use itertools::Itertools;
 
 use crate::Node;
 use crate::continuity::Withheld;
-use crate::transport::{PeerMessage, ReopeningMessage};
+use crate::transport::{PeerMessage, ReopeningMessage, SwitchQuestion};
 
 /// The first holder waits this much longer than a controller would, and each of the others as much again.
 const STAGGER: Duration = Duration::from_millis(200);
@@ -134,7 +137,47 @@ impl Node {
                 }
             }
             ReopeningMessage::Version(_) => {}
+            ReopeningMessage::AskIfSwitched(question) => {
+                // The version has the asker catch up, if the batch has ended.
+                let answer = match self.can_vouch_for(question) {
+                    true => ReopeningMessage::Unswitched(question),
+                    false => ReopeningMessage::Version(version),
+                };
+                self.send_for_reopening(peer, answer);
+            }
+            ReopeningMessage::Unswitched(question) => self.handle_unswitched(peer, question),
         }
+    }
+
+    /// Asks the holders of targets whether they have heard of a switch, if reads wait for that.
+    #[inline]
+    pub(crate) fn ask_if_switched(&mut self) {
+        if self.jobs.reshaper().unswitched.is_empty() {
+            return;
+        }
+        for question in self.jobs.reshaper().unswitched.take_questions(self.now.instant) {
+            let Some(map) = self.membership.map() else { return };
+            for holder in Vec::from_iter(map.stripe(question.target).nodes()) {
+                if holder == self.id {
+                    if self.can_vouch_for(question) {
+                        self.handle_unswitched(holder, question);
+                    }
+                } else if self.lanes.outbox().is_reachable(holder) {
+                    self.send_for_reopening(holder, ReopeningMessage::AskIfSwitched(question));
+                }
+            }
+        }
+    }
+
+    /// A node that has been set back to a snapshot may have forgotten the switch, just as it may a vote.
+    fn can_vouch_for(&mut self, question: SwitchQuestion) -> bool {
+        self.may_vote_without_controller()
+            && self.membership.map().is_some_and(|map| question.is_unswitched_at(self.id, map))
+    }
+
+    fn handle_unswitched(&mut self, holder: NodeId, question: SwitchQuestion) {
+        self.jobs.reshaper().unswitched.handle_answer(holder, question);
+        self.clients.wake_all();
     }
 
     /// Takes the reopening out, with its base. One whose base has a successor is over.

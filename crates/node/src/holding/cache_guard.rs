@@ -6,7 +6,7 @@
 //! - **It gains or loses a lane,** or a lane retracts writes. [move-invalidates] A gain counts because
 //!   the former owner may be paused and unable to say anything, and many clients keep one cache for
 //!   all nodes. A lane counts as lost once a reshape has closed it, since no lease ends when its slots
-//!   switch (`journal/1961`).
+//!   switch (`journal/1961`). For the same reason, nothing that is read from a closed lane may stay cached.
 //! - **It cannot renew a lease.** It may then be cut off, and may not hear that it has been replaced.
 //!   [lapse-invalidates] Cached reads send no requests, so the leases are renewed at every tick for
 //!   as long as any client tracks keys.
@@ -30,6 +30,8 @@ pub struct CacheGuard {
     owned_count: usize,
     /// Whether any lane had lapsed at the last tick.
     has_lapses: bool,
+    /// Whether a closed lane has served a read since the last look.
+    has_read_closed_lane: bool,
 }
 
 struct ServedLane {
@@ -61,7 +63,8 @@ impl CacheGuard {
             let index = self.served.binary_search_by_key(&id, |lane| lane.id);
             index.is_ok_and(|index| self.served[index].generation == generation)
         };
-        if !has_new_generation
+        if !std::mem::take(&mut self.has_read_closed_lane)
+            && !has_new_generation
             && !has_new_count
             && serving().count() == self.served.len()
             && serving().all(|(id, data)| is_known(id, data.generation()))
@@ -104,6 +107,10 @@ impl CacheGuard {
         {
             self.served[index].has_lapsed = false;
         }
+    }
+
+    pub fn handle_read_of_closed_lane(&mut self) {
+        self.has_read_closed_lane = true;
     }
 
     /// No client has anything cached now, so no lease need have held until now.

@@ -30,6 +30,11 @@ impl Holding {
         Ok(lane)
     }
 
+    /// A lane that a reshape has closed has served a read, whose value no client may keep.
+    pub fn handle_read_of_closed_lane(&mut self) {
+        self.cache_guard.handle_read_of_closed_lane();
+    }
+
     /// Panics unless each data lane is consistent, and claims no more than its lease allows.
     pub fn check_invariants(&self, lanes: &LaneTable) {
         for (id, data) in lanes.data_lanes() {

@@ -25,6 +25,7 @@ use self::maintenance::MaintenanceScheduler;
 use self::page_check::PageCheckScheduler;
 use self::repair::RepairScheduler;
 use self::reshape::Reshaper;
+pub use self::reshape::SwitchProof;
 use self::restore::RestoreScheduler;
 use self::scrub::ScrubScheduler;
 use self::stand_ins::StandInCaches;

@@ -1,13 +1,15 @@
 //! What a data lane does for a reshape, as a source or as a target.
 
 use cluster::{LaneId, Stripe};
+use commands::TxnBody;
 use keyspace::{ChangeLog, KeyChange, Keyspace, TxnAbort, ValueError};
 use probes::{Rule, follows_rule};
 
 use super::data::DataLane;
-use super::handle::LaneHandle;
+use super::handle::{LaneHandle, only_reads};
+use super::memory::LaneMemory;
 use super::table::LaneTable;
-use super::txn::{GateState, ReplyGate, TxnDenial, TxnOptions};
+use super::txn::{GateState, ReplyGate, TxnDenial, TxnOptions, TxnOutcome};
 
 /// Whether clients can use a lane, as far as a reshape decides that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +30,7 @@ impl DataLane {
         } else {
             LaneService::Serving
         };
+        self.sources_may_read |= !stripe.has_slots();
         self.admission.revoke();
     }
 
@@ -98,6 +101,29 @@ impl LaneHandle<'_> {
             Ok(())
         })?;
         Ok(outcome.expect("the work ran to its end"))
+    }
+
+    /// Like [`Self::serve`], in a closed source whose slots are known not to have switched. The request is denied if it
+    /// would change anything, or would show that a time has passed: the target's clock may be slower.
+    pub fn serve_while_closed(
+        &mut self,
+        options: TxnOptions,
+        work: TxnBody<'_>,
+    ) -> Result<Option<ReplyGate>, TxnDenial> {
+        let Self { data, io, buffers } = self;
+        if !data.owner.is_serving() || data.is_closed() {
+            return Err(TxnDenial::Closed);
+        }
+        let (unix_ms, superblock) = (data.unix_ms(options), data.superblock);
+        let mut memory = LaneMemory::begin(&mut data.owner, &mut data.free_map, buffers, io);
+        memory.run(superblock, unix_ms, work).map_err(|abort| memory.deny(abort))?;
+        let is_read = !memory.transaction.has_changes() && only_reads(memory.accesses);
+        memory.confirm_reads()?;
+        drop(memory);
+        if !is_read || buffers.passed_deadline_ms.is_some() {
+            return Err(TxnDenial::Closed);
+        }
+        Ok(self.gate_after(TxnOutcome { position: self.latest_write_seen(), wrote: false }))
     }
 
     /// A gate that opens once every write so far is saved.

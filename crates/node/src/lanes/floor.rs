@@ -68,6 +68,10 @@ impl LaneHandle<'_> {
         if data.admission.access == LaneAccess::Halting {
             return Err(TxnDenial::NeedsFloor);
         }
+        // Fewer holders keep a floor than it takes to stop a source, which could then show the key again.
+        if data.sources_may_read && follows_rule(Rule::ReadWhileUnswitched) {
+            return Err(TxnDenial::NeedsFloor);
+        }
         let floor = loop {
             if let Some(floor) = data.floor.witnessed.filter(|it| arrived <= it.asked_at) {
                 break floor;

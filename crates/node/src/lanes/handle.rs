@@ -153,7 +153,10 @@ impl LaneHandle<'_> {
 
     /// The gate for the reply to what has just run, if it needs one.
     #[inline]
-    fn gate_after(&self, TxnOutcome { position, wrote }: TxnOutcome) -> Option<ReplyGate> {
+    pub(super) fn gate_after(
+        &self,
+        TxnOutcome { position, wrote }: TxnOutcome,
+    ) -> Option<ReplyGate> {
         let waits = wrote || self.data.owner.stable() < position;
         waits.then(|| ReplyGate {
             lane: self.io.lane(),
@@ -346,6 +349,6 @@ impl DataLane {
 }
 
 /// A write that leaves the same bytes is still a write: it breaks a watch.
-fn only_reads(accesses: &[KeyAccess]) -> bool {
+pub(super) fn only_reads(accesses: &[KeyAccess]) -> bool {
     accesses.iter().all(|access| matches!(access, KeyAccess::Read(_)))
 }

@@ -1,6 +1,6 @@
 //! What the owners of a reshape's lanes say to each other. `jobs/reshape` has the protocol.
 
-use cluster::{LaneId, MapVersion, Proposal, ReshapeBatchId, VoteAnswer};
+use cluster::{LaneId, MapVersion, Proposal, ReshapeBatchId, StripeId, VoteAnswer};
 use compression::{Dictionary, MAX_DICTIONARY_BYTES};
 use keyspace::{KeyCopy, TrainedDictionary};
 use serde::{Deserialize, Serialize};
@@ -47,20 +47,36 @@ impl SourceDictionary {
     }
 }
 
-/// A vote that a node holds in place of a controller. `reopening` has the protocol.
+/// What nodes say to each other about slots that stay closed. `reopening` has the protocol.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ReopeningMessage {
     Propose(Box<Proposal>),
     Voted(Box<VoteAnswer>),
     /// The sender has this version. A receiver that lacks it asks for the map, as after any message.
     Version(MapVersion),
+    /// From the owner of a closed source, to a holder of a target.
+    #[serde(with = "cluster::wire::AddedVariant::<4>")]
+    AskIfSwitched(SwitchQuestion),
+    /// The sender still holds a lane of that target, and has no map in which the batch has ended.
+    #[serde(with = "cluster::wire::AddedVariant::<4>")]
+    Unswitched(SwitchQuestion),
+}
+
+/// Asks whether a target has been given its slots.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SwitchQuestion {
+    pub batch: ReshapeBatchId,
+    pub target: StripeId,
+    /// When it was asked, by the asker's monotonic clock.
+    pub asked_us: u64,
 }
 
 impl ReopeningMessage {
     pub fn min_map_version(&self) -> Option<MapVersion> {
         match self {
             Self::Propose(proposal) => Some(proposal.base.1),
-            Self::Voted(_) => None,
+            Self::Voted(_) | Self::Unswitched(_) => None,
+            Self::AskIfSwitched(question) => Some(question.batch.began),
             Self::Version(version) => Some(*version),
         }
     }

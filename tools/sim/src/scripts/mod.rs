@@ -8,6 +8,7 @@ mod blocked_clients;
 mod brief_absences;
 mod checkpoints;
 mod client_pause;
+mod closed_reads;
 mod contested_key;
 mod covered_failures;
 mod crossings;

@@ -204,24 +204,6 @@ fn a_cache_does_not_outlast_a_switch_that_its_node_has_missed() {
     assert!(reader.take_replies(&mut world).contains("invalidate"), "the cache is stale");
 }
 
-/// The survivors cannot tell whether the dead voters had let the switch win (`journal/1121`).
-#[test]
-#[should_panic(expected = "moving to a new stripe")]
-fn known_bug_slots_that_are_switching_cannot_be_read_while_half_of_the_votes_are_lost() {
-    let mut world = cluster("4+2", 9, |_| {});
-    world.begin_reshape("6+2", 1);
-    let is_closed = |map: &ClusterMap| map.stripes[0].is_closed();
-    let owner = world.map().owner(cluster::LaneId { stripe: cluster::StripeId(0), place: 0 }).node;
-    world.wait_until(|world| {
-        world.processes.living().any(|(_, it)| it.id() == owner && it.map().is_some_and(is_closed))
-    });
-    world.kill(&[1, 2, 3]);
-    world.wait(5000);
-    let key = world.key_at(0);
-    let client = DirectClient::connect(&mut world, &key);
-    assert_eq!(client.ask_briefly(&mut world, &["GET", &key], millis(3000)), "$-1\r\n");
-}
-
 #[test]
 fn each_rule_of_a_reshape_is_needed() {
     for rule in [Rule::ReshapeFollowsWrites, Rule::ReshapeClosesSources, Rule::ReshapeAwaitsTargets]

@@ -43,8 +43,6 @@ pub struct CopyBacklog {
     unfinished: Cursors,
     /// The same for stale keys, whose pieces are not held to the rate.
     unfinished_stale: Cursors,
-    /// Whether the targets know the patches by which a copy follows a list, a stream or a trim.
-    sends_patches: bool,
     sequences: FollowedSequences,
     /// They go before all else, or they would remove the members that have come into their ranges since.
     trims: VecDeque<KeyCopy>,
@@ -93,9 +91,8 @@ fn take_next_piece(
 }
 
 impl CopyBacklog {
-    pub fn of_whole_lane(sends_patches: bool) -> Self {
+    pub fn of_whole_lane() -> Self {
         Self {
-            sends_patches,
             sequences: FollowedSequences::default(),
             scan_cursor: Some(0),
             scanned: Vec::new(),
@@ -159,7 +156,7 @@ impl CopyBacklog {
             | KeyChange::Sequence(key, _)
             | KeyChange::Trimmed(key, _)
                 if self.deferred.contains(&key) => {}
-            KeyChange::Trimmed(key, range) if self.sends_patches && !DraftKey::matches(&key) => {
+            KeyChange::Trimmed(key, range) if !DraftKey::matches(&key) => {
                 let trim = KeyCopy::of_trim(key, range);
                 self.stale_bytes += ENTRY_BYTES + trim.size_bytes();
                 self.trims.push_back(trim);
@@ -288,9 +285,7 @@ impl CopyBacklog {
             return self.recount_draft(key, lane, options).map(|()| None);
         }
         let (copy, remainder) = lane.run_for_copy(options, |keys| {
-            if self.sends_patches
-                && let Some((copy, progress)) = keys.copy_sequence(key, None)?
-            {
+            if let Some((copy, progress)) = keys.copy_sequence(key, None)? {
                 return Ok((copy, Remainder::Patches(SequenceLag::after(progress))));
             }
             keys.copy_piece(key, 0).map(|(copy, next)| (copy, Remainder::Pieces(next)))

@@ -8,6 +8,7 @@ mod receipts;
 mod sequences;
 mod source;
 mod target;
+mod unswitched;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,6 +18,8 @@ use cluster::{ClusterMap, CopyState, LaneId, MapVersion, MonoTime, NodeId, Strip
 
 use self::source::SourceCopy;
 use self::target::Inflow;
+pub use self::unswitched::SwitchProof;
+use self::unswitched::UnswitchedTargets;
 use crate::jobs::{Job, JobTable, TurnBudget};
 use crate::lanes::LaneTable;
 use crate::lanes::rate_limiter::RepairRateLimiter;
@@ -58,6 +61,7 @@ pub struct Reshaper {
     sources: BTreeMap<LaneId, SourceCopy>,
     inflows: BTreeMap<CopyFlow, Inflow>,
     /// Chooses which source and which inflow go first in a turn.
+    pub unswitched: UnswitchedTargets,
     turns: usize,
     wake_at: Option<MonoTime>,
     /// It has the rate of repairs, but tokens of its own. A scrub would take all of theirs, for as long as it lasts.
@@ -85,6 +89,7 @@ impl Job for Reshaper {
                 _ => data.set_change_logging(false),
             }
         }
+        self.unswitched.handle_map(map, table.options.now);
         self.wake_at = (!self.sources.is_empty()).then_some(table.options.now);
         self.gather_reports();
     }
@@ -109,6 +114,7 @@ impl Reshaper {
             pace,
             sources,
             inflows,
+            unswitched: UnswitchedTargets::default(),
             turns: 0,
             wake_at: None,
             reported,

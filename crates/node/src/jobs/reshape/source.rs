@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use cluster::wire::ProtocolVersion;
 use cluster::{
     ClusterMap, CopyState, LaneId, MapVersion, MonoTime, NodeId, ReshapeBatchId, SlotRange, Stripe,
 };
@@ -19,8 +18,6 @@ use crate::transport::{CopyFlow, PeerMessage, ReshapeMessage, SourceDictionary};
 
 /// The most steps for one message. A step may only have passed over expired keys.
 const MAX_STEPS_PER_MESSAGE: usize = 256;
-/// An older node takes a list or a stream only in whole pieces.
-const FIRST_VERSION_WITH_PATCHES: ProtocolVersion = ProtocolVersion(3);
 
 type TakeStep =
     fn(&mut CopyBacklog, &mut LaneHandle<'_>, TxnOptions) -> Result<Option<KeyCopy>, TxnDenial>;
@@ -60,9 +57,6 @@ impl SourceCopy {
         let mut targets = Vec::from_iter(own.map(|&range| (range, map.owner(range.lane).node)));
         targets.sort_by_key(|(range, _)| range.first);
         data.set_change_logging(true);
-        let mut owners = targets.iter().map(|&(_, owner)| owner).chain([map.owner(id).node]);
-        let sends_patches =
-            owners.all(|it| map.members[&it].profile.versions.newest >= FIRST_VERSION_WITH_PATCHES);
         Self {
             id,
             batch,
@@ -73,7 +67,7 @@ impl SourceCopy {
             targets,
             generation: data.generation(),
             floor_ms: data.owner().highest_floor_ms(),
-            backlog: CopyBacklog::of_whole_lane(sends_patches),
+            backlog: CopyBacklog::of_whole_lane(),
             largest_change_bytes: 0,
             unsaved_bytes: 0,
             copied_keys: 0,
@@ -119,7 +113,7 @@ impl SourceCopy {
         if !self.has_failed() {
             tracing::info!(lane = %self.id, "gave up copying a lane for the reshape: {reason}");
             self.state = Some(state);
-            self.backlog = CopyBacklog::of_whole_lane(false);
+            self.backlog = CopyBacklog::of_whole_lane();
         }
     }
 
