@@ -131,12 +131,32 @@ fn a_cut_that_has_been_read_is_not_retracted_while_its_witnesses_are_away() {
 
 /// A cut may be shown only once m other holders keep it, and a retraction takes room too (journal/204).
 #[test]
-#[should_panic(expected = "the key is not served")]
-fn known_bug_a_takeover_waits_while_no_holder_has_room_to_keep_or_retract_its_cut() {
+fn an_owner_has_kept_the_room_to_retract_a_cut_that_no_other_holder_has_room_for() {
     let (mut world, holders) = cluster();
     let key = hold_a_write_back(&mut world, &holders[1..]);
     world.inject(Fault::FillTmpfs(holders[0], Some(Filler::Greedy)));
-    assert_read_after_a_restart(&mut world, holders[0], &key);
+    // The other program takes whatever the owner's files give back meanwhile.
+    world.wait(500);
+    for _ in 0..2 {
+        assert_read_after_a_restart(&mut world, holders[0], &key);
+        assert_eq!(ask(&mut world, &["GETRANGE", &key, "0", "0"]), "$1\r\na\r\n");
+    }
+    assert_recovers(&mut world, &key);
+}
+
+/// One parity has the write, so an heir must take it as the cut, and needs room for it twice over (journal/2128).
+#[test]
+#[should_panic(expected = "the key is not served")]
+fn known_bug_a_failover_waits_while_its_heir_has_no_room_for_a_large_unsaved_write() {
+    let (mut world, holders) = cluster();
+    let key = hold_a_write_back(&mut world, &[holders[FIRST_PARITY]]);
+    for address in world.scenario.layout.node_addresses() {
+        world.inject(Fault::FillTmpfs(address, Some(Filler::Leaving(0))));
+    }
+    world.inject(Fault::End(ActorId::Node(holders[0]), MachineState::Stopped));
+    world.wait(3000);
+    let reply = ask(&mut world, &["GET", &key]);
+    assert!(reply.starts_with(&format!("${LONG_BYTES}")), "the key is not served: {reply}");
 }
 
 #[test]

@@ -233,6 +233,8 @@ impl Holding {
         // A directory that has been removed still serves the lanes that are open, and makes no more.
         self.state_dir.iter_mut().for_each(|dir| _ = dir.tick());
         if let Some(map) = map {
+            let inheritable = self.tmpfs_share.inheritable_lanes;
+            self.state_dir.iter().for_each(|dir| dir.keep_spare_files_for(inheritable));
             if self.note_begun_lanes(lanes) {
                 self.save_tenancy();
             }

@@ -14,10 +14,12 @@ pub struct TmpfsShare {
     /// The nodes of this host, which are taken to share the free space.
     nodes: u64,
     fillable: f64,
+    /// How many lanes failures could give this node, as an heir or as a stand-in.
+    pub inheritable_lanes: usize,
 }
 
 impl TmpfsShare {
-    pub const ALL: Self = Self { nodes: 1, fillable: 1.0 };
+    pub const ALL: Self = Self { nodes: 1, fillable: 1.0, inheritable_lanes: 0 };
 
     pub fn of(map: &ClusterMap, node: NodeId, reserve: &mut RackReserve) -> Self {
         let Some(me) = map.members.get(&node) else { return Self::ALL };
@@ -35,7 +37,8 @@ impl TmpfsShare {
         // A host takes no second lane of a stripe, so it needs no room for one.
         let least = f64::from(held.max(1)) / f64::from(held.max(1) + inheritable);
         let fillable = (growth.total_bytes as f64 / NOMINAL_BYTES as f64).max(least);
-        Self { nodes: neighbours.count().max(1) as u64, fillable }
+        let nodes = neighbours.count().max(1) as u64;
+        Self { nodes, fillable, inheritable_lanes: (inheritable + held) as usize }
     }
 
     /// How far the lanes may grow by writes.

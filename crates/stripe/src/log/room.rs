@@ -8,7 +8,7 @@ use probes::{Rule, follows_rule};
 
 use super::file::{LogHeader, RECORD_HEADER_BYTES};
 use super::space::UNIT_BYTES;
-use super::{ALL_PAGES, LaneLog, UndoLog};
+use super::{ALL_PAGES, LaneLog, StreamLog, UndoLog};
 use crate::pages::LanePages;
 use crate::region::Need;
 use crate::tail::StreamTail;
@@ -28,6 +28,28 @@ impl LaneLog {
         !self.needs_room()
             || self.space.end() + size <= self.size_bytes()
             || self.region.try_extend_to(self.space.next_fit(size) + size)
+    }
+
+    /// Makes room for an owner's next write, and to retract that with the lane's other unsaved ones. If no follower has
+    /// room for those, a restarted owner can then still serve without them, however full its tmpfs is by then.
+    #[inline]
+    pub fn make_room_to_write(&mut self, lane: usize, delta_bytes: usize) -> bool {
+        if !self.needs_room() {
+            return true;
+        }
+        let size = record_bytes(delta_bytes);
+        let retraction = record_bytes(self.streams[lane].size_bytes + delta_bytes);
+        self.space.end() + size + retraction <= self.size_bytes() || {
+            let end = self.space.end().max(self.space.next_fit(size) + size);
+            self.region.try_extend_to(end + retraction)
+        }
+    }
+
+    /// How much of the log must stay allocated: its records, and the room to retract an owner's unsaved writes.
+    pub(super) fn needed_bytes(&self) -> usize {
+        let is_unsaved = |it: &&StreamLog| it.is_owner && it.size_bytes > 0 && self.needs_room();
+        let unsaved = self.streams.iter().find(is_unsaved);
+        self.space.end() + unsaved.map_or(0, |stream| record_bytes(stream.size_bytes))
     }
 
     /// Makes room to add `delta` to the pages, after which the data lane at `lane` is `length` bytes long.
@@ -63,8 +85,6 @@ impl LaneLog {
         let (mut log_bytes, mut undo_bytes, mut longest) = (0, 0, 0);
         for (lane, tail) in tails {
             let Some(stream) = self.streams.get(lane) else { continue };
-            let record_bytes =
-                |size: usize| (RECORD_HEADER_BYTES + size).next_multiple_of(UNIT_BYTES);
             let records = tail.deltas.iter().map(|it| record_bytes(it.extents.len()));
             // A stream that begins here is also copied into the seam.
             log_bytes += records.sum::<usize>() * if stream.has_begun { 1 } else { 2 };
@@ -91,4 +111,10 @@ impl LaneLog {
     pub fn needs_room(&self) -> bool {
         self.is_kept() && follows_rule(Rule::RoomFirst)
     }
+}
+
+/// The space that a delta takes in a log.
+#[inline]
+fn record_bytes(delta_bytes: usize) -> usize {
+    (RECORD_HEADER_BYTES + delta_bytes).next_multiple_of(UNIT_BYTES)
 }

@@ -49,12 +49,23 @@ impl Owner {
         let is_stuck = survey.ticks >= PATIENCE_TICKS
             && self.is_follower_full()
             && self.followers.iter().all(|it| it.is_aligned || it.is_full());
-        // Each retraction doubles the tail, which must not go on with every restart.
+        // A retraction doubles the tail, which must not go on without bound.
         let geometry = self.pages.geometry();
         let is_short = self.unsaved_bytes() <= geometry.unsaved_bytes + geometry.delta_bytes;
         if is_unshown && is_stuck && is_short {
+            if self.ends_in_retraction() {
+                return self.begin_serving(io);
+            }
             let cut = std::mem::take(&mut self.settled);
             if self.retract(io) { self.begin_serving(io) } else { self.settled = cut }
         }
+    }
+
+    /// Whether an earlier process has retracted all the unsaved deltas. To do so again would take twice the room.
+    fn ends_in_retraction(&self) -> bool {
+        let (unsaved, mut deltas) = (self.unstable(), Vec::new());
+        let is_copied = unsaved.try_copy_above(self.stable(), &mut deltas);
+        let (writes, last) = deltas.split_at(deltas.len().saturating_sub(self.last_delta_bytes()));
+        is_copied && writes == last && unsaved.length == unsaved.length_at(self.stable())
     }
 }

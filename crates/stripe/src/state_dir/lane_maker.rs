@@ -1,11 +1,13 @@
 //! Makes and maps the three files of a lane.
 
+use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 
 use rustix::io::Errno;
 
-use super::{identity, open_private};
+use super::identity;
+use super::spare_files::SpareFiles;
 use crate::lane_files::{self, LaneFiles, remove_files};
 use crate::log::file::{LOG_CAPACITY_BYTES, LogContents, LogHeader};
 use crate::log::{CommitCounts, LaneLabel, LaneLog};
@@ -20,6 +22,7 @@ pub(super) struct LaneMaker {
     pub geometry: Geometry,
     pub space: DirSpace,
     pub counts: CommitCounts,
+    pub spares: SpareFiles,
 }
 
 impl LaneMaker {
@@ -33,7 +36,9 @@ impl LaneMaker {
 
     fn make(&self) -> io::Result<EmptyLane> {
         let count = self.counts.take_free(&self.space).ok_or(Errno::NOSPC)?;
-        let (planes, mut log, file_id) = map_files(&self.stem, true, &self.geometry, &self.space)?;
+        let create = |path: &Path| self.spares.create(path);
+        let (planes, mut log, file_id) =
+            map_files(&self.stem, create, &self.geometry, &self.space)?;
         let header = LogHeader::create(&mut log, self.label, file_id, Some(count));
         let log = LaneLog::in_file(log, header, LogContents::EMPTY);
         let pages = LanePages::in_files(self.geometry, planes, LaneFiles(self.stem.clone()));
@@ -55,13 +60,13 @@ pub(super) fn log_capacity(geometry: &Geometry) -> usize {
 /// Maps a lane's pages and checksums, and its log. Also returns the id of those files.
 pub(super) fn map_files(
     stem: &Path,
-    create: bool,
+    open: impl Fn(&Path) -> io::Result<File>,
     geometry: &Geometry,
     space: &DirSpace,
 ) -> io::Result<([FileRegion; 2], FileRegion, u64)> {
     let map = |extension, capacity| {
         let path = stem.with_extension(extension);
-        let file = open_private(&path, create)?;
+        let file = open(&path)?;
         let inode = identity::file_id(&file)?;
         io::Result::Ok((FileRegion::open(file, Some(path), capacity, space.clone())?, inode))
     };

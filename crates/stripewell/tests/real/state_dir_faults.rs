@@ -537,26 +537,56 @@ fn take_inodes(dir: &Path, left: usize) -> Result<PathBuf> {
     Ok(ballast)
 }
 
+/// Runs `test` in a cluster whose first node has a tmpfs with few inodes, which is its state directory. Each stripe has
+/// one spare host, so that node must inherit several lanes of any other.
+fn with_few_inodes_at_first_node(test: impl Fn(&mut TestCluster, &Path) -> Result<()>) {
+    let controller_flags = vec!["--stripes".into(), "35".into()];
+    with_cluster(ClusterPlan { nodes: 7, controller_flags, ..plan() }, |cluster, oracle| {
+        let (dir, address) = (dir_of(cluster, 0), cluster.address(0));
+        kill_at_once(cluster, 0..1);
+        mount_tmpfs(&dir, "mode=700,nr_inodes=300")?;
+        start(cluster, [0])?;
+        await_status(cluster, "the node to get lanes", |status| {
+            member(status, &address).is_some_and(|node| node.living && node.lanes() > 0)
+        })?;
+        await_rest(cluster)?;
+        wait_for("spare files", TEST_TIMEOUT, || Ok(dir.join("spare-104").exists()))?;
+
+        test(cluster, &dir)?;
+        kill_at_once(cluster, [0, 2, 3].into_iter());
+        [2, 3].into_iter().try_for_each(|node| fs::remove_dir_all(dir_of(cluster, node)))?;
+        start(cluster, 0..4)?;
+        await_rest(cluster)?;
+        oracle.disconnect();
+        oracle.check()
+    });
+}
+
+#[test]
+fn a_node_inherits_lanes_after_other_programs_have_taken_every_inode() {
+    if !has_own_small_tmpfs() {
+        return;
+    }
+    with_few_inodes_at_first_node(|cluster, dir| {
+        let (ballast, dead) = (take_inodes(dir, 0)?, cluster.address(1));
+        cluster.kill_machine(1)?;
+        await_status(cluster, "the rebuild to end", |status| {
+            status.has_all_parity() && member(status, &dead).is_none_or(|node| node.lanes() == 0)
+        })?;
+        Ok(fs::remove_dir_all(ballast)?)
+    });
+}
+
 /// If such lanes lived in the process's own memory, its restart would be a third failure (`journal/1602`).
 #[test]
 fn lanes_that_a_node_gets_while_its_tmpfs_has_no_inode_left_survive_its_restart() {
     if !has_own_small_tmpfs() {
         return;
     }
-    // Each stripe has one spare host, so the first node must inherit several lanes.
-    let controller_flags = vec!["--stripes".into(), "35".into()];
-    with_cluster(ClusterPlan { nodes: 7, controller_flags, ..plan() }, |cluster, oracle| {
-        let (dir, address) = (dir_of(cluster, 0), cluster.address(0));
-        kill_at_once(cluster, 0..1);
-        mount_tmpfs(&dir, "mode=700,nr_inodes=200")?;
-        start(cluster, [0])?;
-        await_status(cluster, "the node to get lanes", |status| {
-            member(status, &address).is_some_and(|node| node.living && node.lanes() > 0)
-        })?;
-        await_rest(cluster)?;
-
+    with_few_inodes_at_first_node(|cluster, dir| {
+        (0..105).try_for_each(|number| fs::remove_file(dir.join(format!("spare-{number}"))))?;
         // With inodes for one lane, the node does not look full.
-        let ballast = take_inodes(&dir, 4)?;
+        let ballast = take_inodes(dir, 4)?;
         cluster.kill_machine(1)?;
         // The controller may hear that the node is full before it has placed a second lane.
         await_status(cluster, "lanes with no files or no host", |status| {
@@ -564,14 +594,7 @@ fn lanes_that_a_node_gets_while_its_tmpfs_has_no_inode_left_survive_its_restart(
                 || status.summary.contains("No host with room")
         })?;
         fs::remove_dir_all(ballast)?;
-        await_status(cluster, "the rebuild to end", ClusterStatus::has_all_parity)?;
-
-        kill_at_once(cluster, [0, 2, 3].into_iter());
-        [2, 3].into_iter().try_for_each(|node| fs::remove_dir_all(dir_of(cluster, node)))?;
-        start(cluster, 0..4)?;
-        await_rest(cluster)?;
-        oracle.disconnect();
-        oracle.check()
+        await_status(cluster, "the rebuild to end", ClusterStatus::has_all_parity).map(drop)
     });
 }
 

@@ -130,3 +130,26 @@ impl SwitchQuestion {
 fn is_target_in(batch: ReshapeBatchId, stripe: &Stripe) -> bool {
     stripe.stage.batch() == Some(batch) && !stripe.has_slots()
 }
+
+#[cfg(test)]
+mod tests {
+    use cluster::{LaneId, MapVersion};
+    use lease::{LeaseMode, LeaseTable};
+    use testkit::samples;
+
+    use super::*;
+
+    /// No source has sent such an owner a key, so the switch has not waited for it to get any map.
+    #[test]
+    fn an_owner_that_first_hears_of_its_lane_in_the_switch_waits_for_k_holders_too() {
+        let (mut map, lane) = (samples::map(8, 1), LaneId { stripe: StripeId(0), place: 0 });
+        let born = map.stripes[0].epoch;
+        map.stripes[0].born = born;
+        for (epoch, is_confirmed) in [(born, true), (MapVersion(born.0 + 2), false)] {
+            map.stripes[0].epoch = epoch;
+            let mut leases = LeaseTable::new(map.owner(lane).node, LeaseMode::Timed);
+            leases.handle_map(&map, MonoTime(0));
+            assert_eq!(leases.is_epoch_confirmed(lane), is_confirmed);
+        }
+    }
+}

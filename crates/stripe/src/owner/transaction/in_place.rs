@@ -160,7 +160,7 @@ impl TxnLane<'_> {
         let undo = &mut self.io.shared_buffers().undo;
         let checksum_bytes = written.len() * checksum_range(0).encoded_bytes();
         if !log.make_room_to_save(checksum_bytes, undo)
-            || !log.make_room_to_push(delta.bytes.len() + checksum_bytes)
+            || !log.make_room_to_write((*place).into(), delta.bytes.len() + checksum_bytes)
         {
             return Err(TxnError::Full);
         }

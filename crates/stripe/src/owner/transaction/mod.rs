@@ -625,7 +625,7 @@ impl TxnLane<'_> {
             let change = old ^ owner.pages.checksum_of(owner.place, page, bytes);
             delta.push(Plane::Checksums, checksum_range(page).offset, &change.to_le_bytes());
         }
-        if !owner.log.make_room_to_push(delta.bytes.len()) {
+        if !owner.log.make_room_to_write(owner.place.into(), delta.bytes.len()) {
             return Err(TxnError::Full);
         }
         kept.into_iter().for_each(|it| it.apply(&delta.bytes, written, owner.pages.geometry()));

@@ -29,7 +29,8 @@ fn write_lane(
     let (path, mut dir) = new_dir();
     let lanes = [OWNER, PARITY].map(|holder| {
         let stem = path.path().join(holder.place.to_string());
-        let (planes, mut log, _) = map_files(&stem, true, &dir.geometry, &dir.space).unwrap();
+        let (planes, mut log, _) =
+            map_files(&stem, |it| open_private(it, true), &dir.geometry, &dir.space).unwrap();
         let count = dir.counts.take_free(&dir.space);
         let header = LogHeader::create(&mut log, label(holder), FILE_ID, count);
         let pages = LanePages::in_files(GEOMETRY, planes, LaneFiles(stem));
@@ -63,7 +64,8 @@ fn header_in(path: &Path) -> (LogHeader, LogContents) {
 
 fn read_golden_lane(path: &Path, dir: &mut StateDir) -> DormantLane {
     let (stem, mut undo_file) = (path.join("0"), dir.map_undo_file().unwrap());
-    let (planes, log, _) = map_files(&stem, false, &dir.geometry, &dir.space).unwrap();
+    let (planes, log, _) =
+        map_files(&stem, |it| open_private(it, false), &dir.geometry, &dir.space).unwrap();
     let (found, lane) = dir.read_lane(&stem, planes, log, FILE_ID, undo_file.bytes_mut()).unwrap();
     assert_eq!(found, label(OWNER));
     lane
