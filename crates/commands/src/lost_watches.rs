@@ -9,8 +9,8 @@
 //! A transaction is refused if its mark is lost and it is its connection's first since the loss. A later one cannot
 //! be the watch's: any `EXEC` may end a watch, so a program sends none between its `WATCH` and its own.
 //!
-//! A gateway's link can outlast its client's connection. So its marks also count against the first transaction of any
-//! newer connection, unless something proves that the transaction does not need that watch (journal/1681).
+//! A gateway's link can outlast its client's connection. So once the gateway has fallen silent about that client, its marks
+//! count against the first transaction of any newer connection, unless something proves that the transaction does not need that watch (journal/1681).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -30,6 +30,8 @@ const STALE_MAP_TIME: Duration = Duration::from_secs(3);
 /// For this long after a gateway's last word of a watch's client, that client may still connect anew. A load
 /// balancer's health checks can take over a minute.
 const RECONNECTION_TIME: Duration = Duration::from_secs(120);
+/// A gateway reports each answer of such a client to a keepalive, which comes every second. A longer silence is a fault.
+const MIN_SILENCE_OF_FAULT: Duration = Duration::from_secs(2);
 /// The most transactions of one gateway's link that await receipts. Beyond that the oldest counts as received.
 const MAX_RELAYED_ANSWERS: usize = 1024;
 /// This `EXEC` runs nothing. But it may be the library's second try at one that has run, and whose reply was lost.
@@ -121,8 +123,11 @@ impl SessionMarks {
         self.relayed_client.is_some()
     }
 
-    pub fn handle_relayed_exec(&mut self, transaction: Fingerprint) {
-        self.relayed_client.iter_mut().for_each(|client| client.transaction = Some(transaction));
+    pub fn handle_relayed_exec(&mut self, transaction: Fingerprint, now: MonoTime) {
+        if let Some(client) = &mut self.relayed_client {
+            client.transaction = Some(transaction);
+            client.reported_at = now;
+        }
     }
 
     /// Whether `other` may be the transaction of these marks again.
@@ -138,9 +143,16 @@ impl SessionMarks {
     }
 
     /// Whether these may be the marks of a gateway's client that has connected anew by `connected_at`.
-    pub fn may_be_left_by(&self, slot: HashSlot, mark: Mark, connected_at: MonoTime) -> bool {
+    pub fn may_be_left_by(
+        &self,
+        slot: HashSlot,
+        mark: Mark,
+        connected_at: MonoTime,
+        now: MonoTime,
+    ) -> bool {
         let may_have_connected = |client: RelayedClient| {
-            client.present_at < connected_at
+            now - client.reported_at >= MIN_SILENCE_OF_FAULT
+                && client.present_at < connected_at
                 && connected_at - client.reported_at <= RECONNECTION_TIME
         };
         self.relayed_client.is_some_and(may_have_connected)

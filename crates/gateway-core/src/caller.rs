@@ -1,7 +1,6 @@
 //! Sends one client's requests to their nodes, and follows redirections and failovers for it. `part` and `retries`
 //! decide what is sent again, and when.
 
-use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
@@ -17,7 +16,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::budget::{Account, Holding};
 use crate::deliveries::AnsweredMessage;
 use crate::frames;
-use crate::hangup::Presence;
+use crate::hangup::{ClientStatus, Presence};
 use crate::link::{Link, LinkFailure, LinkUse, PendingReplies, Replies};
 use crate::nodes::{Address, LinkPool, Nodes};
 use crate::part::{
@@ -51,7 +50,7 @@ pub struct Caller {
     pub nodes: Rc<Nodes>,
     pub pool: Rc<LinkPool>,
     pub account: Rc<Account>,
-    presence: Rc<Cell<Presence>>,
+    status: Rc<ClientStatus>,
     forwarded: Rc<ForwardedWrites>,
     connection: i64,
     /// The node that takes the requests with no keys.
@@ -79,7 +78,7 @@ impl Caller {
         nodes: Rc<Nodes>,
         pool: Rc<LinkPool>,
         account: Rc<Account>,
-        presence: Rc<Cell<Presence>>,
+        status: Rc<ClientStatus>,
         forwarded: Rc<ForwardedWrites>,
         connection: i64,
     ) -> Self {
@@ -88,7 +87,7 @@ impl Caller {
             nodes,
             pool,
             account,
-            presence,
+            status,
             forwarded,
             connection,
             home,
@@ -122,11 +121,11 @@ impl Caller {
     }
 
     pub fn has_hung_up(&self) -> bool {
-        self.presence.get() >= Presence::HungUp || self.account.is_evicted()
+        self.status.presence.get() >= Presence::HungUp || self.account.is_evicted()
     }
 
     pub fn has_given_up(&self) -> bool {
-        self.presence.get() == Presence::GivenUp
+        self.status.presence.get() == Presence::GivenUp
     }
 
     /// Whether a blocking command may take only an element that is there already.
@@ -181,10 +180,28 @@ impl Caller {
             self.forwarded.screen(parts);
         }
         self.stamp(parts);
+        self.try_until_answered(parts, via).await;
+        self.set_awaits_long_request(false);
+    }
+
+    /// Returns whether the client was waiting for one.
+    fn set_awaits_long_request(&self, awaits: bool) -> bool {
+        let has_waited = self.status.awaits_long_request.replace(awaits);
+        if awaits || has_waited {
+            self.forwarded.handle_long_request();
+        }
+        has_waited
+    }
+
+    async fn try_until_answered(&mut self, parts: &mut [Part], via: Via) {
         let mut schedule = RetrySchedule::new(parts.len(), via == Via::Blocking);
         let (mut retry, mut is_retry) = (Retry::Now, false);
         while retry != Retry::Never {
             if retry == Retry::AfterRefresh {
+                // The wait has ended in a fault, and its client may have gone on long ago.
+                if self.set_awaits_long_request(false) && self.has_hung_up() {
+                    self.status.presence.set(Presence::GivenUp);
+                }
                 self.nodes.refresh(&self.pool).await;
             }
             if self.has_given_up() {
@@ -258,6 +275,12 @@ impl Caller {
         self.account.set(Holding::ScriptBodies, body_bytes);
         // A poll waits for no element, but a lock or a pause can hold it.
         let may_wait = via == Via::Blocking || parts.iter().any(|part| part.kind == PartKind::Poll);
+        if !may_wait
+            && sent.iter().all(|(shipment, ..)| shipment.needs_own_link)
+            && !sent.is_empty()
+        {
+            self.set_awaits_long_request(true);
+        }
         let mut sent = sent.into_iter();
         while let Some((shipment, link, pending)) = sent.next() {
             let replies = if may_wait {

@@ -1,6 +1,6 @@
 //! A client's socket, with what has been read from it and what waits to be written.
 
-use std::cell::{Cell, Ref};
+use std::cell::Ref;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::rc::Rc;
@@ -15,7 +15,7 @@ use cluster::timeouts::{ACKNOWLEDGE_SLACK, MAX_PROBE_TIME};
 use crate::budget::{Account, Holding};
 use crate::client_path::{ClientPath, ClientSocket, PeerState};
 use crate::clock::{Clock, Sleep};
-use crate::hangup::{Hangup, Presence};
+use crate::hangup::{ClientStatus, Hangup, Presence};
 use crate::nodes::Nodes;
 use crate::process::Pauses;
 use crate::resends::ForwardedWrites;
@@ -56,11 +56,12 @@ pub struct ClientIo {
     shared_socket: Option<Arc<dyn ClientSocket>>,
     is_logged_in: bool,
     account: Rc<Account>,
-    presence: Rc<Cell<Presence>>,
+    status: Rc<ClientStatus>,
     hangup: Hangup,
     /// When to look at the path to the client.
     next_look: Sleep,
     has_input_ended: bool,
+    has_left_in_calm: bool,
     /// Whether a request or a reply has been held up, and the client had hung up by the end of that wait.
     has_left_a_wait: bool,
     /// Whether the client reads no more. What it has sent still runs, unless it has given up on that.
@@ -85,7 +86,7 @@ impl ClientIo {
     pub fn new(
         socket: Socket,
         account: Rc<Account>,
-        presence: Rc<Cell<Presence>>,
+        status: Rc<ClientStatus>,
         forwarded: Rc<ForwardedWrites>,
         nodes: &Nodes,
     ) -> Self {
@@ -101,9 +102,10 @@ impl ClientIo {
             shared_socket: None,
             is_logged_in: false,
             account,
-            presence,
+            status,
             hangup: Hangup::new(nodes.clock.now()),
             has_input_ended: false,
+            has_left_in_calm: false,
             has_left_a_wait: false,
             is_reset: false,
             pauses: nodes.pauses.clone(),
@@ -135,6 +137,11 @@ impl ClientIo {
 
     pub fn has_hung_up(&self) -> bool {
         self.has_input_ended
+    }
+
+    /// Whether the client has ended the connection itself, and with no sign of a fault.
+    pub fn has_left_in_calm(&self) -> bool {
+        self.has_left_in_calm
     }
 
     pub fn is_output_full(&self) -> bool {
@@ -170,7 +177,7 @@ impl ClientIo {
 
     /// The client is about to be closed, so its blocking commands end as after a hangup.
     pub fn end_waits(&self) {
-        self.presence.update(|presence| presence.max(Presence::HungUp));
+        self.status.presence.update(|presence| presence.max(Presence::HungUp));
     }
 
     /// Whether the next reply may reach nobody. A client that has closed, and not only half-closed, answers the earlier
@@ -178,7 +185,7 @@ impl ClientIo {
     pub async fn may_be_gone(&mut self) -> Result<bool, Dropped> {
         // The hangup may have arrived together with the last reply of a node.
         _ = poll_fn(|context| Poll::Ready(self.poll_transfer(context, Reading::Ahead))).await?;
-        if self.presence.get() == Presence::Present {
+        if self.status.presence.get() == Presence::Present {
             return Ok(false);
         }
         let Some(position) = self.reply_position() else { return Ok(true) };
@@ -197,7 +204,8 @@ impl ClientIo {
     /// Writes and reads what it can, and returns once it has done some of either, or the client's [`Presence`] may have
     /// changed. It fails if the client has gone after a wait or holds too much, and then nothing more of it may run.
     pub async fn transfer(&mut self, reading: Reading) -> Result<(), Dropped> {
-        let (presence, is_backed_up) = (self.presence.get(), self.input_bytes >= READ_AHEAD_BYTES);
+        let (presence, is_backed_up) =
+            (self.status.presence.get(), self.input_bytes >= READ_AHEAD_BYTES);
         let deadline = match presence {
             Presence::Present if is_backed_up && !self.must_read_on() => self.hangup.read_on_at(),
             Presence::HungUpLate => self.hangup.held_up_at(),
@@ -213,7 +221,8 @@ impl ClientIo {
             return outcome;
         }
         if presence == Presence::HungUpLate {
-            self.presence.set(Presence::GivenUp);
+            self.status.presence.set(Presence::GivenUp);
+            self.has_left_in_calm = false;
             self.forwarded.abandon();
         }
         Ok(())
@@ -343,11 +352,15 @@ impl ClientIo {
     fn handle_hangup(&mut self) {
         let now = self.clock.now();
         let follows_pause = self.pauses.aftermath(now).is_some();
-        if self.presence.get() == Presence::Present {
-            let was_held_up = self.path.has_repeated_input();
-            self.presence.set(self.hangup.judge(now, follows_pause || was_held_up));
+        if self.status.presence.get() == Presence::Present {
+            let follows_delay = follows_pause || self.path.has_repeated_input();
+            let presence =
+                self.hangup.judge(now, follows_delay, self.status.awaits_long_request.get());
+            self.status.presence.set(presence);
+            self.has_left_in_calm =
+                presence != Presence::GivenUp && !self.hangup.is_path_in_doubt(now);
         }
-        if self.presence.get() >= Presence::HungUpLate {
+        if self.status.presence.get() >= Presence::HungUpLate {
             if self.path.has_unacknowledged_output() {
                 self.forwarded.handle_lost_replies();
             }
@@ -363,8 +376,8 @@ impl ClientIo {
     fn handle_reset(&mut self) -> Result<(), Dropped> {
         self.handle_hangup();
         self.forwarded.handle_reset();
-        if self.presence.get() >= Presence::HungUpLate {
-            self.presence.set(Presence::GivenUp);
+        if self.status.presence.get() >= Presence::HungUpLate {
+            self.status.presence.set(Presence::GivenUp);
             return Err(Dropped);
         }
         self.is_reset = true;

@@ -1,6 +1,5 @@
 //! Commands about the client's own connection. A node cannot answer them, since it sees only the gateway's links.
 
-use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::atomic::Ordering;
 
@@ -13,7 +12,7 @@ use crate::budget::Account;
 use crate::caller::{Caller, Via};
 use crate::client_path::ClientOrigin;
 use crate::frames;
-use crate::hangup::Presence;
+use crate::hangup::ClientStatus;
 use crate::link::{Identity, LinkFailure};
 use crate::nodes::{NO_NODE, Nodes};
 use crate::part::Part;
@@ -32,7 +31,7 @@ const BAD_NAME: &str = "ERR Client names cannot contain spaces, newlines or spec
 pub struct Connection {
     nodes: Rc<Nodes>,
     account: Rc<Account>,
-    presence: Rc<Cell<Presence>>,
+    status: Rc<ClientStatus>,
     pub forwarded: Rc<ForwardedWrites>,
     origin: ClientOrigin,
     id: u64,
@@ -48,7 +47,7 @@ impl Connection {
     pub fn new(
         nodes: Rc<Nodes>,
         account: Rc<Account>,
-        presence: Rc<Cell<Presence>>,
+        status: Rc<ClientStatus>,
         origin: ClientOrigin,
     ) -> Self {
         let forwarded =
@@ -58,7 +57,7 @@ impl Connection {
             opened_at: nodes.clock.now(),
             nodes,
             account,
-            presence,
+            status,
             forwarded,
             origin,
             id,
@@ -125,7 +124,7 @@ impl Connection {
                     nodes,
                     pool,
                     account,
-                    self.presence.clone(),
+                    self.status.clone(),
                     self.forwarded.clone(),
                     self.id.cast_signed(),
                 ));

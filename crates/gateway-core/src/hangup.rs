@@ -11,9 +11,12 @@
 //! So has one whose hangup comes just behind *suspect* input, which the network may have held up. The evidence is a
 //! node's: a broken path, or copies of a request.
 //!
+//! A wait for a long request is no fault, so whatever its client has sent still runs. The node keeps that in order.
+//!
 //! A node also sends a byte of urgent data, to spare a half-closed client. That does not work through a load balancer
 //! (journal/1336).
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use cluster::MonoTime;
@@ -30,6 +33,14 @@ pub enum Presence {
     HungUp,
     HungUpLate,
     GivenUp,
+}
+
+/// What a client's session and its calls tell each other.
+#[derive(Default)]
+pub struct ClientStatus {
+    pub presence: Cell<Presence>,
+    /// Whether all its running requests are long ones, or wait for one. Such a wait is no fault.
+    pub awaits_long_request: Cell<bool>,
 }
 
 pub struct Hangup {
@@ -57,7 +68,7 @@ impl Hangup {
 
     /// `aftermath` is when that of a pause ends, if one has just ended.
     pub fn handle_input(&mut self, now: MonoTime, aftermath: Option<MonoTime>) {
-        self.is_suspect = now < self.broken_until;
+        self.is_suspect = self.is_path_in_doubt(now);
         self.heard_at = now;
         self.stale_until = self.stale_until.max(aftermath);
     }
@@ -65,6 +76,11 @@ impl Hangup {
     /// What the connection brings `until` then may have been held up on its way.
     pub fn handle_broken_path(&mut self, until: MonoTime) {
         self.broken_until = self.broken_until.max(until);
+    }
+
+    /// Whether the path has lately been seen to be broken.
+    pub fn is_path_in_doubt(&self, now: MonoTime) -> bool {
+        now < self.broken_until
     }
 
     pub fn is_suspect(&self) -> bool {
@@ -100,11 +116,11 @@ impl Hangup {
     }
 
     /// Judges a hangup that has just been read. It `follows_delay` if the gateway or the network has held its input up.
-    pub fn judge(&self, now: MonoTime, follows_delay: bool) -> Presence {
-        let is_held_up = self.held_up_at().is_some_and(|at| at <= now);
+    pub fn judge(&self, now: MonoTime, follows_delay: bool, awaits_long_request: bool) -> Presence {
+        let is_held_up = !awaits_long_request && self.held_up_at().is_some_and(|at| at <= now);
         if follows_delay || self.stale_until.is_some() || is_held_up || self.is_suspect {
             Presence::GivenUp
-        } else if self.is_talking(now) {
+        } else if awaits_long_request || self.is_talking(now) {
             Presence::HungUp
         } else {
             Presence::HungUpLate

@@ -20,7 +20,6 @@ use crate::random::RandomNumbers;
 use crate::shared_question::SharedQuestion;
 use crate::socket::SocketTable;
 use crate::tasks::Spawner;
-use crate::watch_reports::LeftWatches;
 
 pub const NO_NODE: &str = "CLUSTERDOWN the gateway cannot reach the cluster; nothing was changed";
 
@@ -55,7 +54,6 @@ pub struct Nodes {
     pub random: RandomNumbers,
     pub pauses: Rc<Pauses>,
     pub stop: Stop,
-    pub left_watches: LeftWatches,
     owners: RefCell<Vec<Option<Address>>>,
     /// The nodes that had slots when the map was last read.
     masters: RefCell<Vec<Address>>,
@@ -115,7 +113,6 @@ impl Nodes {
             sockets: Rc::default(),
             pauses: Pauses::new(now).into(),
             stop: Stop::default(),
-            left_watches: LeftWatches::default(),
             owners: RefCell::new(vec![None; HashSlot::COUNT.into()]),
             masters: RefCell::default(),
             moves: Cell::default(),

@@ -75,7 +75,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 struct Pipeline {
     applied: AppliedWrites,
     awaits_replies: bool,
-    /// Whether its client is known to have been given all the replies in time.
+    /// Whether its client is known to have been given all the replies in time, or waits with no fault.
     is_settled: bool,
     socket: Option<Arc<dyn ClientSocket>>,
 }
@@ -96,6 +96,9 @@ impl Pipeline {
     /// Expects its repeat if the kernel shows that the client has not read its replies.
     fn review(&mut self, repeats: &ExpectedRepeats, now: MonoTime) {
         let Some((socket, age)) = self.socket.as_ref().zip(self.applied.age(now)) else { return };
+        if self.is_settled {
+            return;
+        }
         let lacks_replies = self.awaits_replies || socket.unacknowledged_bytes() > 0;
         let is_abandoned = match socket.peer_state() {
             // A client that hears nothing may be unable to send its close.
@@ -217,6 +220,13 @@ impl ForwardedWrites {
             let slot = part.slot.unwrap_or(HashSlot(0));
             applied.record(request, slot, is_repeat || !part.is_harmless_twice);
         }
+    }
+
+    /// A wait for a long request begins or ends. That is no fault, so a client that leaves it is not taken to repeat.
+    pub fn handle_long_request(&self) {
+        let mut pipeline = lock(&self.pipeline);
+        pipeline.is_settled = true;
+        pipeline.applied.restart_clock(self.clock.now());
     }
 
     /// The client has been sent all its replies.

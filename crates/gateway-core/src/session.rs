@@ -3,7 +3,6 @@
 //! Those that only need forwarding are gathered into a *wave*, which goes to all its nodes at once. Any other
 //! request runs by itself, once the wave before it has been answered.
 
-use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -17,6 +16,7 @@ use crate::caller::{Caller, Via};
 use crate::client_io::{ClientIo, Dropped, Reading};
 use crate::client_path::ClientOrigin;
 use crate::connection::{self, Connection};
+use crate::hangup::ClientStatus;
 use crate::nodes::Nodes;
 use crate::part::{Part, Publishing};
 use crate::socket::Socket;
@@ -85,14 +85,14 @@ enum NextStep {
 
 impl Session {
     pub fn new(socket: Socket, origin: ClientOrigin, nodes: Rc<Nodes>) -> Self {
-        let (account, presence) =
-            (Rc::new(Account::open(&nodes.gateway.budget)), Rc::<Cell<_>>::default());
-        let connection = Connection::new(nodes.clone(), account.clone(), presence.clone(), origin);
+        let (account, status) =
+            (Rc::new(Account::open(&nodes.gateway.budget)), Rc::<ClientStatus>::default());
+        let connection = Connection::new(nodes.clone(), account.clone(), status.clone(), origin);
         Self {
             io: ClientIo::new(
                 socket,
                 account.clone(),
-                presence,
+                status,
                 connection.forwarded.clone(),
                 &nodes,
             ),
@@ -162,16 +162,19 @@ impl Session {
         // The node must not go on counting a subscriber that is only being read to its end.
         self.subscriber = None;
         let nodes = self.nodes.clone();
-        self.commands.transaction.leave_marked_watch(&nodes);
-        self.commands.transaction = Transaction::default();
-        if outcome.is_ok() {
-            _ = self.io.close().await;
-        }
-        let (receipts, forwarded) =
-            (std::mem::take(&mut self.receipts), self.commands.connection.forwarded.clone());
-        drop(self);
-        receipts.finish(&nodes.clock).await;
-        forwarded.await_crossed_reset().await;
+        let receipts = std::mem::take(&mut self.receipts);
+        let open_link = std::mem::take(&mut self.commands.transaction).leave(&receipts, &nodes);
+        let end_marks = receipts.finish(open_link, self.io.has_left_in_calm(), &nodes.clock);
+        let close = async move {
+            if outcome.is_ok() {
+                _ = self.io.close().await;
+            }
+            let forwarded = self.commands.connection.forwarded.clone();
+            drop(self);
+            forwarded.await_crossed_reset().await;
+        };
+        // The box keeps this from doubling the memory of every session.
+        Box::pin(async { tokio::join!(biased; end_marks, close) }).await;
     }
 
     async fn serve(&mut self) -> Result<(), Dropped> {

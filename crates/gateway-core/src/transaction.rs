@@ -30,7 +30,7 @@ use crate::part::{NextTry, Part, PartKind, Publishing};
 use crate::retries::RETRY_TIME;
 use crate::split::{Dividing, Effect, Joining, first_error, split};
 use crate::tasks::OwnedTask;
-use crate::watch_reports::{RECEIPT, Receipts, report_presence};
+use crate::watch_reports::{Receipts, report_presence};
 
 const CROSS_SLOT: &str = "CROSSSLOT a transaction is all or nothing only within one slot: give its keys one hash tag, \
                           send them in a pipeline with no MULTI, or see the gateway's --divide";
@@ -100,12 +100,9 @@ impl Transaction {
     }
 
     /// Call this once the reply to a request has been added to `io`.
-    pub fn start_reports(&mut self, io: &mut ClientIo, receipts: &Receipts, nodes: &Rc<Nodes>) {
+    pub fn start_reports(&mut self, io: &mut ClientIo, receipts: &Receipts, nodes: &Nodes) {
         if let Some(link) = self.awaits_receipt.take() {
-            match io.reply_position() {
-                Some(position) => receipts.send_at(position, link, nodes),
-                None => link.reset(),
-            }
+            receipts.send_at(io.reply_position(), link, nodes);
         }
         if let Some(Watch { link: (_, link), is_marked: true, reporter: reporter @ None, .. }) =
             &mut self.watch
@@ -116,14 +113,12 @@ impl Transaction {
         }
     }
 
-    /// The connection has ended.
-    pub fn leave_marked_watch(&mut self, nodes: &Nodes) {
-        if let Some(watch) = self.watch.take_if(|watch| watch.is_marked) {
-            nodes.left_watches.keep(watch.link.1, &["UNWATCH"], nodes);
+    /// The connection has ended. Returns the link of its watch, if that has a mark.
+    pub fn leave(self, receipts: &Receipts, nodes: &Nodes) -> Option<Rc<Link>> {
+        if let Some(link) = self.awaits_receipt {
+            receipts.send_at(None, link, nodes);
         }
-        if let Some(link) = self.awaits_receipt.take() {
-            nodes.left_watches.keep(link, RECEIPT, nodes);
-        }
+        self.watch.filter(|watch| watch.is_marked).map(|watch| watch.link.1)
     }
 
     pub fn mark_dirty(&mut self) {

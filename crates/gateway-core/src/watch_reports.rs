@@ -1,7 +1,8 @@
 //! Tells a node what has become of the client of a watch that has a mark (journal/1339).
 //!
-//! A node sees only a link, which stays open while the gateway hangs or its client is cut off. So the node assumes the
-//! worst, and the gateway reports only good news: that the client is still there, and that it has its reply to `EXEC`.
+//! A node sees only a link, which stays open while the gateway hangs or its client is cut off. So the gateway reports
+//! that the client is still there, and that it has its reply to `EXEC`. The node doubts the watch if the reports stop,
+//! and counts it as lost if the link ends. A client that leaves in calm has given its watch up (journal/2252).
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -9,30 +10,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cluster::MonoTime;
-use cluster::timeouts::{
-    HEARTBEAT_INTERVAL, LOST_WATCH_MEMORY, SHORTEST_CLIENT_TIMEOUT, WATCH_UNMARK_DELAY,
-};
+use cluster::timeouts::{HEARTBEAT_INTERVAL, WATCH_UNMARK_DELAY};
 
 use crate::client_path::{ClientSocket, PeerState};
 use crate::clock::Clock;
 use crate::link::Link;
 use crate::nodes::Nodes;
-use crate::retries::RETRY_TIME;
 use crate::socket::SocketState;
 
 /// The kernel counts a connection's silence in ticks of up to this length.
 const KERNEL_TICK: Duration = Duration::from_millis(10);
 /// How long a session that ends waits for its client to acknowledge its last reply. That covers a lost packet.
 const LAST_RECEIPT_TIME: Duration = Duration::from_millis(500);
-/// How long the watch of a client that has closed is kept. A transaction that comes at the last moment is tried again
-/// for a while, and a node may hold its last try. It would run if the watch ended meanwhile (journal/1936).
-const LEFT_WATCH_TIME: Duration =
-    LOST_WATCH_MEMORY.saturating_add(RETRY_TIME).saturating_add(SHORTEST_CLIENT_TIMEOUT);
-/// The most watches that one thread keeps for clients that have closed. Any other counts as lost.
-const MAX_LEFT_WATCHES: usize = 256;
+/// How long it waits in all, with the node's answers.
+const LAST_ANSWER_TIME: Duration = Duration::from_secs(3);
 
 /// The request that ends the mark of a transaction that has been answered.
-pub const RECEIPT: &[&str] = &["STRIPEWELL", "GATEWAY", "RECEIPT"];
+const RECEIPT: &[&str] = &["STRIPEWELL", "GATEWAY", "RECEIPT"];
 
 /// The end of the replies that a client has been given so far.
 pub struct ReplyPosition {
@@ -49,37 +43,53 @@ impl ReplyPosition {
     }
 }
 
-/// One client's receipts that have yet to be sent.
+/// One client's marks that have yet to be ended. One whose link is dropped instead counts as lost.
 #[derive(Default)]
 pub struct Receipts {
-    /// It is set once the client's connection has ended. The task of each receipt has a clone.
-    deadline: Rc<Cell<Option<MonoTime>>>,
+    /// It is set once the client's connection has ended. The task of each mark has a clone.
+    departure: Rc<Cell<Option<Departure>>>,
+}
+
+#[derive(Clone, Copy)]
+struct Departure {
+    at: MonoTime,
+    is_calm: bool,
 }
 
 impl Receipts {
-    pub fn send_at(&self, position: ReplyPosition, link: Rc<Link>, nodes: &Rc<Nodes>) {
-        let (deadline, own_nodes) = (self.deadline.clone(), nodes.clone());
+    /// Ends the mark of a transaction once the replies up to `position` have arrived, or their client has left in calm.
+    pub fn send_at(&self, position: Option<ReplyPosition>, link: Rc<Link>, nodes: &Nodes) {
+        let (departure, clock) = (self.departure.clone(), nodes.clock.clone());
         nodes.spawner.spawn(async move {
-            let clock = &own_nodes.clock;
-            while !position.has_arrived() && link.is_usable() {
-                if deadline.get().is_some_and(|deadline| clock.now() > deadline) {
-                    return own_nodes.left_watches.keep(link, RECEIPT, &own_nodes);
+            while !position.as_ref().is_some_and(ReplyPosition::has_arrived) && link.is_usable() {
+                match departure.get() {
+                    Some(Departure { is_calm: true, .. }) => break,
+                    Some(Departure { at, .. }) if clock.now() - at > LAST_RECEIPT_TIME => {
+                        return link.reset();
+                    }
+                    _ => clock.sleep(WATCH_UNMARK_DELAY).await,
                 }
-                clock.sleep(WATCH_UNMARK_DELAY).await;
             }
             drop(position);
             link.ask(RECEIPT).await;
         });
     }
 
-    /// The client's connection has ended.
-    pub async fn finish(self, clock: &Clock) {
-        let deadline = clock.now() + LAST_RECEIPT_TIME;
-        self.deadline.set(Some(deadline));
-        // A node that does not answer a receipt must not hold up the gateway's stop.
-        while Rc::strong_count(&self.deadline) > 1 && clock.now() < deadline + LAST_RECEIPT_TIME {
-            clock.sleep(WATCH_UNMARK_DELAY).await;
-        }
+    /// The client's connection has ended, with the marked watch of `open_link` if there is one.
+    pub async fn finish(self, open_link: Option<Rc<Link>>, is_calm: bool, clock: &Clock) {
+        self.departure.set(Some(Departure { at: clock.now(), is_calm }));
+        let end_marks = async {
+            match &open_link {
+                Some(link) if is_calm => _ = link.ask(&["UNWATCH"]).await,
+                Some(link) => link.reset(),
+                None => {}
+            }
+            while Rc::strong_count(&self.departure) > 1 {
+                clock.sleep(WATCH_UNMARK_DELAY).await;
+            }
+        };
+        // A node that does not answer must not hold up the gateway's stop.
+        clock.within(LAST_ANSWER_TIME, end_marks).await;
     }
 }
 
@@ -97,25 +107,6 @@ pub async fn report_presence(socket: Arc<dyn ClientSocket>, link: Rc<Link>, cloc
             {
                 break;
             }
-        }
-    }
-}
-
-/// The watches of connections that have ended, in whatever way. Each stays at its node for as long as its transaction
-/// could still come. The node then knows its keys, which it would not of a lost mark.
-#[derive(Default)]
-pub struct LeftWatches(Rc<()>);
-
-impl LeftWatches {
-    /// `ending` is the request that ends the watch or its mark.
-    pub fn keep(&self, link: Rc<Link>, ending: &'static [&str], nodes: &Nodes) {
-        if Rc::strong_count(&self.0) <= MAX_LEFT_WATCHES {
-            let (place, wait) = (self.0.clone(), nodes.clock.sleep(LEFT_WATCH_TIME));
-            nodes.spawner.spawn(async move {
-                wait.await;
-                link.ask(ending).await;
-                drop(place);
-            });
         }
     }
 }

@@ -12,6 +12,11 @@ use testkit::known_bug::{Outcome, expect_failure};
 use super::*;
 use crate::stock_clients::{StockClient, node};
 
+/// Waits until a node takes a gateway's silence about a watching client for a fault.
+fn outlast_keepalives() {
+    std::thread::sleep(Duration::from_millis(2200));
+}
+
 fn ioredis(gateway: &TestGateway) -> Result<StockClient> {
     StockClient::start(node("clients/node/single.js")?.arg(gateway.port.address().to_string()))
 }
@@ -43,7 +48,6 @@ fn no_transaction_of_ioredis_runs_without_its_watch_after_a_restart_of_its_gatew
 fn a_watch_that_ends_in_good_order_at_a_gateway_costs_no_later_transaction() -> Result<()> {
     let cluster = TestCluster::start(small_plan())?;
     let gateway = TestGateway::start(&cluster, "")?;
-    // A watch that is left open at a close stays for a while, so that ending comes last.
     for ending in [
         "quit",
         "reset",
@@ -91,6 +95,7 @@ fn no_transaction_runs_without_its_watch_if_its_gateway_falls_silent() -> Result
     let mut undisturbed = silent.client()?;
     assert_eq!(undisturbed.call(&["watch", "gems"])?, "OK");
     silent.process.pause();
+    outlast_keepalives();
     assert_stale_transaction_is_refused(&other, "coins")?;
     // This transaction would have run with its watch too.
     ensure!(pipeline(&mut other.client()?, "multi, incr gems, exec")?[2].contains(":1"));
@@ -98,13 +103,17 @@ fn no_transaction_runs_without_its_watch_if_its_gateway_falls_silent() -> Result
 }
 
 #[test]
-fn no_transaction_runs_without_its_watch_if_a_balancer_closes_in_good_order() -> Result<()> {
+fn a_client_that_leaves_a_gateway_in_calm_gives_its_watch_up() -> Result<()> {
     let cluster = TestCluster::start(small_plan())?;
     let gateway = TestGateway::start(&cluster, "")?;
-    let client = break_watch(&gateway, "coins")?;
-    client.stream.shutdown(Shutdown::Write)?;
-    read_until_closed(client.stream)?;
-    assert_stale_transaction_is_refused(&gateway, "coins")
+    let ends: [fn(RawClient) -> Result<()>; 2] = [|_| Ok(()), reset];
+    for (key, end) in ["a", "b"].into_iter().zip(ends) {
+        end(break_watch(&gateway, key)?)?;
+        assert_new_connection_runs(&gateway, &format!("multi, set {key} 1, exec"))?;
+    }
+    outlast_keepalives();
+    assert_new_connection_runs(&gateway, "multi, set a 2, exec")?;
+    assert_new_connection_runs(&gateway, "multi, set b 2, exec")
 }
 
 #[test]
@@ -113,9 +122,9 @@ fn no_transaction_runs_without_its_watch_if_its_client_is_cut_off_from_its_gatew
     let gateway = TestGateway::start(&cluster, "")?;
     let before_exec = break_watch(&gateway, "coins")?;
     lose_all_input(&before_exec.stream)?;
-    assert_stale_transaction_is_refused(&gateway, "coins")?;
-
     let _before_reply = lose_reply_to_exec(&gateway, "gems")?;
+    outlast_keepalives();
+    assert_stale_transaction_is_refused(&gateway, "coins")?;
     assert_stale_transaction_is_refused(&gateway, "gems")
 }
 
@@ -134,6 +143,7 @@ fn the_watches_of_connected_clients_cost_no_new_connection_its_transaction() -> 
     let cluster = TestCluster::start(small_plan())?;
     let gateway = TestGateway::start(&cluster, "")?;
     let mut clients = vec![break_watch(&gateway, "{a}idle")?];
+    outlast_keepalives();
     for (count, first) in (1..).zip(["ping", "watch a", "watch a"]) {
         let client = clients.push_mut(gateway.client()?);
         let replies = pipeline(client, &format!("{first}, multi, incr a, exec"))?;
@@ -149,19 +159,11 @@ fn a_flush_breaks_a_watch_that_a_client_has_left_at_a_gateway() -> Result<()> {
     let mut client = gateway.client()?;
     pipeline(&mut client, "set coins 100, watch coins")?;
     lose_all_input(&client.stream)?;
+    outlast_keepalives();
     let replies = pipeline(&mut gateway.client()?, "flushall, multi, set coins 101, exec")?;
     ensure!(replies[3].contains("-UNCERTAIN"), "{replies:?}");
     Ok(())
 }
-
-/// A way in which a client can vanish. It returns the connection if that must stay open.
-type Death = fn(RawClient) -> Result<Option<RawClient>>;
-
-const DEATHS: [Death; 3] = [
-    |client| lose_all_input(&client.stream).map(|()| Some(client)),
-    |_| Ok(None),
-    |client| reset(client).map(|()| None),
-];
 
 fn reset(client: RawClient) -> Result<()> {
     Ok(SockRef::from(&client.stream).set_linger(Some(Duration::ZERO))?)
@@ -177,19 +179,17 @@ fn assert_new_connection_runs(gateway: &TestGateway, requests: &str) -> Result<(
 fn a_dead_client_s_watch_stops_no_transaction_that_does_not_need_it() -> Result<()> {
     let cluster = TestCluster::start(small_plan())?;
     let gateway = TestGateway::start(&cluster, "")?;
-    for (key, die) in ["a", "b", "c"].into_iter().zip(DEATHS) {
-        let mut client = gateway.client()?;
-        assert_eq!(client.call(&["watch", key])?, "OK");
-        let _dead = die(client)?;
-        // The watch is intact until this has run.
-        assert_new_connection_runs(&gateway, &format!("get {key}, multi, set {key} 1, exec"))?;
+    let mut dead = gateway.client()?;
+    assert_eq!(dead.call(&["watch", "a"])?, "OK");
+    lose_all_input(&dead.stream)?;
+    outlast_keepalives();
+    // The watch is intact until this has run.
+    assert_new_connection_runs(&gateway, "get a, multi, set a 1, exec")?;
 
-        // This may be the same program, which has read the key under its first watch. Its next try cannot be.
-        let (mut client, requests) =
-            (gateway.client()?, format!("watch {key}, multi, set {key} 2, exec"));
-        assert_eq!(pipeline(&mut client, &requests)?[3], r"exec -> *-1\r\n");
-        ensure!(pipeline(&mut client, &requests)?[3].contains("+OK"));
-    }
+    // This may be the same program, which has read the key under its first watch. Its next try cannot be.
+    let (mut client, requests) = (gateway.client()?, "watch a, multi, set a 2, exec");
+    assert_eq!(pipeline(&mut client, requests)?[3], r"exec -> *-1\r\n");
+    ensure!(pipeline(&mut client, requests)?[3].contains("+OK"));
     Ok(())
 }
 
@@ -198,6 +198,7 @@ fn a_transaction_whose_reply_is_lost_stops_only_its_own_repeat() -> Result<()> {
     let cluster = TestCluster::start(small_plan())?;
     let gateway = TestGateway::start(&cluster, "")?;
     let _dead = lose_reply_to_exec(&gateway, "gems")?;
+    outlast_keepalives();
     assert_new_connection_runs(&gateway, "multi, set {gems}other 1, exec")?;
     assert_stale_transaction_is_refused(&gateway, "gems")
 }
@@ -252,21 +253,14 @@ fn no_transaction_runs_without_a_long_watch_whose_node_and_gateway_die_together(
 }
 
 #[test]
-fn a_left_watch_outlasts_the_tries_of_a_transaction_that_came_in_time() -> Result<()> {
-    let cluster = TestCluster::start(small_plan())?;
-    let gateway = TestGateway::start(&cluster, "")?;
-    reset(break_watch(&gateway, "coins")?)?;
-    std::thread::sleep(LOST_WATCH_MEMORY - Duration::from_millis(2500));
-    assert_stale_transaction_is_refused(&gateway, "coins")
-}
-
-#[test]
 fn no_script_that_declares_no_key_runs_without_the_watch_of_its_transaction() -> Result<()> {
     let cluster = TestCluster::start(small_plan())?;
     let (dying, other) = (TestGateway::start(&cluster, "")?, TestGateway::start(&cluster, "")?);
     let _client = break_watch(&dying, "lost")?;
     drop(dying);
-    reset(break_watch(&other, "left")?)?;
+    let cut_off = break_watch(&other, "left")?;
+    lose_all_input(&cut_off.stream)?;
+    outlast_keepalives();
     for key in ["lost", "left"] {
         let script = format!("eval return(redis.call(unpack(ARGV))) 0 set {key} stale");
         let replies = pipeline(&mut other.client()?, &format!("multi, {script}, exec, get {key}"))?;
@@ -278,8 +272,9 @@ fn no_script_that_declares_no_key_runs_without_the_watch_of_its_transaction() ->
 #[test]
 fn limit_a_transaction_that_only_publishes_runs_without_its_lost_watch() -> Result<()> {
     let cluster = TestCluster::start(small_plan())?;
-    let gateway = TestGateway::start(&cluster, "")?;
-    reset(break_watch(&gateway, "coins")?)?;
+    let (dying, gateway) = (TestGateway::start(&cluster, "")?, TestGateway::start(&cluster, "")?);
+    let _client = break_watch(&dying, "coins")?;
+    drop(dying);
     let reply = pipeline(&mut gateway.client()?, "multi, publish news stale, exec")?.remove(2);
     expect_failure(|| Ok(if reply.contains("*1") { Outcome::Shown(reply) } else { Outcome::Held }))
 }
@@ -292,6 +287,7 @@ fn known_bug_a_dead_client_s_watch_refuses_the_first_transaction_of_another() ->
         let gateway = TestGateway::start(&cluster, "")?;
         let dead = break_watch(&gateway, "coins")?;
         lose_all_input(&dead.stream)?;
+        outlast_keepalives();
         let replies = pipeline(&mut gateway.client()?, "multi, set {coins}other 1, exec")?;
         Ok(if replies[2].contains("+OK") {
             Outcome::Held
