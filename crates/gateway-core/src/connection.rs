@@ -4,13 +4,14 @@ use std::rc::Rc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use cluster::MonoTime;
+use cluster::{HashSlot, MonoTime};
 use commands::ResendingLibrary;
 use resp::{RequestArgs, RespVersion};
 
 use crate::budget::Account;
 use crate::caller::{Caller, Via};
 use crate::client_path::ClientOrigin;
+use crate::cluster_view::{Endpoint, describe};
 use crate::frames;
 use crate::hangup::ClientStatus;
 use crate::link::{Identity, LinkFailure};
@@ -215,6 +216,29 @@ impl Connection {
         })
     }
 
+    /// Runs the subcommand of `CLUSTER` that has this full `name`.
+    pub async fn cluster(&mut self, name: &str, args: RequestArgs<'_>) -> Bytes {
+        let local = self.origin.local;
+        let endpoint = (self.nodes.gateway.settings.announced.clone()).unwrap_or(Endpoint {
+            host: local.ip().to_canonical().to_string(),
+            port: local.port(),
+        });
+        if let Some(reply) = describe(name, &endpoint, &self.library, self.protocol()) {
+            return reply;
+        }
+        let slot = match name {
+            "cluster|keyslot" | "cluster|help" => None,
+            "cluster|countkeysinslot" | "cluster|getkeysinslot" => resp::parse_integer(&args[2])
+                .and_then(|number| u16::try_from(number).ok())
+                .filter(|number| *number < HashSlot::COUNT),
+            _ => return unsupported(name),
+        };
+        let caller = self.caller.as_mut().expect("the client has logged in");
+        caller
+            .call(Part::new(slot.map(HashSlot), frames::request_of(args), true), Via::Shared)
+            .await
+    }
+
     /// Runs the subcommand of `CLIENT` that has this full `name`.
     pub fn client(&mut self, name: &str, args: RequestArgs<'_>) -> Bytes {
         match name {
@@ -256,9 +280,7 @@ fn parse_name(name: &[u8]) -> Result<Option<Vec<u8>>, Bytes> {
 
 pub fn unsupported(name: &str) -> Bytes {
     let name = name.replace('|', " ").to_uppercase();
-    frames::error(&format!(
-        "ERR {name} does not work through a gateway: use a cluster client, or ask a node"
-    ))
+    frames::error(&format!("ERR {name} does not work through a gateway: send it to a node"))
 }
 
 /// One node's `INFO`, made to look like a single server's, so that no client switches to cluster mode.

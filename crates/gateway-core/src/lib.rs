@@ -10,7 +10,7 @@
 //!    has given up.
 //! 2. `connection`, `transaction`, `blocking`, `subscriber` and `every_node` run the commands that need more than
 //!    forwarding. `split` divides a command whose keys are in several slots, and `watch_reports` speaks to the
-//!    nodes for clients that watch.
+//!    nodes for clients that watch. `cluster_view` is what a cluster client is told.
 //! 3. `caller` sends requests to their nodes. `part` decides which may be sent again, and `retries` when.
 //!    `resends` finds the writes that a client's library sends again. `stray_messages` and `deliveries` keep its
 //!    messages in order.
@@ -25,6 +25,7 @@ mod caller;
 mod client_io;
 mod client_path;
 mod clock;
+mod cluster_view;
 mod connection;
 mod deliveries;
 mod every_node;
@@ -58,6 +59,7 @@ use cluster::MonoTime;
 
 use self::admission::Admission;
 pub use self::client_path::{ClientOrigin, ClientPath, ClientSocket, PathReport, PeerState};
+pub use self::cluster_view::Endpoint;
 use self::nodes::Nodes;
 pub use self::shared::{Gateway, GatewaySettings};
 use self::socket::SocketState;

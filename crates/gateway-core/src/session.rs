@@ -39,7 +39,6 @@ const STOP_GRACE: Duration = Duration::from_secs(1);
 /// It waits this long for the next piece of a pipeline. A library that timed out in that time would repeat it all.
 const NEXT_PIECE_TIME: Duration = Duration::from_millis(50);
 
-const NO_CLUSTER: &str = "ERR This instance has cluster support disabled";
 const NOT_IN_TRANSACTION: &str = "ERR Command not allowed inside a transaction";
 
 pub struct Session {
@@ -616,6 +615,7 @@ impl SessionCommands {
                 }
                 return reply;
             }
+            "cluster" => return connection.cluster(route.name, args).await,
             "client" => return connection.client(route.name, args),
             _ => {}
         }
@@ -645,9 +645,7 @@ impl SessionCommands {
             "script|load" => every_node::load_script(caller, args).await,
             "script|flush" => every_node::flush_scripts(caller, args).await,
             "script|exists" => every_node::find_scripts(caller, args).await,
-            _ if matches!(command, "cluster" | "asking" | "readonly" | "readwrite") => {
-                frames::error(NO_CLUSTER)
-            }
+            "asking" | "readonly" | "readwrite" => frames::OK,
             _ if route.may_block => blocking::run(caller, route, args).await,
             name if runs_alone(route) => connection::unsupported(name),
             // This is the request that the client was logged in for.

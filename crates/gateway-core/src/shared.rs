@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64};
 
 use crate::budget::Budget;
+use crate::cluster_view::Endpoint;
 use crate::random::RandomNumbers;
 use crate::resends::ExpectedRepeats;
 use crate::scripts::ScriptBodies;
@@ -18,6 +19,8 @@ pub struct GatewaySettings {
     pub buffer_bytes: usize,
     /// Which requests on several slots are divided.
     pub divide: Dividing,
+    /// The address that cluster clients are given. With none, each gets the one that it has connected to.
+    pub announced: Option<Endpoint>,
 }
 
 /// One gateway's process. Each of its threads has a [`GatewayCore`](crate::GatewayCore).

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use auth::{AuthArgs, CallerArgs, Credentials, Reloaded};
-use gateway_core::{Dividing, Gateway, GatewaySettings};
+use gateway_core::{Dividing, Endpoint, Gateway, GatewaySettings};
 use runtime::settings::values;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
@@ -31,6 +31,9 @@ pub struct GatewayArgs {
     /// The address to listen on for clients
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:6379", value_parser = values::listen)]
     listen: SocketAddr,
+    /// The address that cluster clients are sent to, such as a load balancer's [default: the one that each has reached]
+    #[arg(long, value_name = "HOST:PORT", value_parser = endpoint)]
+    announce: Option<Endpoint>,
     /// The bound on the requests and replies that are on their way. Beyond it, the clients that hold most are closed
     #[arg(long, value_name = "SIZE", default_value = "512MiB", value_parser = values::memory)]
     buffers: u64,
@@ -75,6 +78,7 @@ pub fn run(args: GatewayArgs, build: &'static str) -> anyhow::Result<()> {
         seeds: args.at,
         buffer_bytes: args.buffers as usize,
         divide: args.divide,
+        announced: args.announce,
     };
     let gateway = Arc::new(Gateway::new(settings, runtime::process::random()));
     let process = Arc::new(GatewayProcess { gateway, credentials, listen: args.listen });
@@ -98,6 +102,13 @@ pub fn run(args: GatewayArgs, build: &'static str) -> anyhow::Result<()> {
     })?;
     // Each thread begins to stop, since its inbox has been closed.
     threads.into_iter().try_for_each(|thread| thread.join().expect("a panic ends the process"))
+}
+
+fn endpoint(text: &str) -> Result<Endpoint, String> {
+    let address = values::address(text)?;
+    let (host, port) = address.rsplit_once(':').ok_or("write it as HOST:PORT")?;
+    let port = port.parse().or(Err("its port is no number"))?;
+    Ok(Endpoint { host: host.trim_matches(['[', ']']).to_owned(), port })
 }
 
 /// It never returns.

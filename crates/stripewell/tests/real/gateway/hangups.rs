@@ -2,6 +2,8 @@
 
 use std::io::Read;
 use std::net::Shutdown;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
@@ -80,6 +82,47 @@ fn a_gateway_runs_a_pipeline_whose_client_closes_without_reading() -> Result<()>
         ensure!(reader.call(&["GET", "count"])? == "500");
         Ok(())
     })
+}
+
+#[test]
+fn a_gateway_runs_all_the_writes_of_a_client_that_leaves_behind_a_long_request() -> Result<()> {
+    static HAS_LEFT: std::sync::OnceLock<()> = std::sync::OnceLock::new();
+    static WRITES: AtomicUsize = AtomicUsize::new(0);
+    // This node has a lock on every key until the client has left.
+    let (gateway, _dir) = TestGateway::to_scripted_node(1, |socket| {
+        let (slots, mut link) =
+            (all_slots_at(socket.local_addr()?.port()), RawClient::over(socket));
+        let mut request = String::from_utf8(link.exchange(b"")?)?;
+        let is_shared = request.contains("SHARED");
+        loop {
+            let reply = match request.lines().nth(2) {
+                Some("CLUSTER") => &slots,
+                Some("INCR") if is_shared => "-LONGREQUEST\r\n",
+                Some("INCR") => {
+                    HAS_LEFT.wait();
+                    WRITES.fetch_add(1, Relaxed);
+                    ":1\r\n"
+                }
+                _ => "+OK\r\n",
+            };
+            request = String::from_utf8(link.exchange(reply.as_bytes())?)?;
+        }
+    })?;
+    let mut client = gateway.client()?;
+    assert_eq!(client.call(&["CLIENT", "SETINFO", "LIB-NAME", "redis-py"])?, "OK");
+    client.send(&["INCR", "count"], 100)?;
+    sleep(CLIENT_TIMEOUT);
+    drop(client);
+    sleep(CLIENT_TIMEOUT);
+    HAS_LEFT.get_or_init(|| ());
+    wait_for("every write to run", TEST_TIMEOUT, || {
+        ensure!(WRITES.load(Relaxed) == 100, "{WRITES:?} have run");
+        Ok(())
+    })?;
+    let mut other = gateway.client()?;
+    assert_eq!(other.call(&["CLIENT", "SETINFO", "LIB-NAME", "redis-py"])?, "OK");
+    assert_eq!(other.call(&["INCR", "count"])?, "1");
+    Ok(())
 }
 
 #[test]

@@ -46,10 +46,10 @@ fn a_client_s_messages_go_to_no_other_node_while_its_first_may_still_deliver_som
     cluster.kill(ProcessId::Node(first));
     await_repair(&cluster, first)?;
     let mut publisher = gateway.client()?;
-    publisher.call(&["PUBLISH", "news", "3"])?.parse::<u64>()?;
+    assert_eq!(publisher.call(&["PUBLISH", "news", "3"])?, "0");
     let second = find_node(&cluster, &["INFO", "commandstats"], has_published)?;
     cluster.terminate(ProcessId::Node(second))?;
-    publisher.call(&["PUBLISH", "news", "4"])?.parse::<u64>()?;
+    assert_eq!(publisher.call(&["PUBLISH", "news", "4"])?, "0");
     Ok(())
 }
 

@@ -1,5 +1,6 @@
 //! One address for clients that have no cluster mode.
 
+mod cluster_clients;
 mod failures;
 mod hangups;
 mod messages;
@@ -105,7 +106,7 @@ fn a_gateway_answers_as_a_single_redis_does() -> Result<()> {
         MULTI, INCR a, UNWATCH, EXEC, WATCH a, INCR a, MULTI, UNWATCH, INCR a, EXEC, \
         SCRIPT LOAD return(redis.call(ARGV[1],KEYS[1])), EVAL return(5) 0, \
         EVAL return(redis.call(ARGV[1],ARGV[2])) 0 get c, EVALSHA 0000000000000000000000000000000000000000 1 a, \
-        CLIENT SETNAME shop, CLIENT GETNAME, CLUSTER INFO, PUBLISH channel text, DEL a b nobody, \
+        CLIENT SETNAME shop, CLIENT GETNAME, PUBLISH channel text, DEL a b nobody, \
         FLUSHDB, DBSIZE, RANDOMKEY, SET only 1, RANDOMKEY, UNLINK only other";
     let cluster = TestCluster::start(small_plan())?;
     let (gateway, redis) = (
