@@ -14,6 +14,10 @@
 //! - `RECEIPT` says that a client has the reply to the link's oldest `EXEC` with a mark. The mark stays until then.
 //! - `FOLLOW` names another link, whose unsent messages go before the later ones of this link. `SUCCEED` also closes
 //!   that link, so that nothing more of it runs (journal/1342).
+//! - A request with a ticket has the later ones skipped after any error that leaves no receipt. Its first try could
+//!   otherwise run in a second, behind them (journal/2253).
+//! - `TICKETS` asks for the node's time in microseconds. The reply is null if the cluster's version has no tickets.
+//! - `SETTLE` gives a ticket's receipt in a slot. If there is none it saves [`UNRUN`], so that no try can run later.
 //! - `DELIVERED` asks whether every message that the node has answered has reached its subscribers (journal/2250).
 //! - `STAMP` gives the [`PublisherStamp`] of the messages that the next request publishes.
 //! - Every user may read the map, and send the gateway's own pings.
@@ -25,6 +29,9 @@ use serde::{Deserialize, Serialize};
 
 /// What a gateway takes off a script's error before it passes that on.
 pub const SCRIPT_ERROR_PREFIX: &str = "SCRIPTERROR ";
+
+/// The receipt that `SETTLE` saves.
+pub const UNRUN: &str = "UNRUN this request has not run, and never will";
 
 pub(crate) const SKIPPED: &str = "SKIPPED an earlier request for this slot was refused";
 pub(crate) const LONG_REQUEST: &str = "LONGREQUEST send this request on a link of its own";

@@ -88,7 +88,7 @@ pub use dropped_request::DroppedRequest;
 pub use dry_run::{DryRunCursor, DryRunFn};
 pub use engine::CommandEngine;
 pub use failure::{CROSS_SLOT, NOTHING_POPPED, refused_exec_error};
-pub use gateway_link::{GatewayLinkId, PublisherStamp, Refusal, SCRIPT_ERROR_PREFIX};
+pub use gateway_link::{GatewayLinkId, PublisherStamp, Refusal, SCRIPT_ERROR_PREFIX, UNRUN};
 pub use groups::{CLEARED_POSITION, PIECE_WORD, has_command, keys_of_write, slot_of_write};
 pub use host::{
     CommandHost, Fingerprint, HostCounters, HostError, LaneMoves, RequestNote, ResendingLibrary,
@@ -105,6 +105,7 @@ pub use pubsub::{
     TopicKind, TopicMatch, TopicName, TopicTable,
 };
 pub use relayed_reads::{ReaderPlace, RelayedRead};
+pub use request::leaves_no_receipt;
 pub use resends::{AbandonedWrites, AppliedWrites, MIN_PATIENCE};
 pub use route::{Route, route};
 pub use screening::ScreeningResult;

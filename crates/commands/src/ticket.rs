@@ -80,6 +80,12 @@ impl<'a> Ticket<'a> {
         (oldest <= number && fence < number).then_some(ticket)
     }
 
+    /// The same ticket, but for the watches that it names.
+    pub(crate) fn without_watches(self) -> Ticket<'static> {
+        let Self { client, number, oldest, fence, .. } = self;
+        Ticket { client, number, oldest, fence, watches: &[] }
+    }
+
     /// The numbers of the tickets of the `WATCH`es that an `EXEC` relies on.
     pub fn watches(&self) -> impl Iterator<Item = u64> + use<'a> {
         std::iter::successors(take_next_number(self.watches), |(_, rest)| take_next_number(rest))

@@ -11,21 +11,34 @@ use crate::caller::{Caller, Via};
 use crate::frames;
 use crate::part::{ABANDONED, Part, PartKind};
 use crate::split::Dividing;
+use crate::tickets::PartTicket;
 use crate::wait_limit::WaitLimit;
 
 /// Keys of several slots are polled, first at the one interval and at last at the other.
 const FIRST_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const LAST_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A repeat could find an element in another slot than the one that has the first try's receipt.
+const TICKETED_POLL: &str =
+    "CROSSSLOT a blocking pop with a ticket must keep to one slot: give its keys one hash tag";
 
 /// Whether this is a blocking command whose element is lost if nobody reads its reply. A stream keeps what is read.
 pub fn takes_element(route: &Route) -> bool {
     route.may_block && route.slot.is_some() && !matches!(route.name, "xread" | "xreadgroup")
 }
 
-pub async fn run(caller: &mut Caller, route: &Route, args: RequestArgs<'_>) -> Bytes {
+pub async fn run(
+    caller: &mut Caller,
+    route: &Route,
+    args: RequestArgs<'_>,
+    ticket: Option<PartTicket>,
+) -> Bytes {
     let is_pop = matches!(route.name, "blpop" | "brpop" | "bzpopmin" | "bzpopmax");
     if is_pop && route.crosses_slots && caller.nodes.gateway.settings.divide != Dividing::Nothing {
-        return poll(caller, args).await;
+        return if ticket.is_some() {
+            frames::error(TICKETED_POLL)
+        } else {
+            poll(caller, args).await
+        };
     }
     let wait_limit = WaitLimit::of(route.name, args, caller.nodes.clock.now()).map(Box::new);
     let request = match route.name {
@@ -35,7 +48,11 @@ pub async fn run(caller: &mut Caller, route: &Route, args: RequestArgs<'_>) -> B
         },
         _ => frames::request_of(args),
     };
-    let part = Part { wait_limit, ..Part::new(route.slot, request, route.is_repeatable) };
+    let part = Part {
+        wait_limit,
+        ticket,
+        ..Part::of(route, args, request, &caller.nodes.gateway.scripts)
+    };
     caller.call(part, Via::Blocking).await
 }
 
@@ -72,6 +89,17 @@ fn first_id<'r>(reply: &RespReply<'r>) -> Option<&'r [u8]> {
     entries.as_array()?.first()?.as_array()?.first()?.as_bytes()
 }
 
+/// A pop that finds nothing saves a receipt all the same, so an idle worker only reads.
+async fn is_absent(caller: &mut Caller, key: &[u8]) -> bool {
+    if !caller.nodes.ticket_clock.is_set() {
+        return false;
+    }
+    let look = Part::new(Some(slot_of(key)), frames::request(&[b"EXISTS", key]), true);
+    let reply = caller.call(look, Via::Shared).await;
+    caller.account.set(Holding::Replies, 0);
+    reply == frames::integer(0)
+}
+
 /// To block at several nodes at once could take an element from each, where only one can be returned. So the keys
 /// are tried in their order, one at a time. In a batch, a pop does not wait.
 async fn poll(caller: &mut Caller, args: RequestArgs<'_>) -> Bytes {
@@ -83,15 +111,22 @@ async fn poll(caller: &mut Caller, args: RequestArgs<'_>) -> Bytes {
     let (start, mut interval) = (caller.nodes.clock.now(), FIRST_POLL_INTERVAL);
     loop {
         for key in keys.iter() {
-            // As at a node, a client that has hung up takes only what was there when it asked.
-            if interval > FIRST_POLL_INTERVAL && caller.may_not_wait() {
-                return caller.abandon_wait();
+            if interval > FIRST_POLL_INTERVAL {
+                let is_absent = is_absent(caller, key).await;
+                // As at a node, a client that has hung up takes only what was there when it asked.
+                if caller.may_not_wait() {
+                    return caller.abandon_wait();
+                }
+                if is_absent {
+                    continue;
+                }
             }
             let request = frames::request(&[&args[0], key, timeout]);
             // A shared link can be reset for another client's sake, and the element would then be lost.
             let pop = Part {
                 kind: PartKind::Poll,
                 needs_own_link: true,
+                takes_ticket: true,
                 ..Part::new(Some(slot_of(key)), request, false)
             };
             let reply = caller.call(pop, Via::Shared).await;

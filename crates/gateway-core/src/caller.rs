@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cluster::HashSlot;
 use commands::PublisherStamp;
+use probes::{Rule, follows_rule};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::budget::{Account, Holding};
@@ -20,11 +21,13 @@ use crate::hangup::{ClientStatus, Presence};
 use crate::link::{Link, LinkFailure, LinkUse, PendingReplies, Replies};
 use crate::nodes::{Address, LinkPool, Nodes};
 use crate::part::{
-    Lesson, NextTry, Part, PartKind, Publishing, plan_next_try, refuse_messages, refuse_writes,
+    Lesson, NextTry, Part, PartKind, Publishing, Skipping, plan_next_try, refuse_messages,
+    refuse_writes,
 };
 use crate::resends::ForwardedWrites;
 use crate::retries::{Retry, RetrySchedule, TryReport};
 use crate::stray_messages::StrayMessages;
+use crate::tickets::TicketIssuer;
 
 const MAP_AGE_AFTER_MOVE: Duration = Duration::from_millis(100);
 /// A write whose client has given up is stopped only once it has been unanswered for this long. That resets its link,
@@ -53,6 +56,7 @@ pub struct Caller {
     status: Rc<ClientStatus>,
     forwarded: Rc<ForwardedWrites>,
     connection: i64,
+    tickets: TicketIssuer,
     /// The node that takes the requests with no keys.
     home: Option<Address>,
     /// The node that has taken the client's messages. Messages of two nodes have no order, and a node that is silent
@@ -64,6 +68,17 @@ pub struct Caller {
     /// It is not the link of watches, whose receipts must not wait behind a blocked command.
     blocking_link: Option<(Address, Rc<Link>)>,
     must_close: bool,
+}
+
+/// How the parts of one slot are sent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pace {
+    /// Together. Their node skips those behind one that it refuses.
+    Batched,
+    /// Since a node that refuses each in turn would otherwise skip all the rest each time.
+    OneInEachSlot,
+    /// Together, and none is skipped. No try may follow.
+    Unordered,
 }
 
 /// The parts that one try sends over one link.
@@ -84,6 +99,7 @@ impl Caller {
     ) -> Self {
         let (home, publishing_node, own_link) = Default::default();
         Self {
+            tickets: TicketIssuer::new(nodes.random.draw()),
             nodes,
             pool,
             account,
@@ -163,6 +179,8 @@ impl Caller {
         }
         self.stamp(&mut parts);
         let shipment = Shipment { node: node.clone(), needs_own_link: false, indexes: vec![0] };
+        self.tickets.begin_call();
+        self.give_tickets(&mut parts, &shipment);
         let pending = self.send(link, &parts, &shipment.indexes, false, &mut 0);
         let replies = self.await_replies(pending, std::iter::empty(), WRITE_PATIENCE).await;
         self.handle_replies(&mut parts, &shipment, link, replies);
@@ -180,7 +198,9 @@ impl Caller {
             self.forwarded.screen(parts);
         }
         self.stamp(parts);
+        self.tickets.begin_call();
         self.try_until_answered(parts, via).await;
+        parts.iter_mut().for_each(Part::conclude);
         self.set_awaits_long_request(false);
     }
 
@@ -195,7 +215,7 @@ impl Caller {
 
     async fn try_until_answered(&mut self, parts: &mut [Part], via: Via) {
         let mut schedule = RetrySchedule::new(parts.len(), via == Via::Blocking);
-        let (mut retry, mut is_retry) = (Retry::Now, false);
+        let (mut retry, mut is_retry, mut pace) = (Retry::Now, false, Pace::Batched);
         while retry != Retry::Never {
             if retry == Retry::AfterRefresh {
                 // The wait has ended in a fault, and its client may have gone on long ago.
@@ -215,15 +235,30 @@ impl Caller {
                 *request = limit.shorten(request, began);
             }
             is_retry = true;
-            self.try_once(parts, via, retry != Retry::Unordered).await;
+            self.try_once(
+                parts,
+                via,
+                if retry == Retry::Unordered { Pace::Unordered } else { pace },
+            )
+            .await;
             if !parts.iter().any(Part::is_open) || self.account.is_evicted() {
                 return;
             }
             let scripts = &self.nodes.gateway.scripts;
-            let has_skipped = plan_next_try(parts, |part| scripts.has_body_for(&part.request));
+            let skipping = plan_next_try(parts, |part| scripts.has_body_for(&part.request));
+            if skipping == Skipping::BehindRefusal {
+                pace = Pace::OneInEachSlot;
+            }
+            let has_skipped = skipping != Skipping::None || pace == Pace::OneInEachSlot;
+            let is_stopping = self.nodes.stop.began().is_some();
             let has_hung_up = self.has_hung_up();
-            let report =
-                TryReport { began, ended: self.nodes.clock.now(), has_skipped, has_hung_up };
+            let report = TryReport {
+                began,
+                ended: self.nodes.clock.now(),
+                has_skipped,
+                has_hung_up,
+                is_stopping,
+            };
             retry = schedule.next(parts, &report);
         }
         // On a new connection the client's messages can go to another node.
@@ -257,10 +292,30 @@ impl Caller {
         }
     }
 
-    async fn try_once(&mut self, parts: &mut [Part], via: Via, keeps_order: bool) {
+    /// Gives each write a new ticket, which suits its node's clock, unless it needs the one that it has.
+    fn give_tickets(&mut self, parts: &mut [Part], Shipment { node, indexes, .. }: &Shipment) {
+        if !indexes.iter().any(|&index| parts[index].takes_ticket) {
+            return;
+        }
+        let Nodes { ticket_clock, clock, .. } = &*self.nodes;
+        self.nodes.refresh_in_background(&self.pool, ticket_clock.question_interval());
+        let offset_us = ticket_clock.offset_at(node);
+        for &index in indexes {
+            let part = &mut parts[index];
+            // [gateway-keeps-ticket]
+            let is_kept = part.is_in_doubt && follows_rule(Rule::GatewayKeepsTicket);
+            // A node lets only the same bytes through after its `ASK`.
+            let is_kept = is_kept || part.is_asking() || part.has_clients_ticket();
+            if part.takes_ticket && !is_kept {
+                part.ticket = offset_us.map(|offset_us| self.tickets.issue(offset_us, clock.now()));
+            }
+        }
+    }
+
+    async fn try_once(&mut self, parts: &mut [Part], via: Via, pace: Pace) {
         let mut body_bytes = 0;
         let mut sent = Vec::new();
-        for shipment in self.plan_shipments(parts) {
+        for shipment in self.plan_shipments(parts, pace) {
             let link = self.link_for(&shipment, via);
             if shipment.indexes.iter().any(|&index| parts[index].is_message)
                 && let failure @ Some(_) = self.bar_to_messages(&shipment.node, &link).await
@@ -269,6 +324,8 @@ impl Caller {
                 self.handle_replies(parts, &shipment, &link, replies);
                 continue;
             }
+            self.give_tickets(parts, &shipment);
+            let keeps_order = pace != Pace::Unordered;
             let pending = self.send(&link, parts, &shipment.indexes, keeps_order, &mut body_bytes);
             sent.push((shipment, link, pending));
         }
@@ -293,6 +350,7 @@ impl Caller {
             if link.is_shut_down() && matches!(replies.failure, Some(LinkFailure::Lost)) {
                 parts[0].reply = self.abandon_wait();
                 parts[0].next = NextTry::None;
+                parts[0].is_in_doubt = false;
                 return;
             }
             self.handle_replies(parts, &shipment, &link, replies);
@@ -348,7 +406,7 @@ impl Caller {
         self.await_replies(pending, std::iter::empty(), patience).await
     }
 
-    fn plan_shipments(&mut self, parts: &[Part]) -> Vec<Shipment> {
+    fn plan_shipments(&mut self, parts: &[Part], pace: Pace) -> Vec<Shipment> {
         // The parts of a slot must go over one link, even if they were not all sent to the same place.
         let (mut detours, mut unshared_slots) = (FxHashMap::default(), FxHashSet::default());
         for part in parts.iter().filter(|part| part.is_open()) {
@@ -358,7 +416,11 @@ impl Caller {
             unshared_slots.extend(part.needs_own_link.then_some(part.slot));
         }
         let mut shipments = Vec::<Shipment>::new();
+        let mut slots = FxHashSet::default();
         for (index, part) in parts.iter().enumerate().filter(|(_, part)| part.is_open()) {
+            if pace == Pace::OneInEachSlot && !slots.insert(part.slot) {
+                continue;
+            }
             let node = (detours.get(&part.slot).cloned())
                 .or_else(|| self.nodes.owner(part.slot?))
                 .or_else(|| self.publishing_node.clone().filter(|_| part.is_message))
@@ -414,34 +476,21 @@ impl Caller {
         if is_batch {
             headers.push(frames::gateway_request("BATCH", &[reply_count as i64]));
         }
-        let prefaces = indexes
-            .iter()
-            .filter_map(|&index| Some((index, parts[index].preface(self.nodes.clock.now())?)));
-        let prefaces = FxHashMap::from_iter(prefaces);
-
-        // A node keeps the script of an `EVAL`, so it needs each body only once.
-        let (mut sent_digests, mut evals) = (FxHashSet::default(), FxHashMap::default());
-        for &index in indexes {
-            let part = &parts[index];
-            if part.kind == (PartKind::EvalSha { needs_body: true })
-                && *body_bytes < MAX_BODY_BYTES_PER_TRY
-                && let Some(eval) =
-                    self.nodes.gateway.scripts.eval_for(&part.request, &mut sent_digests)
-            {
-                *body_bytes += eval.len();
-                evals.insert(index, eval);
+        let write = |out: &mut Vec<u8>| {
+            headers.iter().for_each(|header| out.extend_from_slice(header));
+            // A node keeps the script of an `EVAL`, so it needs each body only once.
+            let mut sent_digests = FxHashSet::default();
+            for part in own_parts() {
+                let needs_body = part.kind == (PartKind::EvalSha { needs_body: true })
+                    && *body_bytes < MAX_BODY_BYTES_PER_TRY;
+                let scripts = Some(&self.nodes.gateway.scripts).filter(|_| needs_body);
+                let eval = scripts.and_then(|it| it.eval_for(&part.request, &mut sent_digests));
+                *body_bytes += eval.as_ref().map_or(0, Bytes::len);
+                part.write_preface(self.nodes.clock.now(), out);
+                part.write_request(eval.as_ref().unwrap_or(&part.request), out);
             }
-        }
-        let requests = indexes.iter().flat_map(|index| {
-            let part = &parts[*index];
-            prefaces
-                .get(index)
-                .map(|it| &it[..])
-                .into_iter()
-                .chain([&evals.get(index).unwrap_or(&part.request)[..]])
-        });
-        let requests = headers.iter().map(|it| &it[..]).chain(requests);
-        let pending = link.send(requests, reply_count + headers.len(), Some(&self.account));
+        };
+        let pending = link.send(write, reply_count + headers.len(), Some(&self.account));
         pending.without_first(headers.len()).closing_if_dropped(has_write)
     }
 
@@ -492,6 +541,9 @@ impl Caller {
                 }
                 Some(Lesson::Unavailable { .. }) => {}
                 Some(Lesson::LinkInDoubt) => link.retire(),
+                Some(Lesson::AcceptedNumber(number)) => {
+                    self.nodes.ticket_clock.handle_refusal(node, number, self.nodes.clock.now());
+                }
                 Some(Lesson::LoggedOut) => self.must_close = true,
             }
         }

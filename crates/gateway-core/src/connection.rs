@@ -300,11 +300,12 @@ pub async fn info(caller: &mut Caller, args: RequestArgs<'_>) -> Bytes {
         text += if text.is_empty() { "" } else { "\r\n" };
         text += &format!(
             "# Gateway\r\ngateway_clients:{}\r\ngateway_buffer_bytes:{}\r\ngateway_buffer_limit:{}\r\n\
-             gateway_evicted_clients:{}\r\n",
+             gateway_evicted_clients:{}\r\ngateway_tickets:{}\r\n",
             budget.clients(),
             budget.used_bytes(),
             budget.limit_bytes,
-            budget.evictions()
+            budget.evictions(),
+            u8::from(caller.nodes.ticket_clock.is_set())
         );
     }
     frames::reply(caller.pool.identity.protocol(), |reply| reply.verbatim(&text))

@@ -31,7 +31,7 @@ struct Round {
 async fn ask_masters(caller: &Caller, request: &[u8], is_write: bool) -> Round {
     let sent = Vec::from_iter(caller.nodes.masters().into_iter().map(|node| {
         let link = caller.nodes.unshared_link(&node, &caller.pool);
-        let pending = link.send([request].into_iter(), 1, Some(&caller.account));
+        let pending = link.send(|out| out.extend_from_slice(request), 1, Some(&caller.account));
         (node, link, pending.closing_if_dropped(is_write))
     }));
     let replies = Vec::from_iter(sent.is_empty().then(|| frames::error(NO_NODE)));

@@ -11,7 +11,8 @@
 //! 2. `connection`, `transaction`, `blocking`, `subscriber` and `every_node` run the commands that need more than
 //!    forwarding. `split` divides a command whose keys are in several slots, and `watch_reports` speaks to the
 //!    nodes for clients that watch. `cluster_view` is what a cluster client is told.
-//! 3. `caller` sends requests to their nodes. `part` decides which may be sent again, and `retries` when.
+//! 3. `caller` sends requests to their nodes. `tickets` lets a write be sent again, `part` decides which are, and
+//!    `retries` when.
 //!    `resends` finds the writes that a client's library sends again. `stray_messages` and `deliveries` keep its
 //!    messages in order.
 //! 4. `nodes` has the map and the pools of `link`s, and `scripts` the bodies of scripts. `shared` joins the threads.
@@ -47,6 +48,7 @@ mod split;
 mod stray_messages;
 mod subscriber;
 mod tasks;
+mod tickets;
 mod transaction;
 mod wait_limit;
 mod watch_reports;

@@ -201,10 +201,11 @@ impl Link {
         self.state.silent_since.get().map_or(Duration::ZERO, |since| now - since)
     }
 
-    /// Sends `requests`, with nobody else's among them, and waits for so many replies. Those count as the `account`'s.
-    pub fn send<'r, R: Iterator<Item = &'r [u8]>>(
+    /// Sends the requests that `write` appends, with nobody else's among them, and waits for so many replies. Those count
+    /// as the `account`'s.
+    pub fn send(
         &self,
-        requests: R,
+        write: impl FnOnce(&mut Vec<u8>),
         reply_count: usize,
         account: Option<&Rc<Account>>,
     ) -> PendingReplies {
@@ -220,7 +221,8 @@ impl Link {
             _ = done.send(Replies { replies: Vec::new(), failure: Some(LinkFailure::NotSent) });
             return pending;
         }
-        self.send_unawaited(requests);
+        write(&mut state.unsent.borrow_mut());
+        state.has_unsent.notify_one();
         let waiter = Waiter {
             missing: reply_count,
             replies: Vec::with_capacity(reply_count),
@@ -235,7 +237,14 @@ impl Link {
 
     /// Sends one request of the gateway's own.
     pub async fn ask(&self, words: &[&str]) -> Replies {
-        self.send([&frames::request(words)[..]].into_iter(), 1, None).receive().await
+        self.ask_all(&[words]).await
+    }
+
+    /// The same for several, which go together.
+    pub async fn ask_all(&self, requests: &[&[&str]]) -> Replies {
+        let write =
+            |out: &mut _| requests.iter().for_each(|words| resp::encode_request(out, words));
+        self.send(write, requests.len(), None).receive().await
     }
 
     /// Sends a subscriber's requests.

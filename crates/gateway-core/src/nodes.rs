@@ -20,6 +20,7 @@ use crate::random::RandomNumbers;
 use crate::shared_question::SharedQuestion;
 use crate::socket::SocketTable;
 use crate::tasks::Spawner;
+use crate::tickets::TicketClock;
 
 pub const NO_NODE: &str = "CLUSTERDOWN the gateway cannot reach the cluster; nothing was changed";
 
@@ -54,6 +55,7 @@ pub struct Nodes {
     pub random: RandomNumbers,
     pub pauses: Rc<Pauses>,
     pub stop: Stop,
+    pub ticket_clock: TicketClock,
     owners: RefCell<Vec<Option<Address>>>,
     /// The nodes that had slots when the map was last read.
     masters: RefCell<Vec<Address>>,
@@ -113,6 +115,7 @@ impl Nodes {
             sockets: Rc::default(),
             pauses: Pauses::new(now).into(),
             stop: Stop::default(),
+            ticket_clock: TicketClock::default(),
             owners: RefCell::new(vec![None; HashSlot::COUNT.into()]),
             masters: RefCell::default(),
             moves: Cell::default(),
@@ -198,8 +201,8 @@ impl Nodes {
     /// An open link stays logged in whatever becomes of its password, so this takes a new one.
     async fn check_login(self: &Rc<Self>, pool: &Rc<LinkPool>) -> Result<(), LinkFailure> {
         let open = |address: &Address| self.open_link(address, pool, LinkUse::Own);
-        let reply = self.ask_any(&["STRIPEWELL", "GATEWAY", "NOPASS"], open).await?;
-        let answer = frames::parse(&reply).as_integer().map(|it| it == 1);
+        let replies = self.ask_any(&[&["STRIPEWELL", "GATEWAY", "NOPASS"]], open).await?;
+        let answer = frames::parse(&replies[0]).as_integer().map(|it| it == 1);
         pool.is_open_user.update(|known| answer.or(known));
         Ok(())
     }
@@ -354,10 +357,14 @@ impl Nodes {
             self.clock.sleep_until(earliest).await;
         }
         let began = self.clock.now();
-        let reply =
-            self.ask_any(&["CLUSTER", "SLOTS"], |address| self.shared_link(address, pool)).await;
+        let questions: [&[&str]; 2] =
+            [&["CLUSTER", "SLOTS"], &["STRIPEWELL", "GATEWAY", "TICKETS"]];
+        let replies = self.ask_any(&questions, |address| self.shared_link(address, pool)).await;
         self.refreshed_at.set(Some(began));
-        let Some(owners) = reply.ok().and_then(|reply| parse_owners(&reply)) else { return };
+        let Ok([slots, time]) = replies.as_deref() else { return };
+        let Some(owners) = parse_owners(slots) else { return };
+        let unix_us = frames::parse(time).as_integer().and_then(|it| u64::try_from(it).ok());
+        self.ticket_clock.handle_answer(unix_us.filter(|it| *it > 1), self.clock.now());
         let mut runs = owners.clone();
         runs.dedup();
         self.masters.replace(BTreeSet::from_iter(runs.into_iter().flatten()).into_iter().collect());
@@ -369,17 +376,17 @@ impl Nodes {
     /// Asks one node after another, until one answers or refuses the login. Nodes that are silent come last.
     async fn ask_any(
         &self,
-        words: &[&str],
+        requests: &[&[&str]],
         link_to: impl Fn(&Address) -> Rc<Link>,
-    ) -> Result<Bytes, LinkFailure> {
+    ) -> Result<Vec<Bytes>, LinkFailure> {
         let known = self.masters.borrow().len().min(ASKED_NODES);
         let seeds = self.gateway.settings.seeds.iter().map(|seed| Address::from(seed.as_str()));
         let mut candidates = Vec::from_iter((0..known).map(|_| self.any_node()).chain(seeds));
         candidates.sort_by_cached_key(|address| self.is_silent(address));
         for address in candidates {
             let link = link_to(&address);
-            match self.clock.within(ANY_NODE_TIMEOUT, link.ask(words)).await {
-                Some(Replies { mut replies, failure: None }) => return Ok(replies.remove(0)),
+            match self.clock.within(ANY_NODE_TIMEOUT, link.ask_all(requests)).await {
+                Some(Replies { replies, failure: None }) => return Ok(replies),
                 Some(Replies { failure: Some(LinkFailure::LoginRefused(error)), .. })
                     if is_about_login(&error) =>
                 {

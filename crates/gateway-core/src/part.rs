@@ -2,17 +2,20 @@
 //!
 //! A request is sent again only if that can change no answer:
 //!
-//! - A node has said that it did not run, or it never left, or it changes nothing. A write whose fate is unknown gets
-//!   `UNCERTAIN`.
+//! - A node has said that it did not run, or it never left, or it changes nothing, or it [has a ticket](once). Any
+//!   other write whose fate is unknown gets `UNCERTAIN`.
 //! - No later request of the client has run in its slot meanwhile, unless both only read. The later one is then
 //!   sent again too.
 //!
 //! `commands/src/gateway_link.rs` tells how a node says so in words that no script can forge.
 
+mod once;
+
 use bytes::Bytes;
 use cluster::{HashSlot, MonoTime};
 use commands::{
-    LOST_WATCH_ERROR, PublisherStamp, Refusal, Route, SCRIPT_ERROR_PREFIX, refused_exec_error,
+    LOST_WATCH_ERROR, MAX_REQUEST_BYTES, PublisherStamp, Refusal, Route, SCRIPT_ERROR_PREFIX,
+    refused_exec_error,
 };
 use resp::RequestArgs;
 use rustc_hash::FxHashMap;
@@ -20,7 +23,8 @@ use rustc_hash::FxHashMap;
 use crate::frames::{self, error_in};
 use crate::link::LinkFailure;
 use crate::nodes::{Address, NO_NODE, is_about_login, join_address};
-use crate::scripts::{ScriptBodies, names_publish};
+use crate::scripts::{ScriptBodies, calls_publish, names_publish};
+use crate::tickets::PartTicket;
 use crate::wait_limit::WaitLimit;
 
 pub const UNCERTAIN: &str = "UNCERTAIN the gateway lost its connection to the key's node; the write may or may not be applied";
@@ -34,6 +38,10 @@ pub const ABANDONED: &str =
 const AFTER_GAP: &str = "CLUSTERDOWN this connection's last messages may have ended with their node: connect again; \
                          nothing was published";
 const NO_SCRIPT: &str = "NOSCRIPT No matching script. Please use EVAL.";
+/// A node closes a link for a request with more words.
+pub const MAX_WORDS: usize = 1 << 20;
+/// The most that a ticket of the gateway's adds to a request.
+const TICKET_BYTES: usize = 128;
 const ASKING: &[u8] = b"*1\r\n$6\r\nASKING\r\n";
 
 /// One request for one node. A transaction is one part, with many replies.
@@ -57,6 +65,13 @@ pub struct Part {
     pub may_have_lost_watch: bool,
     pub publishing: Publishing,
     pub stamp: Option<Box<PublisherStamp>>,
+    /// Whether its lane would keep a receipt for it, and that would cover all that it does.
+    pub takes_ticket: bool,
+    pub ticket: Option<PartTicket>,
+    /// Whether a try with that ticket may have run.
+    pub is_in_doubt: bool,
+    /// If it is being settled, what its client gets should no try have run.
+    pub refusal: Option<Bytes>,
     pub wait_limit: Option<Box<WaitLimit>>,
     pub next: NextTry,
     /// What the client gets if the part is not tried again.
@@ -141,6 +156,8 @@ pub enum Lesson {
     /// The link may be inside a transaction, and must carry nothing more.
     LinkInDoubt,
     LoggedOut,
+    /// The node has refused a ticket's number, and would take this one.
+    AcceptedNumber(u64),
 }
 
 impl Part {
@@ -157,6 +174,10 @@ impl Part {
             may_have_lost_watch: false,
             publishing: Publishing::Never,
             stamp: None,
+            takes_ticket: false,
+            ticket: None,
+            is_in_doubt: false,
+            refusal: None,
             wait_limit: None,
             next: NextTry::AtOwner,
             reply: Bytes::new(),
@@ -164,14 +185,33 @@ impl Part {
     }
 
     /// A client's request, as it came.
-    pub fn of(route: &Route, request: Bytes) -> Self {
+    pub fn of(
+        route: &Route,
+        args: RequestArgs<'_>,
+        request: Bytes,
+        scripts: &ScriptBodies,
+    ) -> Self {
         let kind = match route.name {
             "eval" | "eval_ro" => PartKind::Eval,
             "evalsha" | "evalsha_ro" => PartKind::EvalSha { needs_body: false },
             _ => PartKind::Plain,
         };
-        let is_message = route.name == "publish";
-        Self { kind, is_message, ..Self::new(route.slot, request, route.is_repeatable) }
+        let publishing = Publishing::of(route, args, scripts);
+        // A receipt cannot tell whether a message has reached its subscribers.
+        let has_message = publishing == Publishing::Likely
+            && (kind == PartKind::Plain || calls_publish(args, scripts));
+        let is_repeatable = route.is_repeatable || (is_reading_script(route) && !has_message);
+        let fits = request.len() + TICKET_BYTES <= MAX_REQUEST_BYTES && args.len() + 2 <= MAX_WORDS;
+        Self {
+            kind,
+            publishing,
+            is_message: route.name == "publish",
+            takes_ticket: !is_repeatable
+                && !has_message
+                && fits
+                && (route.slot.is_some() || kind != PartKind::Plain),
+            ..Self::new(route.slot, request, is_repeatable)
+        }
     }
 
     /// Runs `commands` as one transaction.
@@ -182,6 +222,8 @@ impl Part {
         let is_repeatable = commands.iter().all(|command| command.is_repeatable);
         Self {
             kind: PartKind::Transaction { commands: commands.len() },
+            takes_ticket: !is_repeatable
+                && commands.iter().all(|it| it.is_repeatable || it.takes_ticket),
             is_harmless_twice: commands.iter().all(|command| command.is_harmless_twice),
             publishing: commands
                 .iter()
@@ -196,7 +238,7 @@ impl Part {
         !matches!(self.next, NextTry::None | NextTry::GivenUp)
     }
 
-    fn is_asking(&self) -> bool {
+    pub fn is_asking(&self) -> bool {
         matches!(self.next, NextTry::Asking(_))
     }
 
@@ -221,12 +263,8 @@ impl Part {
             + usize::from(self.is_asking())
     }
 
-    /// The requests that go before its own in a try at `now`, if there are any.
-    pub fn preface(&self, now: MonoTime) -> Option<Bytes> {
-        if self.preface_count() == 0 {
-            return None;
-        }
-        let mut requests = Vec::new();
+    /// Appends the requests that go before its own in a try at `now`.
+    pub fn write_preface(&self, now: MonoTime, requests: &mut Vec<u8>) {
         if let Some(&PublisherStamp { gateway, connection, serial }) = self.stamp.as_deref() {
             requests.extend(frames::gateway_request("STAMP", &[gateway, connection, serial]));
         }
@@ -236,7 +274,6 @@ impl Part {
         if self.is_asking() {
             requests.extend(ASKING);
         }
-        Some(requests.into())
     }
 
     /// Takes all the replies to one try.
@@ -244,7 +281,19 @@ impl Part {
         let replies = &replies[self.preface_count()..];
         self.reply = replies.last().expect("a part has a reply").clone();
         self.next = NextTry::None;
+        let lesson = self.handle_own_replies(replies);
+        if !self.has_receipt() || self.next != NextTry::None {
+            return lesson;
+        }
+        // A script's own error has lost its prefix by now, and could pass for the node's.
+        let last =
+            replies.last().filter(|last| is_scripts_error(last)).unwrap_or(&self.reply).clone();
+        self.handle_reply_to_ticket(&last).or(lesson)
+    }
+
+    fn handle_own_replies(&mut self, replies: &[Bytes]) -> Option<Lesson> {
         match self.kind {
+            _ if self.is_settling() => self.handle_settlement(),
             PartKind::Transaction { .. } => self.handle_transaction(replies),
             // On a sound link only a script can say this, as its own result.
             _ if self.reply == frames::QUEUED && !self.is_script() => self.handle_lost_step(),
@@ -260,7 +309,8 @@ impl Part {
     pub fn handle_failure(&mut self, failure: LinkFailure) -> Option<Lesson> {
         match failure {
             LinkFailure::Lost if !self.is_repeatable => {
-                self.end(UNCERTAIN, NextTry::None);
+                self.is_in_doubt = self.has_receipt();
+                self.end(UNCERTAIN, if self.is_in_doubt { NextTry::Later } else { NextTry::None });
                 // The client's connection lasts, so its library takes the script for loaded.
                 return (self.kind == PartKind::Eval).then_some(Lesson::ScriptAccepted);
             }
@@ -313,7 +363,8 @@ impl Part {
         }
         // The user may run only the scripts that others have loaded, and the node has lost this one.
         if self.kind == (PartKind::EvalSha { needs_body: true }) && error.starts_with(b"NOPERM") {
-            self.end(NO_SCRIPT, NextTry::GivenUp);
+            self.reply = frames::error(NO_SCRIPT);
+            self.give_up();
             return None;
         }
         self.handle_error(&reply)
@@ -354,6 +405,14 @@ impl Part {
     }
 }
 
+fn is_reading_script(route: &Route) -> bool {
+    matches!(route.name, "eval_ro" | "evalsha_ro")
+}
+
+fn is_scripts_error(reply: &[u8]) -> bool {
+    error_in(reply).is_some_and(|error| error.starts_with(SCRIPT_ERROR_PREFIX.as_bytes()))
+}
+
 /// The slot and the node of a `MOVED` or an `ASK`.
 fn parse_redirect(error: &[u8]) -> Option<(HashSlot, Address)> {
     let mut words = str::from_utf8(error).ok()?.splitn(3, ' ').skip(1);
@@ -375,24 +434,33 @@ pub fn refuse_messages(parts: &mut [Part]) -> bool {
     messages.map(|part| part.end(AFTER_GAP, NextTry::GivenUp)).count() > 0
 }
 
+/// Why the last try has skipped some parts, if it has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Skipping {
+    None,
+    /// An earlier part of their slot is to be tried again.
+    BehindRetry,
+    /// An earlier part has been refused for good, as the next ones may be.
+    BehindRefusal,
+}
+
 /// Decides how the parts that have not run are tried next. `has_body` tells whether the gateway has the script of an
-/// `EVALSHA`. Returns whether any part had been skipped.
-pub fn plan_next_try(parts: &mut [Part], has_body: impl Fn(&Part) -> bool) -> bool {
+/// `EVALSHA`.
+pub fn plan_next_try(parts: &mut [Part], has_body: impl Fn(&Part) -> bool) -> Skipping {
     // An earlier `EVAL` of the same pipeline may yet bring the body.
     let mut follows_open_eval = false;
     for part in parts.iter_mut() {
         follows_open_eval |= part.kind == PartKind::Eval && part.is_open();
         if part.next == NextTry::WithScript {
             part.kind = PartKind::EvalSha { needs_body: true };
-            part.next = if follows_open_eval || has_body(part) {
-                NextTry::AtOwner
-            } else {
-                NextTry::GivenUp
-            };
+            part.next = NextTry::AtOwner;
+            if !follows_open_eval && !has_body(part) {
+                part.give_up();
+            }
         }
     }
     give_up_overtaken(parts);
-    let (mut next_in_slot, mut has_skipped) = (FxHashMap::default(), false);
+    let (mut next_in_slot, mut skipping) = (FxHashMap::default(), Skipping::None);
     for part in parts.iter_mut() {
         // A read that has overtaken another runs again behind it, or it could show an older state.
         let has_overtaken = part.next == NextTry::None
@@ -400,14 +468,19 @@ pub fn plan_next_try(parts: &mut [Part], has_body: impl Fn(&Part) -> bool) -> bo
             && part.slot.is_some()
             && next_in_slot.contains_key(&part.slot);
         if part.next == NextTry::Behind || has_overtaken {
-            part.next = next_in_slot.get(&part.slot).cloned().unwrap_or(NextTry::AtOwner);
-            has_skipped = true;
+            let earlier = next_in_slot.get(&part.slot).cloned();
+            skipping = skipping.max(if earlier.is_some() {
+                Skipping::BehindRetry
+            } else {
+                Skipping::BehindRefusal
+            });
+            part.next = earlier.unwrap_or(NextTry::AtOwner);
         }
         if part.is_open() {
             next_in_slot.insert(part.slot, part.next.clone());
         }
     }
-    has_skipped
+    skipping
 }
 
 /// Ends the tries of each part that would otherwise run after a later one, unless both only read. A batch prevents
@@ -419,9 +492,12 @@ fn give_up_overtaken(parts: &mut [Part]) {
         if part.next == NextTry::None {
             *later_only_read.entry(part.slot).or_insert(true) &= part.is_repeatable;
         } else if part.is_open()
-            && later_only_read.get(&part.slot).is_some_and(|&reads| !(reads && part.is_repeatable))
+            && !part.is_settling()
+            && let Some(&reads) = later_only_read.get(&part.slot)
+            && !(reads && (part.is_repeatable || part.is_in_doubt))
         {
-            part.end(OVERTAKEN, NextTry::GivenUp);
+            part.reply = frames::error(OVERTAKEN);
+            part.give_up();
         }
     }
 }

@@ -65,6 +65,11 @@ impl ExpectedRepeats {
     }
 }
 
+/// A client that sends a ticket can tell its own repeats, so nothing is guessed about that write.
+fn is_guarded(part: &Part) -> bool {
+    !part.is_repeatable && !part.has_clients_ticket()
+}
+
 /// Locks are taken in this order: [`Siblings`], one [`Pipeline`], and the abandoned writes.
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("a panic ends the process")
@@ -197,7 +202,7 @@ impl ForwardedWrites {
     pub fn screen(&self, parts: &mut [Part]) {
         let Some(siblings) = self.siblings.get() else { return };
         let fingerprint = |part: &Part| Fingerprint::of([&part.request[..]]);
-        let Some(first) = parts.iter().find(|part| !part.is_repeatable) else { return };
+        let Some(first) = parts.iter().find(|part| is_guarded(part)) else { return };
         let first = LazyCell::new(|| fingerprint(first));
         for sibling in
             lock(siblings).overdue(self.clock.now()).filter(|it| !Arc::ptr_eq(it, &self.pipeline))
@@ -208,7 +213,7 @@ impl ForwardedWrites {
             }
         }
         let applied = &mut lock(&self.pipeline).applied;
-        for part in parts.iter_mut().filter(|part| !part.is_repeatable) {
+        for part in parts.iter_mut().filter(|part| is_guarded(part)) {
             let request = fingerprint(part);
             let is_repeat = self.repeats.has_any.load(Acquire)
                 && self.repeats.update(|abandoned| abandoned.take_resend(applied, request));

@@ -11,6 +11,9 @@ use crate::part::{NextTry, Part};
 pub const RETRY_TIME: Duration = Duration::from_secs(3);
 /// The same for a client that has hung up. It may have gone on over another connection.
 const RETRY_TIME_AFTER_HANGUP: Duration = PAUSE_THRESHOLD;
+/// The same for a write that may have run, whose client would otherwise be left in doubt. That outlasts a failover whose
+/// controller has failed too, and is well within the life of a receipt.
+const RETRY_TIME_IN_DOUBT: Duration = Duration::from_secs(15);
 /// So many tries in a row that get nothing done follow each other with no pause.
 const PROMPT_TRIES: u32 = 3;
 /// No node holds a request for this long and then refuses it. So a try that lasts longer has waited for an element.
@@ -40,6 +43,7 @@ pub struct TryReport {
     pub ended: MonoTime,
     pub has_skipped: bool,
     pub has_hung_up: bool,
+    pub is_stopping: bool,
 }
 
 impl RetrySchedule {
@@ -71,7 +75,14 @@ impl RetrySchedule {
         if is_prompt && self.stuck_since.is_none() {
             return Retry::Now;
         }
-        let patience = if report.has_hung_up { RETRY_TIME_AFTER_HANGUP } else { RETRY_TIME };
+        let patience = if report.has_hung_up {
+            RETRY_TIME_AFTER_HANGUP
+        } else if !report.is_stopping && parts.iter().any(|part| part.is_open() && part.is_in_doubt)
+        {
+            RETRY_TIME_IN_DOUBT
+        } else {
+            RETRY_TIME
+        };
         if report.ended - *self.stuck_since.get_or_insert(report.ended) <= patience {
             return if is_prompt { Retry::Now } else { Retry::AfterRefresh };
         }
@@ -92,7 +103,13 @@ mod tests {
         let refused = [Part { next: NextTry::Later, ..Part::new(None, Bytes::new(), true) }];
         let mut after_try = |began_s, ended_s| {
             let [began, ended] = [began_s, ended_s].map(|it| start + Duration::from_secs(it));
-            let report = TryReport { began, ended, has_skipped: false, has_hung_up: false };
+            let report = TryReport {
+                began,
+                ended,
+                has_skipped: false,
+                has_hung_up: false,
+                is_stopping: false,
+            };
             schedule.next(&refused, &report)
         };
         assert_eq!(after_try(0, 1), Retry::AfterRefresh);

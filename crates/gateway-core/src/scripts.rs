@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Mutex, MutexGuard};
 
 use bytes::Bytes;
+use resp::RequestArgs;
 use rustc_hash::FxHashSet;
 
 use crate::frames::{self, with_args};
@@ -26,6 +27,7 @@ struct ScriptTable {
 
 impl ScriptBodies {
     pub fn get(&self, digest: &[u8]) -> Option<Bytes> {
+        let digest = Some(digest).filter(|it| it.len() == 2 * sha1_smol::DIGEST_LENGTH)?;
         self.table().by_digest.get(&digest.to_ascii_lowercase()).cloned()
     }
 
@@ -81,6 +83,17 @@ impl ScriptBodies {
     fn table(&self) -> MutexGuard<'_, ScriptTable> {
         self.0.lock().expect("nothing panics under this lock")
     }
+}
+
+/// Whether the script of an `EVAL` or an `EVALSHA` has the name of that command as a whole string, in its body or among
+/// its arguments.
+pub fn calls_publish(args: RequestArgs<'_>, scripts: &ScriptBodies) -> bool {
+    let is_name = |word: &[u8]| {
+        word.eq_ignore_ascii_case(b"publish") || word.eq_ignore_ascii_case(b"spublish")
+    };
+    let body = scripts.get(&args[1]);
+    let mut strings = body.as_deref().unwrap_or(&args[1]).split(|byte| b"'\"[]".contains(byte));
+    strings.any(is_name) || args.skip(2).iter().any(is_name)
 }
 
 /// Whether a script's body or argument has the name of that command in it.

@@ -7,7 +7,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use commands::{MAX_REQUEST_BYTES, NOTHING_POPPED, Route, refused_exec_error};
+use cluster::HashSlot;
+use commands::{INVALID_TICKET, MAX_REQUEST_BYTES, NOTHING_POPPED, Route, refused_exec_error};
+use probes::{Rule, follows_rule};
 use resp::{OwnedArgs, ParseLimits, ParseProgress, ParsedRequest, RequestArgs, RequestParser};
 use tokio::sync::oneshot;
 
@@ -18,16 +20,18 @@ use crate::client_path::ClientOrigin;
 use crate::connection::{self, Connection};
 use crate::hangup::ClientStatus;
 use crate::nodes::Nodes;
-use crate::part::{Part, Publishing};
+use crate::part::{MAX_WORDS, Part, Publishing};
 use crate::socket::Socket;
-use crate::split::{Joining, split};
+use crate::split::{Joining, share_ticket, split};
 use crate::subscriber::{Delivery, Subscriber};
-use crate::transaction::Transaction;
+use crate::tickets::PartTicket;
+use crate::transaction::{Guard, Transaction};
 use crate::watch_reports::Receipts;
 use crate::{blocking, every_node, frames};
 
 /// These are no more than a node's, so no client can make a node close a link that others share.
-const LIMITS: ParseLimits = ParseLimits { bytes: MAX_REQUEST_BYTES as u32, words: 1 << 20 };
+const LIMITS: ParseLimits =
+    ParseLimits { bytes: MAX_REQUEST_BYTES as u32, words: MAX_WORDS as u32 };
 const LIMITS_BEFORE_LOGIN: ParseLimits = ParseLimits { bytes: 16 << 10, words: 16 };
 /// A wave has as many requests as would get this much in replies, going by the wave before it.
 const WAVE_BYTES: usize = 1 << 20;
@@ -62,6 +66,8 @@ pub struct Session {
 struct SessionCommands {
     connection: Connection,
     transaction: Transaction,
+    /// The ticket that the client has sent with the running request.
+    ticket: Option<PartTicket>,
 }
 
 #[derive(Default)]
@@ -101,7 +107,11 @@ impl Session {
             parser: RequestParser::default(),
             progress: ParseProgress::default(),
             account,
-            commands: SessionCommands { connection, transaction: Transaction::default() },
+            commands: SessionCommands {
+                connection,
+                transaction: Transaction::default(),
+                ticket: None,
+            },
             subscriber: None,
             receipts: Receipts::default(),
             wave: Wave { most_requests: FIRST_WAVE_REQUESTS, ..Wave::default() },
@@ -296,6 +306,8 @@ impl Session {
         let is_plain = !commands.transaction.is_open()
             && !self.subscriber.as_ref().is_some_and(Subscriber::is_restricted);
         let (input, mut used) = (io.input(), 0);
+        let has_tickets = self.nodes.ticket_clock.is_set();
+        let mut read_slots = ReadSlots::default();
         let next = loop {
             let is_first = wave.parts.is_empty();
             if !is_first && (wave.requests.len() >= wave.most_requests || used >= WAVE_BYTES) {
@@ -319,7 +331,11 @@ impl Session {
                 used += length;
                 continue;
             }
-            let route = commands::route(args);
+            let (ticket, args) = args.split_ticket();
+            let (route, ticket) = match ticket.map(PartTicket::of_client) {
+                Some(None) => (Err(INVALID_TICKET.to_owned()), None),
+                ticket => (commands::route(args), ticket.flatten()),
+            };
             let is_forwarded = |route: &Route| caller.is_some() && is_plain && !runs_alone(route);
             if !is_first
                 && !route.as_ref().is_ok_and(|it| {
@@ -337,6 +353,7 @@ impl Session {
                 Ok(route) => {
                     let mut owned = OwnedArgs::default();
                     args.iter().for_each(|word| owned.push(word));
+                    commands.ticket = ticket;
                     break NextStep::RunAlone(route, owned);
                 }
                 Err(error) if args[0].eq_ignore_ascii_case(b"exec") => {
@@ -349,8 +366,19 @@ impl Session {
                     break NextStep::Refuse(error);
                 }
             };
-            let (part_count, request) = (wave.parts.len(), Bytes::copy_from_slice(request));
+            let is_bare = ticket.is_none() && request.starts_with(b"*");
+            let request =
+                if is_bare { Bytes::copy_from_slice(request) } else { frames::request_of(args) };
+            let part_count = wave.parts.len();
             let joining = split(&route, args, request, &self.nodes.gateway, &mut wave.parts);
+            let parts = &mut wave.parts[part_count..];
+            share_ticket(ticket.as_ref(), parts);
+            if has_tickets && !read_slots.admit(parts) {
+                wave.parts.truncate(part_count);
+                used -= length;
+                self.pipeline_requests -= 1;
+                break NextStep::RunWave;
+            }
             wave.requests.push((joining, wave.parts.len() - part_count));
         };
         drop(input);
@@ -511,6 +539,34 @@ impl Session {
     }
 }
 
+/// The slots that a wave reads.
+struct ReadSlots([u64; HashSlot::COUNT as usize / 64]);
+
+impl Default for ReadSlots {
+    fn default() -> Self {
+        Self([0; _])
+    }
+}
+
+impl ReadSlots {
+    /// Notes the `parts` of one request, unless it must wait for the next wave. A read has no receipt. If its reply
+    /// were lost with that of a later write in its slot, a second try could see that write. [gateway-reads-first]
+    fn admit(&mut self, parts: &[Part]) -> bool {
+        for (part, HashSlot(slot)) in parts.iter().filter_map(|part| Some((part, part.slot?))) {
+            let (word, bit) = (&mut self.0[usize::from(slot / 64)], 1 << (slot % 64));
+            if part.is_repeatable {
+                *word |= bit;
+            } else if part.takes_ticket
+                && (*word & bit != 0)
+                && follows_rule(Rule::GatewayReadsFirst)
+            {
+                return false;
+            }
+        }
+        true
+    }
+}
+
 impl Wave {
     /// Whether a request that only needs forwarding may go out together with those that the wave has.
     fn admits(&self, route: &Route, publishing: Publishing) -> bool {
@@ -600,7 +656,8 @@ impl SessionCommands {
     }
 
     async fn run(&mut self, route: &Route, args: RequestArgs<'_>) -> Bytes {
-        let Self { connection, transaction } = self;
+        let Self { connection, transaction, ticket } = self;
+        let ticket = ticket.take();
         let command = route.name.split('|').next().unwrap_or(route.name);
         match command {
             _ if transaction.is_open() => {}
@@ -619,13 +676,13 @@ impl SessionCommands {
             "client" => return connection.client(route.name, args),
             _ => {}
         }
-        let marked_since = connection.marked_since(args);
+        let marked_since = connection.marked_since(args).filter(|_| ticket.is_none());
         let caller = connection.caller.as_mut().expect("the client has logged in");
         match route.name {
             "multi" => transaction.begin(),
-            "exec" => transaction.execute(caller, marked_since).await,
+            "exec" => transaction.execute(caller, Guard { marked_since, ticket }).await,
             "discard" => transaction.discard(caller).await,
-            "watch" => transaction.watch(caller, route, args, marked_since).await,
+            "watch" => transaction.watch(caller, route, args, Guard { marked_since, ticket }).await,
             _ if transaction.is_open()
                 && (route.may_block || route.name == "unwatch" || !runs_alone(route)) =>
             {
@@ -646,13 +703,14 @@ impl SessionCommands {
             "script|flush" => every_node::flush_scripts(caller, args).await,
             "script|exists" => every_node::find_scripts(caller, args).await,
             "asking" | "readonly" | "readwrite" => frames::OK,
-            _ if route.may_block => blocking::run(caller, route, args).await,
+            _ if route.may_block => blocking::run(caller, route, args, ticket).await,
             name if runs_alone(route) => connection::unsupported(name),
             // This is the request that the client was logged in for.
             _ => {
                 let mut parts = Vec::new();
                 let joining =
                     split(route, args, frames::request_of(args), &caller.nodes.gateway, &mut parts);
+                share_ticket(ticket.as_ref(), &mut parts);
                 caller.call_all(&mut parts, Via::Shared).await;
                 joining.join(&mut parts)
             }

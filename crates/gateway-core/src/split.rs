@@ -2,13 +2,14 @@
 //! joined. Every key's part is atomic, and the whole is not.
 
 use bytes::Bytes;
-use commands::{Route, SecondRun, slot_of};
+use commands::{FORGOTTEN_PREFIX, Route, SecondRun, slot_of};
 use resp::RequestArgs;
 use rustc_hash::FxHashMap;
 
 use crate::Gateway;
 use crate::frames::{self, error_in};
-use crate::part::{Part, Publishing};
+use crate::part::Part;
+use crate::tickets::PartTicket;
 
 /// Which requests on several slots a gateway divides.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,8 +88,8 @@ pub fn split(
     let is_harmless_twice =
         route.is_repeatable || SecondRun::of_write(route.name, args) == SecondRun::Overwrites;
     if let Joining::Whole = joining {
-        let publishing = Publishing::of(route, args, &gateway.scripts);
-        parts.push(Part { is_harmless_twice, publishing, ..Part::of(route, request) });
+        let part = Part::of(route, args, request, &gateway.scripts);
+        parts.push(Part { is_harmless_twice: is_harmless_twice || part.is_repeatable, ..part });
         return joining;
     }
     let (mut commands, mut index_of_slot, mut order) =
@@ -103,9 +104,19 @@ pub fn split(
     }
     parts.extend(commands.iter().map(|(slot, words)| Part {
         is_harmless_twice,
+        takes_ticket: !route.is_repeatable,
         ..Part::new(Some(*slot), frames::request(words), route.is_repeatable)
     }));
     if let Joining::Values(_) = joining { Joining::Values(order) } else { joining }
+}
+
+/// Gives the `parts` of one request the ticket that their client has sent with it.
+pub fn share_ticket(ticket: Option<&PartTicket>, parts: &mut [Part]) {
+    let (Some(ticket), is_divided) = (ticket, parts.len() > 1) else { return };
+    for part in parts.iter_mut().filter(|part| !part.is_repeatable) {
+        let slot = part.slot.filter(|_| is_divided);
+        part.ticket = Some(slot.map_or_else(|| ticket.clone(), |slot| ticket.for_share(slot)));
+    }
 }
 
 impl Joining {
@@ -137,9 +148,12 @@ impl Joining {
 /// only if no part has written.
 pub fn first_error(parts: &[Part]) -> Option<Bytes> {
     let failed = parts.iter().find(|part| frames::is_error(&part.reply))?;
-    let may_have_written = |part: &Part| {
-        !part.is_repeatable && error_in(&part.reply).is_none_or(|it| it.starts_with(b"UNCERTAIN"))
+    let may_have_run = |error: &[u8]| {
+        error.starts_with(b"DONE")
+            || (error.starts_with(b"UNCERTAIN") && !error.starts_with(FORGOTTEN_PREFIX.as_bytes()))
     };
+    let may_have_written =
+        |part: &Part| !part.is_repeatable && error_in(&part.reply).is_none_or(may_have_run);
     if !parts.iter().any(may_have_written) {
         return Some(failed.reply.clone());
     }

@@ -28,8 +28,9 @@ use crate::link::Link;
 use crate::nodes::{Address, Nodes};
 use crate::part::{NextTry, Part, PartKind, Publishing};
 use crate::retries::RETRY_TIME;
-use crate::split::{Dividing, Effect, Joining, first_error, split};
+use crate::split::{Dividing, Effect, Joining, first_error, share_ticket, split};
 use crate::tasks::OwnedTask;
+use crate::tickets::PartTicket;
 use crate::watch_reports::{Receipts, report_presence};
 
 const CROSS_SLOT: &str = "CROSSSLOT a transaction is all or nothing only within one slot: give its keys one hash tag, \
@@ -51,6 +52,14 @@ pub struct Transaction {
     eval_rights: FxHashMap<&'static str, bool>,
     /// The link of the `EXEC` that has just ended a watch with a mark.
     awaits_receipt: Option<Rc<Link>>,
+}
+
+/// What keeps a client's transaction from running on a new connection without its watch.
+pub struct Guard {
+    /// When the client has connected, if it needs marks.
+    pub marked_since: Option<MonoTime>,
+    /// The ticket that the client has sent with this `WATCH` or `EXEC`.
+    pub ticket: Option<PartTicket>,
 }
 
 #[derive(Default)]
@@ -175,13 +184,16 @@ impl Transaction {
         caller: &mut Caller,
         route: &Route,
         args: RequestArgs<'_>,
-        marked_since: Option<MonoTime>,
+        Guard { marked_since, ticket }: Guard,
     ) -> Bytes {
         if self.is_open() {
             return self.refuse_inner_watch(caller, route, args).await;
         }
-        let part =
-            || Part { marked_since, ..Part::new(route.slot, frames::request_of(args), true) };
+        let part = || Part {
+            marked_since,
+            ticket: ticket.clone(),
+            ..Part::new(route.slot, frames::request_of(args), true)
+        };
         let is_unsaved = |reply: &[u8]| reply.starts_with(b"-UNCERTAIN");
         let Some(watch) = &mut self.watch else {
             let mut reply = caller.call(part(), Via::Own).await;
@@ -259,15 +271,15 @@ impl Transaction {
         self.unwatch(caller).await
     }
 
-    pub async fn execute(&mut self, caller: &mut Caller, marked_since: Option<MonoTime>) -> Bytes {
+    pub async fn execute(&mut self, caller: &mut Caller, mut guard: Guard) -> Bytes {
         let Some(mut queue) = self.queue.take() else {
             return frames::error("ERR EXEC without MULTI");
         };
         let is_first = !std::mem::replace(&mut self.has_executed, true);
         let marked_watch = self.watch.as_ref().filter(|watch| watch.is_marked);
         let marked_link = marked_watch.map(|watch| watch.link.1.clone());
-        let marked_since = marked_since.filter(|_| is_first);
-        let reply = queue.execute(caller, &mut self.watch, marked_since).await;
+        guard.marked_since = guard.marked_since.filter(|_| is_first);
+        let reply = queue.execute(caller, &mut self.watch, guard).await;
         self.awaits_receipt = marked_link.filter(|_| self.watch.is_none());
         self.unwatch(caller).await;
         queue.remember_scripts(caller, &reply);
@@ -286,7 +298,7 @@ impl Queue {
         &mut self,
         caller: &mut Caller,
         watch: &mut Option<Watch>,
-        marked_since: Option<MonoTime>,
+        Guard { marked_since, ticket }: Guard,
     ) -> Bytes {
         if self.is_dirty {
             return frames::error(ABORTED);
@@ -307,7 +319,15 @@ impl Queue {
             Part { marked_since, ..Part::transaction(*slot, &commands) }
         };
         let mut transactions = Vec::from_iter(groups.iter().map(transaction_of));
+        share_ticket(ticket.as_ref(), &mut transactions);
+        // A transaction that only reads must still fail if it names a watch that has been lost.
+        if let [whole] = &mut transactions[..] {
+            whole.ticket.clone_from(&ticket);
+        }
         match watch {
+            None if groups.len() > 1 && ticket.is_some_and(|it| it.names_watch()) => {
+                return frames::error(WATCHED_CROSS_SLOT);
+            }
             Some(watch)
                 if groups.len() > 1 || groups[0].0.is_some_and(|slot| Some(slot) != watch.slot) =>
             {
@@ -316,7 +336,7 @@ impl Queue {
             Some(_) => {
                 return match watch.take_if(|watch| !watch.is_broken) {
                     Some(watch) => watch.execute(caller, transactions.remove(0)).await,
-                    None => broken_watch_reply(caller),
+                    None => fail_without_watch(caller, transactions.remove(0)).await,
                 };
             }
             None if groups.len() == 1 => {
@@ -443,10 +463,21 @@ impl Watch {
         if !frames::is_error(&transaction.reply) {
             caller.restore_own_link(link);
         }
-        if transaction.is_open() { broken_watch_reply(caller) } else { transaction.reply }
+        if transaction.is_open() {
+            return fail_without_watch(caller, transaction).await;
+        }
+        transaction.reply
     }
 }
 
-fn broken_watch_reply(caller: &Caller) -> Bytes {
+/// The reply to a transaction that can no longer run. If an earlier try may have, only its lane knows.
+async fn fail_without_watch(caller: &mut Caller, mut transaction: Part) -> Bytes {
+    let may_have_run = transaction.is_in_doubt || transaction.has_clients_ticket();
+    if let Some(ticket) = transaction.ticket.as_mut().filter(|_| may_have_run) {
+        ticket.name_lost_watch();
+        transaction.marked_since = None;
+        transaction.next = NextTry::AtOwner;
+        return caller.call(transaction, Via::Shared).await;
+    }
     frames::reply(caller.pool.identity.protocol(), |reply| reply.null_array())
 }

@@ -32,6 +32,9 @@ impl ActorId {
     pub const SCRIPTED_CLIENT: Self = Self::Client(1000);
     pub const MESSAGING_CLIENT: Self = Self::Client(1001);
     pub const QUEUE_CLIENT: Self = Self::Client(1002);
+    /// To the nodes, a gateway is one more client.
+    pub const GATEWAY: Self = Self::Client(1100);
+    pub const GATEWAY_CLIENTS: Self = Self::Client(1101);
 
     pub fn address(self, port: PortKind) -> String {
         format!("{self:?}:{}", port as u16)

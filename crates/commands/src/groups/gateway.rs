@@ -2,19 +2,21 @@
 
 use std::time::Duration;
 
-use cluster::MonoTime;
+use cluster::{HashSlot, MonoTime};
 use resp::RequestArgs;
 
 use super::COMMAND_TABLE;
 use crate::acl::DenialContext;
 use crate::arg::ArgExt;
 use crate::failure::{CommandFailure, CommandResult, SYNTAX, fail};
-use crate::gateway_link::{GatewayLink, GatewayLinkId, PublisherStamp, Refusal};
+use crate::gateway_link::{GatewayLink, GatewayLinkId, PublisherStamp, Refusal, UNRUN};
 use crate::meter::TRIAL_US;
 use crate::pubsub::PubSubAction;
 use crate::request::{
-    ClientSession, CommandFlag, CommandHandler, CommandSpec, MultiQueue, RequestContext, authorize,
+    ClientSession, CommandFlag, CommandHandler, CommandSpec, MultiQueue, RequestContext,
+    RequestTicket, authorize, leaves_no_receipt,
 };
+use crate::ticket::{INVALID_TICKET, TICKET_VERSION, Ticket};
 
 /// A command's costly runs for gateways may take one part in so many of the time, before it must leave shared links.
 const COSTLY_SHARE: u64 = 10;
@@ -77,6 +79,15 @@ pub fn gateway(context: &mut RequestContext, args: RequestArgs) -> CommandResult
             context.reply.integer((!context.host.owes_messages()).into());
             return Ok(());
         }
+        (Some(_), 3) if verb.is_keyword("tickets") => {
+            match context.host.map().is_some_and(|it| it.settings.cluster_version >= TICKET_VERSION)
+            {
+                true => context.reply.integer(context.now_us.cast_signed()),
+                false => context.reply.null(),
+            }
+            return Ok(());
+        }
+        (Some(_), 5) if verb.is_keyword("settle") => return settle(context, args),
         (Some(_), 3) if verb.is_keyword("nopass") => {
             let is_open = session.user.as_ref().is_some_and(|user| user.accepts_any_password);
             context.reply.integer(is_open.into());
@@ -86,6 +97,14 @@ pub fn gateway(context: &mut RequestContext, args: RequestArgs) -> CommandResult
     }
     context.reply.ok();
     Ok(())
+}
+
+fn settle(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
+    let ticket = Ticket::parse(&args[3]).ok_or(INVALID_TICKET)?.without_watches();
+    let slot = u16::try_from(args[4].integer()?).ok().filter(|it| *it < HashSlot::COUNT);
+    context.ticket =
+        Some(RequestTicket { ticket, is_blocking: false, slot: None, is_settled: false });
+    context.transact_once(Some(HashSlot(slot.ok_or(SYNTAX)?)), |_| fail(UNRUN))
 }
 
 /// A gateway has another clock, so it gives a time as an age in milliseconds.
@@ -155,10 +174,11 @@ pub fn must_leave_shared_link(context: &RequestContext, command: &CommandSpec) -
 /// Call this with the outcome of each attempt at a request on a gateway's link.
 #[inline(never)]
 pub fn handle_outcome_for_gateway(
-    session: &mut ClientSession,
+    context: &mut RequestContext,
     args: RequestArgs,
     outcome: &CommandResult,
 ) {
+    let (ticket, session) = (context.ticket, context.session());
     let Some(link) = &mut session.gateway_link else { return };
     let error = match outcome {
         Err(CommandFailure::Wait | CommandFailure::Yield) => return,
@@ -175,11 +195,18 @@ pub fn handle_outcome_for_gateway(
     link.batch_left = link.batch_left.saturating_sub(1);
     if link.batch_left == 0 {
         link.refused_slots.clear();
-    } else if error
-        .and_then(|it| Refusal::of(it.as_bytes()))
-        .is_some_and(|it| it != Refusal::Skipped)
-        && let Ok(slot) = COMMAND_TABLE.resolve(args).and_then(|command| command.slot(args))
+        return;
+    }
+    let may_come_again = |error: &[u8]| match Refusal::of(error) {
+        Some(refusal) => refusal != Refusal::Skipped,
+        None => ticket.is_some() && leaves_no_receipt(error),
+    };
+    let declared_slot = || COMMAND_TABLE.resolve(args).and_then(|command| command.slot(args)).ok();
+    if error.is_some_and(|it| may_come_again(it.as_bytes()))
+        && let Some(slot) = declared_slot()
     {
         link.refused_slots.insert(slot);
+        // `SETTLE` and `EXEC` declare no key.
+        link.refused_slots.extend(ticket.and_then(|it| it.slot).map(Some));
     }
 }

@@ -250,6 +250,12 @@ fn ahead_error(now_us: u64) -> String {
     format!("{AHEAD_PREFIX}{now_us:x} take a ticket's number from TIME; nothing was changed")
 }
 
+/// Whether an error of a node's own is one that no receipt backs, and so says nothing of a request's earlier tries.
+pub fn leaves_no_receipt(error: &[u8]) -> bool {
+    let about_tickets = [AHEAD_PREFIX, SUPERSEDED, TICKETS_NEED_UPGRADE];
+    REFUSALS.iter().chain(&about_tickets).any(|code| error.starts_with(code.as_bytes()))
+}
+
 fn is_answer(outcome: &CommandResult) -> bool {
     match outcome {
         Ok(()) => true,

@@ -135,6 +135,7 @@ impl World {
             Fault::LoadBurst(span) => {
                 self.workload.burst_until = self.workload.burst_until.max(now + span);
                 self.clients.iter_mut().for_each(|client| client.wake(&mut self.network));
+                self.wake_gateway_clients();
             }
         }
     }

@@ -42,6 +42,7 @@ mod splits;
 mod stream_readers;
 mod subscriptions;
 mod sweeps;
+mod through_gateway;
 
 use std::ops::Range;
 use std::time::Duration;

@@ -19,24 +19,20 @@ const REFUSALS: [&str; 4] = ["-TRYAGAIN", "-CLUSTERDOWN", "-NOREPLICAS", "-OVERL
 /// What the only client of a counter knows of it.
 #[derive(Clone, Copy, Default)]
 struct Counter {
-    least: u64,
-    /// How many increments got no answer, and have not been seen.
-    uncertain: u64,
+    value: u64,
 }
 
 impl Counter {
     fn judge(&mut self, is_increment: bool, reply: &str) -> Result<()> {
-        let least = self.least + u64::from(is_increment);
         match reply.replace("Null", "0").parse::<u64>() {
             Ok(value) => {
                 ensure!(
-                    (least..=least + self.uncertain).contains(&value),
+                    value == self.value + u64::from(is_increment),
                     "{value} follows {}",
-                    self.least
+                    self.value
                 );
-                *self = Self { least: value, uncertain: self.uncertain - (value - least) };
+                self.value = value;
             }
-            Err(_) if is_increment && reply.starts_with("-UNCERTAIN") => self.uncertain += 1,
             Err(_) if REFUSALS.iter().any(|code| reply.starts_with(code)) => {}
             Err(_) => bail!("a client got {reply}"),
         }

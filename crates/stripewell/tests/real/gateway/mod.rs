@@ -1,6 +1,7 @@
 //! One address for clients that have no cluster mode.
 
 mod cluster_clients;
+mod exactly_once;
 mod failures;
 mod hangups;
 mod messages;

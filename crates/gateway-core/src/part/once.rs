@@ -1,0 +1,128 @@
+//! What a ticket changes in the fate of a part.
+//!
+//! A write with a ticket is *in doubt* from its first try of unknown fate until its lane has answered it. Meanwhile it
+//! keeps its ticket, and no refusal may be passed on. If it is not to run after all, it is *settled*: its lane gives the
+//! earlier try's reply, or notes that it never ran. Only if that fails too does the client get `UNCERTAIN`.
+
+use bytes::Bytes;
+use commands::{
+    AHEAD_PREFIX, FORGOTTEN_PREFIX, LOST_WATCH_ERROR, SCRIPT_ERROR_PREFIX, TICKETS_NEED_UPGRADE,
+    UNRUN, leaves_no_receipt,
+};
+
+use super::{Lesson, NextTry, Part, PartKind, UNCERTAIN};
+use crate::frames::{self, error_in};
+
+const BAD_NUMBER: &str =
+    "TRYAGAIN the key's node keeps refusing the gateway's tickets; nothing was changed";
+const EXEC: &[u8] = b"*1\r\n$4\r\nEXEC\r\n";
+
+impl Part {
+    /// Whether a further try would get the reply of any that has run.
+    pub fn has_receipt(&self) -> bool {
+        self.takes_ticket && self.ticket.is_some()
+    }
+
+    pub fn has_clients_ticket(&self) -> bool {
+        self.ticket.as_ref().is_some_and(|ticket| ticket.is_clients)
+    }
+
+    pub fn is_settling(&self) -> bool {
+        self.refusal.is_some()
+    }
+
+    /// Appends `request`, which is the part's own or stands for it, with the ticket before its last command.
+    pub fn write_request(&self, request: &[u8], out: &mut Vec<u8>) {
+        let Some(ticket) = &self.ticket else { return out.extend_from_slice(request) };
+        if self.is_settling() {
+            let slot = self.slot.expect("only a part with a slot is settled").0.to_string();
+            out.extend(b"*5\r\n$10\r\nSTRIPEWELL\r\n$7\r\nGATEWAY\r\n$6\r\nSETTLE\r\n");
+            ticket.write(out);
+            return out.extend(format!("${}\r\n{slot}\r\n", slot.len()).as_bytes());
+        }
+        let is_transaction = matches!(self.kind, PartKind::Transaction { .. });
+        let (before, last) =
+            request.split_at(if is_transaction { request.len() - EXEC.len() } else { 0 });
+        let line_end =
+            memchr::memchr(b'\r', last).expect("a request begins with its count of words");
+        let count = resp::parse_integer(&last[1..line_end]).expect("no request is sent inline");
+        out.extend_from_slice(before);
+        resp::ReplyWriter::new(out, resp::RespVersion::Resp2).array(count as usize + 2);
+        out.extend(b"$4\r\nONCE\r\n");
+        ticket.write(out);
+        out.extend_from_slice(&last[line_end + 2..]);
+    }
+
+    /// Takes the reply to `SETTLE`.
+    pub(super) fn handle_settlement(&mut self) -> Option<Lesson> {
+        let reply = self.reply.clone();
+        let error = error_in(&reply)?;
+        if error == UNRUN.as_bytes() {
+            self.reply = self.refusal.take().expect("it is being settled");
+            self.is_in_doubt = false;
+            self.next = NextTry::GivenUp;
+        } else if let Some(own) = error.strip_prefix(SCRIPT_ERROR_PREFIX.as_bytes()) {
+            self.reply = [b"-", own, b"\r\n"].concat().into();
+        } else {
+            return self.handle_error(&reply);
+        }
+        None
+    }
+
+    /// Takes the `reply` that would have ended a part with no ticket.
+    pub(super) fn handle_reply_to_ticket(&mut self, reply: &Bytes) -> Option<Lesson> {
+        let Some(error) = error_in(reply).filter(|error| leaves_no_receipt(error)) else {
+            self.is_in_doubt = false;
+            return None;
+        };
+        let is_first_try = !self.is_in_doubt && !self.has_clients_ticket();
+        if let Some(accepted) = accepted_number(error) {
+            self.next = NextTry::GivenUp;
+            if is_first_try {
+                self.end(BAD_NUMBER, NextTry::AtOwner);
+            }
+            return (!self.has_clients_ticket()).then_some(Lesson::AcceptedNumber(accepted));
+        }
+        if error == TICKETS_NEED_UPGRADE.as_bytes() && !self.has_clients_ticket() {
+            // The node has yet to hear of the new version.
+            self.end(BAD_NUMBER, NextTry::Later);
+        } else if error == LOST_WATCH_ERROR.as_bytes() {
+            self.is_in_doubt = false;
+        } else if error.starts_with(b"UNCERTAIN") || self.is_settling() {
+            self.is_in_doubt = true;
+            self.next = NextTry::Later;
+        } else {
+            self.give_up();
+        }
+        None
+    }
+
+    /// The part is not to run. Its present reply says why.
+    pub(super) fn give_up(&mut self) {
+        self.next = NextTry::GivenUp;
+        // A client may yet send its own ticket again, and that try must be able to run.
+        if self.is_in_doubt && self.slot.is_some() && !self.has_clients_ticket() {
+            self.refusal.get_or_insert_with(|| self.reply.clone());
+            self.kind = PartKind::Plain;
+            self.stamp = None;
+            self.marked_since = None;
+            self.wait_limit = None;
+            self.next = NextTry::AtOwner;
+        }
+    }
+
+    /// Call this once it is tried no more.
+    pub fn conclude(&mut self) {
+        if std::mem::take(&mut self.is_in_doubt) {
+            self.reply = frames::error(UNCERTAIN);
+            self.next = NextTry::None;
+        }
+    }
+}
+
+/// The number that a lane would take, if `error` refuses another.
+fn accepted_number(error: &[u8]) -> Option<u64> {
+    let error = str::from_utf8(error).ok()?;
+    let rest = error.strip_prefix(FORGOTTEN_PREFIX).or_else(|| error.strip_prefix(AHEAD_PREFIX))?;
+    u64::from_str_radix(rest.split(' ').next()?, 16).ok()
+}

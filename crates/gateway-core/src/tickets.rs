@@ -1,0 +1,199 @@
+//! The tickets with which a write may be sent again, whatever has become of an earlier try (journal/2253).
+//!
+//! A ticket's number must be near its node's time of day. The gateway has no such clock. It adds an *offset* to its
+//! steady one, which it learns from the nodes. Each offset has its own client in the tickets, so that a client's numbers
+//! only rise.
+
+use std::cell::{Cell, RefCell};
+use std::io::Write;
+use std::time::Duration;
+
+use cluster::{HashSlot, MonoTime};
+use commands::Ticket;
+use rustc_hash::FxHashMap;
+
+use crate::nodes::Address;
+
+/// An offset that is this close to the nodes' is kept, since its successor would be a new client in every lane.
+const TOLERATED_ERROR_US: u64 = 2_000_000;
+/// What a node's refusal has taught holds for this long.
+const CORRECTION_LIFETIME: Duration = Duration::from_secs(60);
+/// How often a gateway that writes asks for the time, and how often while the cluster has no tickets.
+const CLOCK_INTERVAL: Duration = Duration::from_secs(60);
+const UPGRADE_INTERVAL: Duration = Duration::from_secs(1);
+/// Spreads the shares of a client's ticket over the clients' numbers.
+const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
+
+/// The ticket of one part.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PartTicket {
+    client: u64,
+    number: u64,
+    oldest: u64,
+    fence: u64,
+    watches: Vec<u64>,
+    /// Whether the gateway's client has made it, and so may itself have sent it before, or send it again.
+    pub is_clients: bool,
+}
+
+impl PartTicket {
+    /// The ticket in a client's `ONCE`, unless that is malformed.
+    pub fn of_client(word: &[u8]) -> Option<Self> {
+        let ticket @ Ticket { client, number, oldest, fence, .. } = Ticket::parse(word)?;
+        Some(Self {
+            client,
+            number,
+            oldest,
+            fence,
+            watches: ticket.watches().collect(),
+            is_clients: true,
+        })
+    }
+
+    /// The ticket of a divided request's share in `slot`. Two shares may be in one lane, and need a receipt each.
+    pub fn for_share(&self, slot: HashSlot) -> Self {
+        let client = self.client ^ (u64::from(slot.0) + 1).wrapping_mul(GOLDEN_RATIO);
+        Self { client, ..self.clone() }
+    }
+
+    pub fn names_watch(&self) -> bool {
+        !self.watches.is_empty()
+    }
+
+    /// Names a watch that no link can have. The transaction then gets an earlier try's reply, or else null for good.
+    pub fn name_lost_watch(&mut self) {
+        self.watches.push(0);
+    }
+
+    /// Appends the ticket as one word of a request.
+    pub fn write(&self, out: &mut Vec<u8>) {
+        let numbers = [self.client, self.number, self.oldest, self.fence];
+        let numbers = || numbers.iter().chain(&self.watches);
+        let digit_count = |number: u64| number.max(1).ilog2() / 4 + 1;
+        let length = numbers().map(|&it| digit_count(it) + 1).sum::<u32>() - 1;
+        write!(out, "${length}\r\n").expect("a vector takes any bytes");
+        for &number in numbers() {
+            let digit = |place: u32| b"0123456789abcdef"[(number >> (4 * place)) as usize & 15];
+            out.extend((0..digit_count(number)).rev().map(digit));
+            out.push(b'.');
+        }
+        out.pop();
+        out.extend(b"\r\n");
+    }
+}
+
+/// Makes the tickets of one connection, which has one call at a time.
+pub struct TicketIssuer {
+    client: u64,
+    /// The steady time of the last ticket, and of the present call's first. No two tickets have the same.
+    latest: MonoTime,
+    first_of_call: Option<MonoTime>,
+}
+
+impl TicketIssuer {
+    /// `client` must be random.
+    pub fn new(client: u64) -> Self {
+        Self { client, latest: MonoTime(0), first_of_call: None }
+    }
+
+    /// No earlier ticket is waited for any more. So the nodes may free their receipts, and must refuse a late try.
+    pub fn begin_call(&mut self) {
+        self.first_of_call = None;
+    }
+
+    pub fn issue(&mut self, offset_us: u64, now: MonoTime) -> PartTicket {
+        self.latest = now.max(MonoTime(self.latest.0 + 1));
+        let first = *self.first_of_call.get_or_insert(self.latest);
+        let number = self.latest.0.wrapping_add(offset_us);
+        PartTicket {
+            client: self.client ^ offset_us,
+            number,
+            oldest: number.saturating_sub(self.latest.0 - first.0),
+            fence: 0,
+            watches: Vec::new(),
+            is_clients: false,
+        }
+    }
+}
+
+/// What one thread knows of the nodes' time of day.
+#[derive(Default)]
+pub struct TicketClock {
+    /// There is none while the cluster's version has no tickets.
+    offset_us: Cell<Option<u64>>,
+    /// By the last three answers. Their median counts, so that one wrong clock misleads nobody.
+    samples: Cell<Option<[u64; 3]>>,
+    /// The offset that a node has asked for in a refusal, and when.
+    corrections: RefCell<FxHashMap<Address, (u64, MonoTime)>>,
+}
+
+impl TicketClock {
+    /// Whether the cluster takes tickets.
+    pub fn is_set(&self) -> bool {
+        self.offset_us.get().is_some()
+    }
+
+    /// How old the last answer may be.
+    pub fn question_interval(&self) -> Duration {
+        if self.is_set() { CLOCK_INTERVAL } else { UPGRADE_INTERVAL }
+    }
+
+    /// A node has told its time, or that it takes no tickets.
+    pub fn handle_answer(&self, unix_us: Option<u64>, now: MonoTime) {
+        self.corrections.borrow_mut().retain(|_, (_, at)| now - *at < CORRECTION_LIFETIME);
+        let Some(sample) = unix_us.map(|it| it.wrapping_sub(now.0)) else {
+            return self.offset_us.set(None);
+        };
+        let [_, older, old] = self.samples.get().unwrap_or([sample; 3]);
+        let mut samples = [older, old, sample];
+        self.samples.set(Some(samples));
+        samples.sort_unstable();
+        let is_near = |offset: &u64| offset.abs_diff(samples[1]) <= TOLERATED_ERROR_US;
+        self.offset_us.update(|offset| offset.filter(is_near).or(Some(samples[1])));
+    }
+
+    /// `node` has refused a number, and named one that it would take.
+    pub fn handle_refusal(&self, node: &Address, accepted: u64, now: MonoTime) {
+        let Some(offset_us) = self.offset_at(node) else { return };
+        // The other refusals of the same round must not each begin a new client.
+        let lead_us = now.0.wrapping_add(offset_us).checked_sub(accepted);
+        if lead_us.is_none_or(|lead_us| lead_us > TOLERATED_ERROR_US) {
+            self.corrections.borrow_mut().insert(node.clone(), (accepted.wrapping_sub(now.0), now));
+        }
+    }
+
+    /// There is none while the cluster takes no tickets.
+    pub fn offset_at(&self, node: &Address) -> Option<u64> {
+        let offset_us = self.offset_us.get()?;
+        Some(self.corrections.borrow().get(node).map_or(offset_us, |(corrected, _)| *corrected))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_ticket_is_written_as_it_was_read() {
+        for word in ["0.1.0.0", "ffffffffffffffff.10.f.1.0.abc"] {
+            let mut out = Vec::new();
+            PartTicket::of_client(word.as_bytes()).unwrap().write(&mut out);
+            assert_eq!(out, format!("${}\r\n{word}\r\n", word.len()).as_bytes());
+        }
+    }
+
+    #[test]
+    fn one_wrong_clock_moves_only_its_own_node_s_offset() {
+        const TIME_US: u64 = 1 << 50;
+        let (clock, now) = (TicketClock::default(), MonoTime(1000));
+        let (wrong, right) = (Address::from("a:1"), Address::from("b:1"));
+        for unix_us in [TIME_US, TIME_US / 2, TIME_US + 5] {
+            clock.handle_answer(Some(unix_us), now);
+        }
+        clock.handle_refusal(&wrong, TIME_US / 2, now);
+        assert_eq!(clock.offset_at(&right), Some(TIME_US - 1000));
+        assert_eq!(clock.offset_at(&wrong), Some(TIME_US / 2 - 1000));
+        clock.handle_answer(None, now);
+        assert_eq!(clock.offset_at(&wrong), None);
+    }
+}
