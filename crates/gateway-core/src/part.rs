@@ -37,6 +37,7 @@ pub const ABANDONED: &str =
     "TRYAGAIN this client hung up while its requests were held up; nothing was changed";
 const AFTER_GAP: &str = "CLUSTERDOWN this connection's last messages may have ended with their node: connect again; \
                          nothing was published";
+pub const ABORTED: &str = "EXECABORT Transaction discarded because of previous errors.";
 const NO_SCRIPT: &str = "NOSCRIPT No matching script. Please use EVAL.";
 /// A node closes a link for a request with more words.
 pub const MAX_WORDS: usize = 1 << 20;
@@ -350,6 +351,10 @@ impl Part {
         error_in(&self.reply)?;
         // A transaction is discarded for the first error of a command that was being queued.
         let cause = replies.iter().find(|reply| frames::is_error(reply)).expect("the last is one");
+        if *cause != self.reply {
+            // The `EXEC` may have been refused in words that are only for the gateway.
+            self.reply = frames::error(ABORTED);
+        }
         self.handle_error(cause)
     }
 

@@ -26,7 +26,7 @@ use crate::client_io::ClientIo;
 use crate::frames;
 use crate::link::Link;
 use crate::nodes::{Address, Nodes};
-use crate::part::{NextTry, Part, PartKind, Publishing};
+use crate::part::{ABORTED, NextTry, Part, PartKind, Publishing};
 use crate::retries::RETRY_TIME;
 use crate::split::{Dividing, Effect, Joining, first_error, share_ticket, split};
 use crate::tasks::OwnedTask;
@@ -37,7 +37,6 @@ const CROSS_SLOT: &str = "CROSSSLOT a transaction is all or nothing only within 
                           send them in a pipeline with no MULTI, or see the gateway's --divide";
 const WATCHED_CROSS_SLOT: &str =
     "CROSSSLOT a transaction that uses WATCH must keep to one slot: give its keys one hash tag";
-const ABORTED: &str = "EXECABORT Transaction discarded because of previous errors.";
 const NOT_SENT: &str =
     "TRYAGAIN an earlier share of this transaction has failed; nothing was changed";
 /// About what a queued command takes, besides its bytes.

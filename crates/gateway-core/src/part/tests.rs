@@ -101,6 +101,13 @@ fn a_link_that_may_be_inside_a_transaction_is_given_up_and_its_writes_are_uncert
 }
 
 #[test]
+fn a_discarded_transaction_gets_no_refusal_that_is_meant_for_the_gateway() {
+    let mut part = Part::transaction(None, &[&Part::new(None, Bytes::new(), false)]);
+    part.handle_replies(&[frames::OK, frames::error("OOM x"), frames::error("LONGREQUEST x")]);
+    assert_eq!((part.is_open(), part.reply), (false, frames::error(ABORTED)));
+}
+
+#[test]
 fn a_refused_request_is_not_sent_again_behind_a_later_one_unless_both_read() {
     let part = |slot, is_read, next| Part {
         next,
