@@ -1,6 +1,6 @@
 # 2126 A turn's slices did not fit in a turn
 
-Subject: speed. State: current.
+Subject: speed. Kind: bug. State: current.
 
 Slices are now declared in the phases that the bound adds up, and a turn with a slow request leaves its jobs to the next.
 
