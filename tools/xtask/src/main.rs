@@ -12,7 +12,7 @@ mod suite;
 
 use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::{Command, ExitCode};
+use std::process::ExitCode;
 
 use anyhow::ensure;
 use clap::{Parser, ValueEnum};
@@ -166,7 +166,7 @@ fn conclude(outcomes: impl IntoIterator<Item = anyhow::Result<()>>) -> anyhow::R
 
 fn golden() -> anyhow::Result<()> {
     let packages = ["auth", "backup", "controller-server", "golden", "lease", "node", "stripe"];
-    let mut command = Command::new("cargo");
+    let mut command = shell::command("cargo");
     command.arg("test").args(packages.map(|name| format!("--package=stripewell-{name}")));
     shell::run(command.args(["--tests", "golden_"]).env("STRIPEWELL_UPDATE_GOLDEN", "1"))
 }
@@ -175,12 +175,12 @@ fn golden() -> anyhow::Result<()> {
 fn counts(words: &[String]) -> anyhow::Result<()> {
     install::programs_named(&["valgrind"])?;
     let run = ["run", "--release", "--locked", "--package", "stripewell-counts", "--"];
-    shell::run(Command::new("cargo").args(run).args(words))
+    shell::run(shell::command("cargo").args(run).args(words))
 }
 
 fn reference() -> anyhow::Result<()> {
     let words = "test --package=stripewell --package=stripewell-commands --tests the_reference_of_";
-    shell::run(Command::new("cargo").args(words.split(' ')).env("UPDATE_DOCS", "1"))
+    shell::run(shell::command("cargo").args(words.split(' ')).env("UPDATE_DOCS", "1"))
 }
 
 /// Checks every language, if none is named.
@@ -201,13 +201,13 @@ fn measure(words: &[String]) -> anyhow::Result<()> {
     install::programs_named(&["redis-server", "pip"])?;
     clients::install_named(&["valkey"])?;
     let run = ["run", "--quiet", "--package", "stripewell-measure", "--"];
-    ensure!(Command::new("cargo").args(run).args(words).status()?.success(), "measuring failed");
+    ensure!(shell::command("cargo").args(run).args(words).status()?.success(), "measuring failed");
     Ok(())
 }
 
 /// Runs the simulator or the fuzzer in the dev profile, which is optimised and has the probes.
 fn run_checker(package: &str, words: &[String]) -> anyhow::Result<()> {
-    let mut command = Command::new("cargo");
+    let mut command = shell::command("cargo");
     let status = command.args(["run", "--package", package, "--"]).args(words).status()?;
     ensure!(status.success(), "{package} failed");
     Ok(())
@@ -218,5 +218,5 @@ fn run_checker(package: &str, words: &[String]) -> anyhow::Result<()> {
 fn torture(words: &[String]) -> anyhow::Result<()> {
     cargo("build --package stripewell")?;
     let run = ["run", "--quiet", "--package", "stripewell-torture", "--"];
-    Err(Command::new("cargo").args(run).args(words).exec().into())
+    Err(shell::command("cargo").args(run).args(words).exec().into())
 }

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use crate::shell::{output, run};
+use crate::shell::{command, output, run};
 
 const RELEASE: &str = "0.3.0";
 const COMMIT: &str = "71530dfe45809c1d1a21eecea18828697f040ce9";
@@ -29,7 +29,7 @@ pub fn build() -> anyhow::Result<()> {
     }
     let sources = home.join("sources");
     extract_sources(&sources)?;
-    let mut cargo = Command::new("cargo");
+    let mut cargo = command("cargo");
     cargo.args(["build", "--locked", "--release", "--package", "stripewell"]);
     // The tests need only its behaviour, and these take half of the time of the build.
     cargo.env("CARGO_PROFILE_RELEASE_LTO", "off").env("CARGO_PROFILE_RELEASE_DEBUG", "false");

@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 
 /// Runs cargo with these words, which are split at spaces.
 pub fn cargo(words: &str) -> anyhow::Result<()> {
-    run(Command::new("cargo").args(words.split(' ')))
+    run(command("cargo").args(words.split(' ')))
 }
 
 /// Makes a command of a line, which is split at spaces.
@@ -15,6 +15,14 @@ pub fn command(line: &str) -> Command {
     let mut words = line.split(' ');
     let mut command = Command::new(words.next().unwrap_or_default());
     command.args(words);
+    // Cargo has set these for this program. A build script that saw them change would be run again, and so `ring` and
+    // all that uses it would be built anew after each plain `cargo build`.
+    for (name, _) in std::env::vars_os() {
+        let text = name.to_string_lossy();
+        if text.starts_with("CARGO_PKG_") || text.starts_with("CARGO_MANIFEST_") {
+            command.env_remove(&name);
+        }
+    }
     command
 }
 
