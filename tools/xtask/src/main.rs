@@ -77,6 +77,13 @@ enum Task {
         #[arg(allow_hyphen_values = true)]
         words: Vec<String>,
     },
+    /// Check that six client libraries run each write exactly once while real processes fail
+    ExactlyOnce {
+        #[arg(long, default_value_t = 200)]
+        faults: usize,
+        #[arg(long, default_value_t = 1)]
+        seed: u64,
+    },
     /// Attack nodes with well-formed but hostile commands and scripts, or replay one seed
     #[command(disable_help_flag = true)]
     Hostile {
@@ -109,6 +116,7 @@ fn run(task: Task) -> anyhow::Result<()> {
         Task::Sim { words } => run_checker("stripewell-sim", &words),
         Task::Torture { words } => torture(&words),
         Task::Promises { words } => promises::run(&words),
+        Task::ExactlyOnce { faults, seed } => clients::check_exactly_once(faults, seed),
         Task::Hostile { words } => run_checker("stripewell-hostile", &words),
     }
 }

@@ -7,6 +7,9 @@ use crate::shell::{command, run};
 
 const COPY_JARS: &str = "org.apache.maven.plugins:maven-dependency-plugin:3.11.0:copy-dependencies";
 
+/// Folders that tools make beside the source.
+const BUILT: &[&str] = &["__pycache__", "node_modules", "target"];
+
 /// Installs from the first folder into the second, which is empty.
 pub type Installer = fn(&Path, &Path) -> anyhow::Result<()>;
 
@@ -26,8 +29,9 @@ pub fn install(source: &Path, home: &Path, installer: Installer) -> anyhow::Resu
 }
 
 fn contents(folder: &Path) -> anyhow::Result<Vec<u8>> {
-    let walk = walkdir::WalkDir::new(folder).max_depth(2).into_iter();
-    let entries = walk.filter_entry(|it| it.file_name() != "__pycache__").flatten();
+    let walk = walkdir::WalkDir::new(folder).into_iter();
+    let entries =
+        walk.filter_entry(|it| !BUILT.iter().any(|&name| it.file_name() == name)).flatten();
     let mut files: Vec<_> =
         entries.map(|it| it.into_path()).filter(|path| path.is_file()).collect();
     files.sort();

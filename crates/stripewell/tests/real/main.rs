@@ -8,6 +8,7 @@ mod compression;
 mod control_plane;
 mod credentials;
 mod documents;
+mod exactly_once;
 mod exporter;
 mod failover;
 mod fixture;

@@ -35,7 +35,7 @@ impl TestGateway {
         Self::at(&cluster.addresses().join(","), cluster.dir(), flags)
     }
 
-    fn at(nodes: &str, log_dir: &std::path::Path, flags: &str) -> Result<Self> {
+    pub fn at(nodes: &str, log_dir: &std::path::Path, flags: &str) -> Result<Self> {
         Self::on(ReservedPort::reserve()?, nodes, log_dir, flags)
     }
 

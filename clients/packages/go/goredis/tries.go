@@ -1,0 +1,325 @@
+package goredis
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync/atomic"
+
+	"github.com/redis/go-redis/v9"
+
+	"stripewell/clients/packages/go/internal/tickets"
+)
+
+// No connection has this watch, so a transaction that names it gets its receipt or fails.
+var lostWatch = []uint64{1}
+
+type sender struct {
+	client     redis.UniversalClient
+	issuer     *tickets.Issuer
+	refreshMap func(context.Context)
+}
+
+// An entrance is one place where go-redis calls a hook. Each Tx has its own, which send on its connection alone.
+type entrance struct {
+	hook
+	next     redis.ProcessPipelineHook
+	isSingle bool
+}
+
+// A try is one round of a pipeline's calls. It reaches the nodes' hooks in the context.
+type try struct {
+	origin      *entrance
+	commands    map[redis.Cmder]*ticketed
+	transaction *tickets.Call
+	wasSent     atomic.Bool
+	// go-redis has split the command by slot, and each part has had tickets and tries of its own.
+	wasSplit atomic.Bool
+	// A command of the transaction has had a null reply of its own.
+	hadNullReply bool
+}
+
+type tryKey struct{}
+
+// A ticketed is a command as it goes on the wire.
+type ticketed struct {
+	redis.Cmder
+	call    *tickets.Call
+	wasSent bool
+}
+
+func (it *ticketed) Args() []any {
+	it.wasSent = true
+	prefix, replaced := it.call.Prefix()
+	args := make([]any, 0, len(prefix)+len(it.Cmder.Args()))
+	for _, word := range prefix {
+		args = append(args, word)
+	}
+	return append(args, it.Cmder.Args()[replaced:]...)
+}
+
+// NoRetry leaves the tries to this package, which refreshes the map between them.
+func (*ticketed) NoRetry() bool { return true }
+
+// A brokenTry hides a failure's kind from go-redis, which would try the same node again.
+type brokenTry struct{ cause error }
+
+func (it brokenTry) Error() string { return it.cause.Error() }
+
+func (it *entrance) process(ctx context.Context, cmds []redis.Cmder) error {
+	current, _ := ctx.Value(tryKey{}).(*try)
+	if current != nil && slices.ContainsFunc(cmds, current.has) {
+		// A transaction that began in a Tx, and comes again through the client, has left its watches behind.
+		if current.transaction != nil && current.origin != it && current.origin.isAtWire == it.isAtWire {
+			current.transaction.Watches = lostWatch
+		}
+		return it.forward(ctx, cmds, current)
+	}
+	calls := callsOf(cmds)
+	if !slices.ContainsFunc(calls, func(call *tickets.Call) bool { return call.HasTicket }) {
+		return it.next(ctx, cmds)
+	}
+	if current != nil {
+		current.wasSplit.Store(true)
+	}
+	switch {
+	case cmds[0].Name() == "watch" && it.isSingle:
+		return it.watch(ctx, cmds[0], calls[0])
+	case isTransaction(cmds):
+		return it.runTransaction(ctx, cmds, tickets.NewTransaction(calls))
+	case slices.ContainsFunc(cmds, func(cmd redis.Cmder) bool { return cmd.Name() == "multi" }):
+		return errors.New("MULTI in a plain pipeline cannot have a ticket: use TxPipeline")
+	}
+	return it.runCommands(ctx, cmds, calls)
+}
+
+func (it *try) has(cmd redis.Cmder) bool {
+	_, isWrapped := cmd.(*ticketed)
+	return isWrapped || it.commands[cmd] != nil
+}
+
+func isTransaction(cmds []redis.Cmder) bool {
+	_, endsWithExec := cmds[len(cmds)-1].(*redis.SliceCmd)
+	return endsWithExec && cmds[0].Name() == "multi" && cmds[len(cmds)-1].Name() == "exec"
+}
+
+func callsOf(cmds []redis.Cmder) []*tickets.Call {
+	calls := make([]*tickets.Call, len(cmds))
+	for index, cmd := range cmds {
+		words := make([]string, min(4, len(cmd.Args())))
+		for position := range words {
+			switch word := cmd.Args()[position].(type) {
+			case string:
+				words[position] = word
+			case int, int64:
+				words[position] = fmt.Sprint(word)
+			}
+		}
+		calls[index] = tickets.NewCall(words)
+		calls[index].Index = index
+	}
+	return calls
+}
+
+// watch is tried once, since a Tx cannot change its node. If that node is gone, it waits for the key's new owner, and
+// fails as if the key had changed. The application then begins again.
+func (it *entrance) watch(ctx context.Context, cmd redis.Cmder, call *tickets.Call) error {
+	var err error
+	it.sender.issuer.Run(ctx, []*tickets.Call{call}, func([]*tickets.Call) {
+		err = it.next(ctx, []redis.Cmder{&ticketed{Cmder: cmd, call: call}})
+		call.Replied(nil)
+	})
+	_, isMoved := redis.IsMovedError(err)
+	_, isAsked := redis.IsAskError(err)
+	if err == nil || isMoved || isAsked {
+		return err
+	}
+	if isReply(err) && !tickets.IsPassingRefusal(err) || !isReply(err) && !isPassing(err, false) {
+		return err
+	}
+	it.sender.refreshMap(ctx)
+	if it.sender.client.Do(ctx, "exists", cmd.Args()[1]).Err() != nil {
+		return err
+	}
+	return redis.TxFailedErr
+}
+
+func (it *entrance) runCommands(ctx context.Context, cmds []redis.Cmder, calls []*tickets.Call) error {
+	isFirst := true
+	it.sender.issuer.Run(ctx, calls, func(pending []*tickets.Call) {
+		current := &try{origin: it, commands: make(map[redis.Cmder]*ticketed, len(pending))}
+		batch := make([]redis.Cmder, len(pending))
+		for position, call := range pending {
+			batch[position] = cmds[call.Index]
+			current.commands[batch[position]] = &ticketed{Cmder: batch[position], call: call}
+		}
+		it.send(ctx, batch, current, isFirst)
+		isFirst = false
+		for _, cmd := range batch {
+			if current.wasSplit.Load() && it.isSingle {
+				current.commands[cmd].call.Replied(nil)
+			} else {
+				it.report(ctx, current.commands[cmd].call, cmd.Err(), current.wasSent.Load())
+			}
+		}
+	})
+	for index, call := range calls {
+		if err := call.Failure(); err != nil {
+			cmds[index].SetErr(err)
+		}
+	}
+	return firstError(cmds)
+}
+
+func (it *entrance) runTransaction(ctx context.Context, cmds []redis.Cmder, call *tickets.Call) error {
+	queued := cmds[1 : len(cmds)-1]
+	isFirst := true
+	it.sender.issuer.Run(ctx, []*tickets.Call{call}, func([]*tickets.Call) {
+		current := &try{origin: it, commands: map[redis.Cmder]*ticketed{queued[0]: {}}, transaction: call}
+		it.send(ctx, cmds, current, isFirst)
+		isFirst = false
+		if transactionError(queued) == redis.Nil && !current.hadNullReply {
+			// The cluster's client expects no watch, and so takes a null from EXEC for the reply of each command.
+			setErrors(queued, redis.TxFailedErr)
+		}
+		it.report(ctx, call, transactionError(queued), current.wasSent.Load())
+	})
+	if err := call.Failure(); err != nil {
+		setErrors(queued, err)
+	}
+	return firstError(queued)
+}
+
+// send makes a first try where the application made the call, and any later try through the client.
+func (it *entrance) send(ctx context.Context, cmds []redis.Cmder, current *try, isFirst bool) {
+	ctx = context.WithValue(ctx, tryKey{}, current)
+	setErrors(cmds, nil)
+	var err error
+	switch client := it.sender.client; {
+	case isFirst:
+		err = it.forward(ctx, cmds, current)
+	case it.isSingle:
+		err = client.Process(ctx, cmds[0])
+	case current.transaction != nil:
+		err = execute(ctx, client.TxPipeline(), cmds[1:len(cmds)-1])
+	default:
+		err = execute(ctx, client.Pipeline(), cmds)
+	}
+	if err != nil && firstError(cmds) == nil {
+		setErrors(cmds, err)
+	}
+}
+
+func setErrors(cmds []redis.Cmder, err error) {
+	for _, cmd := range cmds {
+		cmd.SetErr(err)
+	}
+}
+
+func execute(ctx context.Context, pipeline redis.Pipeliner, cmds []redis.Cmder) error {
+	_ = pipeline.BatchProcess(ctx, cmds...) // It only queues them.
+	_, err := pipeline.Exec(ctx)
+	return err
+}
+
+// forward passes a try on. At the wire it adds the tickets, and notes each command that may have run.
+func (it *entrance) forward(ctx context.Context, cmds []redis.Cmder, current *try) error {
+	if !it.isAtWire {
+		return it.next(ctx, cmds)
+	}
+	wire := slices.Clone(cmds)
+	if current.transaction != nil {
+		wire[len(wire)-1] = &ticketed{Cmder: wire[len(wire)-1], call: current.transaction}
+	}
+	for index, cmd := range wire {
+		if own := current.commands[cmd]; own != nil && current.transaction == nil {
+			wire[index] = own
+		}
+		if own, isWrapped := wire[index].(*ticketed); isWrapped {
+			own.wasSent = false
+		}
+	}
+	err := it.next(ctx, wire)
+	isBroken := err != nil && !isReply(err)
+	if current.transaction != nil {
+		current.hadNullReply = wire[len(wire)-2].Err() == redis.Nil
+	}
+	for _, cmd := range wire {
+		own, isWrapped := cmd.(*ticketed)
+		if !isWrapped || !own.wasSent {
+			continue
+		}
+		current.wasSent.Store(true)
+		// An EXEC has no error of its own, but go-redis repeats a transaction that was answered only after a refusal.
+		isRefused := isReply(own.Err()) && tickets.IsRefusal(own.Err()) || current.transaction != nil && !isBroken
+		if !isRefused {
+			own.call.MayHaveRun()
+		}
+	}
+	if isBroken && it.isSingle {
+		return brokenTry{err}
+	}
+	return err
+}
+
+func (it *entrance) report(ctx context.Context, call *tickets.Call, err error, wasSent bool) {
+	if broken, isBroken := errors.AsType[brokenTry](err); isBroken {
+		err = broken.cause
+	}
+	if err == nil || isReply(err) {
+		call.Replied(err)
+	} else {
+		// forward has already noted each try that may have run.
+		call.Failed(err, false, isPassing(err, wasSent))
+	}
+	if call.IsPending() {
+		it.sender.refreshMap(ctx)
+	}
+}
+
+// transactionError returns why a transaction has failed as a whole, or nil if it has run.
+func transactionError(queued []redis.Cmder) error {
+	var cause error
+	hasRun := false
+	for _, cmd := range queued {
+		switch err := cmd.Err(); {
+		case err == nil:
+			hasRun = true
+		case !isReply(err):
+			return err
+		case cause == nil || redis.IsExecAbortError(cause):
+			cause = err
+		}
+	}
+	if hasRun {
+		return nil
+	}
+	return cause
+}
+
+func firstError(cmds []redis.Cmder) error {
+	for _, cmd := range cmds {
+		if err := cmd.Err(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func isReply(err error) bool {
+	_, isReply := errors.AsType[redis.Error](err)
+	return isReply
+}
+
+// isPassing tells whether an error that is not a reply may be gone at the next try.
+func isPassing(err error, wasSent bool) bool {
+	if wasSent {
+		_, isOfNetwork := errors.AsType[net.Error](err)
+		return isOfNetwork || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+	}
+	lasting := []error{redis.ErrClosed, redis.ErrPoolTimeout, redis.ErrPoolExhausted, context.Canceled}
+	return !slices.ContainsFunc(lasting, func(other error) bool { return errors.Is(err, other) })
+}

@@ -1,0 +1,180 @@
+// Player is the application of crates/stripewell/tests/real/exactly_once, whose player.rs has the protocol.
+//
+//	player go-redis|valkey-go nodes|gateway|plain ADDRESS...
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/valkey-io/valkey-go"
+
+	"stripewell/clients/packages/go/goredis"
+	"stripewell/clients/packages/go/valkeygo"
+)
+
+const purchase = "redis.call('DECRBY', KEYS[2], 60) return redis.call('INCR', KEYS[1])"
+
+var (
+	ctx         = context.Background()
+	errConflict = errors.New("conflict")
+)
+
+type playFunc func(move, own, shared string) ([]int64, error)
+
+func main() {
+	connect := withGoRedis
+	if os.Args[1] == "valkey-go" {
+		connect = withValkeyGo
+	}
+	play := connect(os.Args[2], os.Args[3:])
+	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+		words := strings.Fields(lines.Text())
+		go func() {
+			numbers, err := play(words[1], words[2], words[3])
+			switch {
+			case errors.Is(err, errConflict), errors.Is(err, redis.TxFailedErr):
+				fmt.Println(words[0], "conflict")
+			case errors.Is(err, goredis.ErrUncertain):
+				fmt.Println(words[0], "uncertain", err)
+			case err != nil:
+				fmt.Println(words[0], "error", err)
+			default:
+				fmt.Println(words[0], "ok", strings.Trim(fmt.Sprint(numbers), "[]"))
+			}
+		}()
+	}
+}
+
+func withGoRedis(mode string, addresses []string) playFunc {
+	var client redis.UniversalClient
+	switch mode {
+	case "nodes":
+		client = goredis.NewClusterClient(&redis.ClusterOptions{Addrs: addresses})
+	case "gateway":
+		client = goredis.NewClient(&redis.Options{Addr: addresses[0]})
+	default:
+		client = redis.NewClient(&redis.Options{Addr: addresses[0]})
+	}
+	script := redis.NewScript(purchase)
+	return func(move, own, shared string) ([]int64, error) {
+		var first, second *redis.IntCmd
+		twice := func(pipe redis.Pipeliner) error {
+			first = pipe.Incr(ctx, own)
+			second = pipe.Incr(ctx, own)
+			return nil
+		}
+		var number, seen int64
+		var err error
+		switch move {
+		case "count":
+			number, err = client.Incr(ctx, own).Result()
+		case "buy":
+			number, err = script.Run(ctx, client, []string{own, own + ":gold"}).Int64()
+		case "pop":
+			var popped []string
+			if popped, err = client.BLPop(ctx, 0, own).Result(); err == nil {
+				number, err = strconv.ParseInt(popped[1], 10, 64)
+			}
+		case "delete":
+			number, err = client.Del(ctx, own, shared).Result()
+		case "pipeline":
+			_, err = client.Pipelined(ctx, twice)
+			return []int64{first.Val(), second.Val()}, err
+		case "multi":
+			_, err = client.TxPipelined(ctx, twice)
+			return []int64{first.Val(), second.Val()}, err
+		case "watch":
+			err = client.Watch(ctx, func(tx *redis.Tx) (err error) {
+				if seen, err = tx.Get(ctx, shared).Int64(); err != nil && err != redis.Nil {
+					return err
+				}
+				_, err = tx.TxPipelined(ctx, func(pipe redis.Pipeliner) error {
+					pipe.Set(ctx, shared, seen+1, 0)
+					first = pipe.Incr(ctx, own)
+					return nil
+				})
+				number = first.Val()
+				return err
+			}, shared)
+			return []int64{number, seen + 1}, err
+		}
+		return []int64{number}, err
+	}
+}
+
+func withValkeyGo(mode string, addresses []string) playFunc {
+	connect := valkeygo.NewClient
+	if mode == "plain" {
+		connect = valkey.NewClient
+	}
+	client, err := connect(valkey.ClientOption{InitAddress: addresses, DisableCache: mode != "nodes"})
+	if err != nil {
+		log.Fatal(err)
+	}
+	script := valkey.NewLuaScript(purchase)
+	return func(move, own, shared string) (numbers []int64, err error) {
+		count := func() valkey.Completed { return client.B().Incr().Key(own).Build() }
+		transact := func(session valkey.CommandClient, first valkey.Completed) ([]valkey.ValkeyMessage, error) {
+			results := session.DoMulti(ctx, client.B().Multi().Build(), first, count(), client.B().Exec().Build())
+			replies, err := results[3].ToArray()
+			if valkey.IsValkeyNil(err) {
+				return nil, errConflict
+			}
+			return replies, err
+		}
+		switch move {
+		case "count":
+			return numbersOf(client.Do(ctx, count()))
+		case "buy":
+			return numbersOf(script.Exec(ctx, client, []string{own, own + ":gold"}, nil))
+		case "pop":
+			popped, err := client.Do(ctx, client.B().Blpop().Key(own).Timeout(0).Build()).ToArray()
+			return numbersOfReplies(popped[min(1, len(popped)):], err)
+		case "pipeline":
+			return numbersOf(client.DoMulti(ctx, count(), count())...)
+		case "multi":
+			return numbersOfReplies(transact(client, count()))
+		}
+		err = client.Dedicated(func(session valkey.DedicatedClient) error {
+			if err := session.Do(ctx, client.B().Watch().Key(shared).Build()).Error(); err != nil {
+				return err
+			}
+			seen, err := session.Do(ctx, client.B().Get().Key(shared).Build()).AsInt64()
+			if err != nil && !valkey.IsValkeyNil(err) {
+				return err
+			}
+			replies, err := transact(session, client.B().Set().Key(shared).Value(fmt.Sprint(seen+1)).Build())
+			numbers, err = numbersOfReplies(replies[min(1, len(replies)):], err)
+			numbers = append(numbers, seen+1)
+			return err
+		})
+		return numbers, err
+	}
+}
+
+func numbersOf(results ...valkey.ValkeyResult) ([]int64, error) {
+	replies := make([]valkey.ValkeyMessage, len(results))
+	for index, result := range results {
+		var err error
+		if replies[index], err = result.ToMessage(); err != nil {
+			return nil, err
+		}
+	}
+	return numbersOfReplies(replies, nil)
+}
+
+func numbersOfReplies(replies []valkey.ValkeyMessage, err error) ([]int64, error) {
+	numbers := make([]int64, len(replies))
+	for index := 0; err == nil && index < len(replies); index++ {
+		numbers[index], err = replies[index].AsInt64()
+	}
+	return numbers, err
+}

@@ -1,0 +1,213 @@
+package tickets
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+)
+
+// ErrUncertain is in the error of a call that may or may not have run.
+var ErrUncertain = errors.New("UNCERTAIN the request may or may not have run")
+
+var (
+	errOvertaken = errors.New("TRYAGAIN: nothing was changed, and a later command of the pipeline has run")
+
+	// These have no key, and so no receipt. Neither has a command with no argument.
+	keyless = regexp.MustCompile(`^(acl|auth|client|cluster|clusterscan|command|config|debug|echo|flushall|flushdb|` +
+		`function|hello|info|keys|latency|memory|once|ping|s?publish|pubsub|scan|script|select|slowlog|wait|.*subscribe)$`)
+	blocking = regexp.MustCompile(`^(bl(pop|move|mpop)|brpop(lpush)?|bz(pop(min|max)|mpop)|xread(group)?)$`)
+	script   = regexp.MustCompile(`^(eval|evalsha|fcall)(_ro)?$`)
+
+	// Each of these says that one try has not run, and nothing of an earlier try. valkey-go strips the code ERR.
+	passingRefusal = regexp.MustCompile(`^(MOVED|ASK|TRYAGAIN|CLUSTERDOWN|NOREPLICAS|LOADING)\b`)
+	lackOfRoom     = regexp.MustCompile(`^(OVERLOADED|OOM|BUSY|(ERR )?max number of clients)\b`)
+	lastingRefusal = regexp.MustCompile(`^(NOAUTH|NOPERM|WRONGPASS|EXECABORT|(ERR )?(tickets need|unknown command))\b`)
+	wrongNumber    = regexp.MustCompile(`^(?:UNCERTAIN|ERR)? ?(forgotten|ticket ahead) ([0-9a-fA-F]+)`)
+)
+
+// If a script's reply is lost and the next node lacks the script, this is sent under the same ticket. It gets the
+// script's receipt, or leaves a receipt of its own, after which the script cannot run.
+const standIn = "return redis.error_reply('NOTRUN the script has not run')"
+
+type state int
+
+const (
+	needsTry state = iota
+	needsNewNumber
+	answered
+	givenUp
+)
+
+// A Call is one command or one transaction, with all its tries.
+type Call struct {
+	// HasTicket is false for a command with no key, which is never sent again once it may have run.
+	HasTicket bool
+	// Number is the number of the ticket.
+	Number uint64
+	// Watches are the numbers of the WATCHes without which a transaction must not run.
+	Watches []uint64
+	// Index is for the caller of Run, to find the command again.
+	Index int
+
+	tag      string
+	isByHash bool
+	mayBlock bool
+	series   *series
+	ticket   string
+
+	state      state
+	mayHaveRun bool
+	cause      error
+	// The NOSCRIPT that the stand-in is sent for.
+	missingScript error
+	// What a node has said of a number that it would not take.
+	hint    uint64
+	isAhead bool
+}
+
+// NewCall makes the call of a command, of whose words it needs the first four.
+func NewCall(words []string) *Call {
+	if len(words) < 2 {
+		return &Call{}
+	}
+	name, key := strings.ToLower(words[0]), words[1]
+	if script.MatchString(name) {
+		if len(words) < 4 || words[2] == "0" {
+			return &Call{}
+		}
+		key = words[3]
+	}
+	return &Call{
+		HasTicket: !keyless.MatchString(name),
+		tag:       hashTag(key),
+		isByHash:  strings.HasPrefix(name, "evalsha"),
+		mayBlock:  blocking.MatchString(name),
+	}
+}
+
+// NewTransaction makes the call of a transaction from those of its commands.
+func NewTransaction(queued []*Call) *Call {
+	for _, call := range queued {
+		if call.HasTicket {
+			return &Call{HasTicket: true, tag: call.tag}
+		}
+	}
+	return &Call{}
+}
+
+func hashTag(key string) string {
+	_, rest, _ := strings.Cut(key, "{")
+	if tag, _, isClosed := strings.Cut(rest, "}"); isClosed && tag != "" {
+		return tag
+	}
+	return key
+}
+
+// Prefix returns the words that go before the command in this try, and how many of its own words they replace.
+func (it *Call) Prefix() (words []string, replaced int) {
+	if !it.HasTicket {
+		return nil, 0
+	}
+	ticket := it.ticket
+	for _, watch := range it.Watches {
+		ticket += "." + strconv.FormatUint(watch, 16)
+	}
+	if it.missingScript != nil {
+		return []string{"ONCE", ticket, "EVAL", standIn}, 2
+	}
+	return []string{"ONCE", ticket}, 0
+}
+
+// IsRefusal tells whether a server's error says that the try has not run.
+func IsRefusal(reply error) bool {
+	text := reply.Error()
+	return passingRefusal.MatchString(text) || lackOfRoom.MatchString(text) || lastingRefusal.MatchString(text) ||
+		wrongNumber.MatchString(text) || strings.HasPrefix(text, "NOSCRIPT") || strings.HasPrefix(text, "SUPERSEDED")
+}
+
+// IsPassingRefusal tells whether it also says that a later try may run.
+func IsPassingRefusal(reply error) bool { return passingRefusal.MatchString(reply.Error()) }
+
+// MayHaveRun records a try that the library has made by itself, and that was not refused.
+func (it *Call) MayHaveRun() { it.mayHaveRun = true }
+
+// Failed records a try with no reply. One that isPassing is worth another try.
+func (it *Call) Failed(cause error, wasSent, isPassing bool) {
+	it.cause = cause
+	it.mayHaveRun = it.mayHaveRun || wasSent
+	it.tryAgainIf(isPassing)
+}
+
+// Replied records a server's reply, which is nil unless it is an error.
+func (it *Call) Replied(reply error) {
+	it.cause = reply
+	if reply == nil {
+		it.settle(answered)
+		return
+	}
+	text := reply.Error()
+	number := wrongNumber.FindStringSubmatch(text)
+	switch {
+	case number != nil && it.mayHaveRun:
+		it.state = givenUp
+	case number != nil:
+		it.hint, _ = strconv.ParseUint(number[2], 16, 64)
+		it.isAhead = number[1] == "ticket ahead"
+		it.state = needsNewNumber
+	case strings.HasPrefix(text, "SUPERSEDED"):
+		// Another caller has given up on a later number. A try that had run would have left its receipt.
+		it.hint = 0
+		it.isAhead = false
+		it.missingScript = nil
+		it.settle(needsNewNumber)
+	case strings.HasPrefix(text, "UNCERTAIN"):
+		it.Failed(reply, true, true)
+	case passingRefusal.MatchString(text):
+		it.tryAgainIf(true)
+	case lackOfRoom.MatchString(text):
+		it.tryAgainIf(it.mayHaveRun)
+	case lastingRefusal.MatchString(text):
+		it.state = givenUp
+	case strings.HasPrefix(text, "NOSCRIPT") && it.isByHash && it.mayHaveRun:
+		it.missingScript = reply
+		it.state = needsTry
+	case strings.HasPrefix(text, "NOTRUN") && it.missingScript != nil:
+		it.cause = it.missingScript
+		it.settle(givenUp)
+	default:
+		it.settle(answered)
+	}
+}
+
+func (it *Call) settle(next state) {
+	it.state = next
+	it.mayHaveRun = false
+}
+
+func (it *Call) tryAgainIf(isWorthIt bool) {
+	it.state = givenUp
+	if isWorthIt && (it.HasTicket || !it.mayHaveRun) {
+		it.state = needsTry
+	}
+}
+
+// IsPending tells whether the call needs another try.
+func (it *Call) IsPending() bool { return it.state == needsTry || it.state == needsNewNumber }
+
+// Failure returns the error to report after Run, or nil if the last reply stands.
+func (it *Call) Failure() error {
+	switch {
+	case it.state == answered:
+		return nil
+	case it.mayHaveRun && IsRefusal(it.cause):
+		// Nothing may mistake this for the refusal, so the error does not wrap it.
+		return fmt.Errorf("%w (a later try got %s)", ErrUncertain, it.cause.Error())
+	case it.mayHaveRun:
+		return fmt.Errorf("%w: %w", ErrUncertain, it.cause)
+	case it.state == needsNewNumber:
+		return errors.New("TRYAGAIN: nothing was changed, since the ticket's number was refused")
+	}
+	return it.cause
+}

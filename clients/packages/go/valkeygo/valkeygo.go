@@ -1,0 +1,231 @@
+// Package valkeygo makes valkey-go run each write exactly once on Stripewell.
+//
+//	client, err := valkeygo.NewClient(valkey.ClientOption{InitAddress: addresses})
+//
+// A call gets a ticket, and is sent again with it until it has an answer, its context ends, or 30 s have passed.
+package valkeygo
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/valkey-io/valkey-go"
+
+	"stripewell/clients/packages/go/internal/tickets"
+)
+
+// ErrUncertain is in the error of a call that may or may not have run. Test for it with errors.Is.
+var ErrUncertain = tickets.ErrUncertain
+
+// NewClient is valkey.NewClient with tickets, for the nodes or for a gateway. It keeps any timeout that the option sets.
+func NewClient(option valkey.ClientOption) (valkey.Client, error) {
+	if option.ConnLifetime != 0 {
+		return nil, errors.New("leave ConnLifetime unset, since with it valkey-go hides that it has sent a write twice")
+	}
+	option.Dialer.Timeout = cmp.Or(option.Dialer.Timeout, tickets.DialTimeout)
+	option.ConnWriteTimeout = cmp.Or(option.ConnWriteTimeout, tickets.TryTimeout)
+	// valkey-go would try a read for ever, and a transaction's commands one by one.
+	option.DisableRetry = true
+	if option.DialCtxFn == nil && option.DialFn == nil {
+		option.DialCtxFn = dial
+	}
+	inner, err := valkey.NewClient(option)
+	if err != nil {
+		return nil, err
+	}
+	own := &client{Client: inner}
+	own.issuer = tickets.NewIssuer(own.readClock)
+	return own, nil
+}
+
+func dial(ctx context.Context, address string, dialer *net.Dialer, security *tls.Config) (net.Conn, error) {
+	if security != nil {
+		return tickets.CloseWithReset((&tls.Dialer{NetDialer: dialer, Config: security}).DialContext(ctx, "tcp", address))
+	}
+	return tickets.CloseWithReset(dialer.DialContext(ctx, "tcp", address))
+}
+
+type client struct {
+	valkey.Client
+	issuer   *tickets.Issuer
+	isClosed atomic.Bool
+}
+
+func (it *client) Close() {
+	it.isClosed.Store(true)
+	it.Client.Close()
+}
+
+func (it *client) readClock(ctx context.Context) (time.Time, error) {
+	parts, err := it.Client.Do(ctx, it.B().Time().Build()).AsIntSlice()
+	if err != nil {
+		return time.Time{}, err
+	}
+	return time.Unix(parts[0], parts[1]*1000), nil
+}
+
+func (it *client) Do(ctx context.Context, cmd valkey.Completed) valkey.ValkeyResult {
+	if cmd.NoReply() {
+		return it.Client.Do(ctx, cmd)
+	}
+	return it.DoMulti(ctx, cmd)[0]
+}
+
+func (it *client) DoMulti(ctx context.Context, cmds ...valkey.Completed) []valkey.ValkeyResult {
+	for _, cmd := range cmds {
+		// The cluster's client would not know an EXEC with a ticket, and would redirect its commands one by one.
+		if name := nameOf(cmd); name == "MULTI" || name == "WATCH" {
+			session, release := it.Dedicate()
+			defer release()
+			return session.DoMulti(ctx, cmds...)
+		}
+	}
+	return it.run(ctx, requestsOf(cmds), it.sendShared)
+}
+
+func (it *client) sendShared(ctx context.Context, cmds []valkey.Completed) []valkey.ValkeyResult {
+	if len(cmds) == 1 {
+		return []valkey.ValkeyResult{it.Client.Do(ctx, cmds[0])}
+	}
+	return it.Client.DoMulti(ctx, cmds...)
+}
+
+func (it *client) Dedicate() (valkey.DedicatedClient, func()) {
+	own := &session{client: it}
+	own.DedicatedClient, own.release = it.Client.Dedicate()
+	return own, func() { own.release() }
+}
+
+func (it *client) Dedicated(use func(valkey.DedicatedClient) error) error {
+	own, release := it.Dedicate()
+	defer release()
+	return use(own)
+}
+
+// A session has a connection to itself, which it replaces after a failure. An EXEC names the session's watches, so it
+// cannot run on a connection that lacks them.
+type session struct {
+	valkey.DedicatedClient
+	release func()
+	client  *client
+	watches []*tickets.Call
+	// The commands since a MULTI whose EXEC has yet to come.
+	open []valkey.Completed
+	// The node that has answered the last try with ASK.
+	asked valkey.Client
+}
+
+func (it *session) Do(ctx context.Context, cmd valkey.Completed) valkey.ValkeyResult {
+	if cmd.NoReply() {
+		return it.DedicatedClient.Do(ctx, cmd)
+	}
+	return it.DoMulti(ctx, cmd)[0]
+}
+
+func (it *session) DoMulti(ctx context.Context, cmds ...valkey.Completed) (results []valkey.ValkeyResult) {
+	for len(cmds) > 0 {
+		end := 0
+		for end < len(cmds) && nameOf(cmds[end]) != "MULTI" && it.open == nil {
+			end++
+		}
+		if end > 0 {
+			results = append(results, it.run(ctx, cmds[:end])...)
+			cmds = cmds[end:]
+			continue
+		}
+		for end < len(cmds) && nameOf(cmds[end]) != "EXEC" && nameOf(cmds[end]) != "DISCARD" {
+			end++
+		}
+		if end == len(cmds) {
+			return append(results, it.queue(ctx, cmds)...)
+		}
+		results = append(results, it.finishTransaction(ctx, cmds[:end+1])...)
+		cmds = cmds[end+1:]
+	}
+	return results
+}
+
+// queue sends a part of a transaction, and keeps it in case the whole must be sent again.
+func (it *session) queue(ctx context.Context, cmds []valkey.Completed) []valkey.ValkeyResult {
+	for _, cmd := range cmds {
+		it.open = append(it.open, cmd.Pin())
+	}
+	return it.DedicatedClient.DoMulti(ctx, cmds...)
+}
+
+func (it *session) finishTransaction(ctx context.Context, last []valkey.Completed) []valkey.ValkeyResult {
+	alreadySent := len(it.open)
+	whole := append(it.open, last...)
+	it.open = nil
+	if nameOf(last[len(last)-1]) == "DISCARD" {
+		it.watches = nil
+		return it.DedicatedClient.DoMulti(ctx, last...)
+	}
+	transaction := transactionOf(whole, it.watches)
+	it.watches = nil
+	results := it.client.run(ctx, []*request{transaction}, func(ctx context.Context, cmds []valkey.Completed) []valkey.ValkeyResult {
+		skipped := alreadySent
+		alreadySent = 0
+		if skipped == 0 {
+			return it.send(ctx, cmds)
+		}
+		results := append(make([]valkey.ValkeyResult, skipped), it.DedicatedClient.DoMulti(ctx, cmds[skipped:]...)...)
+		it.leaveIfFailed(results)
+		return results
+	})
+	return results[len(results)-len(last):]
+}
+
+func (it *session) run(ctx context.Context, cmds []valkey.Completed) []valkey.ValkeyResult {
+	requests := requestsOf(cmds)
+	for index, cmd := range cmds {
+		switch nameOf(cmd) {
+		case "WATCH":
+			it.watches = append(it.watches, requests[index].call)
+		case "UNWATCH":
+			it.watches = nil
+		}
+	}
+	return it.client.run(ctx, requests, it.send)
+}
+
+func (it *session) send(ctx context.Context, cmds []valkey.Completed) (results []valkey.ValkeyResult) {
+	if node := it.asked; node != nil {
+		// The connection that follows an ASK is given up afterwards, so a WATCH on it counts as lost.
+		_ = node.Dedicated(func(visit valkey.DedicatedClient) error {
+			results = visit.DoMulti(ctx, append([]valkey.Completed{node.B().Asking().Build()}, cmds...)...)[1:]
+			return nil
+		})
+	} else {
+		results = it.DedicatedClient.DoMulti(ctx, cmds...)
+	}
+	it.leaveIfFailed(results)
+	return results
+}
+
+// leaveIfFailed gives up the connection if the next try needs another. valkey-go has refreshed its map by itself.
+func (it *session) leaveIfFailed(results []valkey.ValkeyResult) {
+	it.asked = nil
+	for _, result := range results {
+		reply, isReply := valkey.IsValkeyErr(result.Error())
+		if isReply {
+			if address, isAsked := reply.IsAsk(); isAsked {
+				it.asked = it.client.Nodes()[address]
+				return
+			}
+		}
+		if result.NonValkeyError() != nil || isReply && tickets.IsPassingRefusal(reply) {
+			it.release()
+			it.DedicatedClient, it.release = it.client.Client.Dedicate()
+			return
+		}
+	}
+}
+
+func nameOf(cmd valkey.Completed) string { return strings.ToUpper(cmd.Commands()[0]) }

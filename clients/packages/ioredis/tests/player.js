@@ -1,0 +1,53 @@
+// The application of crates/stripewell/tests/real/exactly_once, whose player.rs has the protocol.
+//
+//   player.js ioredis nodes|gateway|plain ADDRESS...
+
+const readline = require("node:readline");
+const ioredis = require("ioredis");
+const stripewell = require("stripewell-ioredis");
+
+const PURCHASE = "redis.call('DECRBY', KEYS[2], 60) return redis.call('INCR', KEYS[1])";
+const [mode, ...addresses] = process.argv.slice(3);
+
+/** @returns {ioredis.Redis | ioredis.Cluster} */
+function connect() {
+  if (mode === "nodes") return new stripewell.Cluster(addresses).on("error", () => {});
+  return new (mode === "gateway" ? stripewell : ioredis).Redis(addresses[0]).on("error", () => {});
+}
+
+const client = connect();
+client.defineCommand("purchase", { numberOfKeys: 2, lua: PURCHASE });
+
+// Watches belong to a connection, so each caller that watches has a client to itself.
+/** @type {Map<string, ioredis.Redis | ioredis.Cluster>} */
+const watchers = new Map();
+
+/** @type {(results: [Error | null, unknown][] | null) => unknown[] | undefined} */
+function valuesOf(results) {
+  const error = results?.find(([error]) => error)?.[0];
+  if (error) throw error;
+  return results?.map(([, value]) => value);
+}
+
+/** @type {(caller: string, move: string, own: string, shared: string) => Promise<unknown[] | undefined>} */
+async function play(caller, move, own, shared) {
+  if (move === "count") return [await client.incr(own)];
+  if (move === "buy") return [await Reflect.get(client, "purchase").call(client, own, `${own}:gold`)];
+  if (move === "pop") return [(await client.blpop(own, 0))?.[1]];
+  if (move === "pipeline") return valuesOf(await client.pipeline().incr(own).incr(own).exec());
+  if (move === "multi") return valuesOf(await client.multi().incr(own).incr(own).exec());
+  const watcher = watchers.get(caller) ?? connect();
+  watchers.set(caller, watcher);
+  await watcher.watch(shared);
+  const next = Number(await watcher.get(shared)) + 1;
+  const values = valuesOf(await watcher.multi().set(shared, next).incr(own).exec());
+  return values && [values[1], next];
+}
+
+readline.createInterface({ input: process.stdin }).on("line", (line) => {
+  const [caller, move, own, shared] = line.split(" ");
+  play(caller, move, own, shared).then(
+    (values) => console.log(caller, values ? `ok ${values.join(" ")}` : "conflict"),
+    (error) => console.log(caller, error instanceof stripewell.UncertainError ? "uncertain" : "error", error.message),
+  );
+});

@@ -1,0 +1,130 @@
+package stripewell;
+
+import io.lettuce.core.RedisConnectionException;
+import io.lettuce.core.protocol.AsyncCommand;
+import io.lettuce.core.protocol.Command;
+import io.lettuce.core.protocol.CommandArgs;
+import io.lettuce.core.protocol.CommandType;
+import io.lettuce.core.protocol.ProtocolKeyword;
+import io.lettuce.core.protocol.RedisCommand;
+import io.netty.buffer.ByteBuf;
+import io.netty.util.Timeout;
+import io.netty.util.Timer;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One try of a command or of a whole transaction. Lettuce routes it as one command, and LettuceWire puts the start of
+ * a transaction before it, so that nothing can tear the transaction or come between its commands.
+ */
+final class LettuceTry extends AsyncCommand<byte[], byte[], Void> {
+  private static final long TICK_MILLIS = 250;
+
+  /** A command that is already in words. */
+  static final class Part extends Command<byte[], byte[], Void> {
+    private final List<byte[]> words;
+
+    @SuppressWarnings("unchecked") // Lettuce reads only the first key, which is already encoded.
+    Part(ProtocolKeyword type, CommandArgs<?, ?> route, List<byte[]> words, LettuceReply reply) {
+      super(type, reply, (CommandArgs<byte[], byte[]>) route);
+      this.words = words;
+    }
+
+    @Override
+    public void encode(ByteBuf buffer) {
+      buffer.writeBytes(Words.bytesOf("*" + words.size() + "\r\n"));
+      for (var word : words) {
+        buffer.writeBytes(Words.bytesOf("$" + word.length + "\r\n")).writeBytes(word).writeByte('\r').writeByte('\n');
+      }
+    }
+  }
+
+  private static final class Reply extends LettuceReply {
+    volatile List<Part> start = List.of();
+    volatile boolean isOnWire;
+
+    /** A transaction that was discarded has the reason in the reply to one of its commands. */
+    @Override
+    public String getError() {
+      if (error == null || !error.startsWith("EXECABORT")) {
+        return error;
+      }
+      return start.stream().map(Part::getError).filter(it -> it != null).findFirst().orElse(error);
+    }
+
+    /** Lettuce clears the error of a command that it redirects. Any text is its own, and not a server's reply. */
+    @Override
+    public void setError(String text) {
+      if (text == null) {
+        clear();
+        isOnWire = false;
+      }
+    }
+  }
+
+  final double blocksForMillis;
+  private final Reply reply;
+  private final List<Words> start;
+  private volatile LettuceWire wire;
+  private volatile Timeout tick;
+  private long unsentMillis;
+
+  /** Takes the commands of the request, and the one whose key routes it. */
+  LettuceTry(Call call, List<Words> commands, ProtocolKeyword type, RedisCommand<?, ?, ?> keyed) {
+    super(new Part(type, keyed.getArgs(), call.wrap(commands.get(commands.size() - 1)), new Reply()));
+    reply = (Reply) getOutput();
+    start = commands.subList(0, commands.size() - 1);
+    blocksForMillis = commands.get(commands.size() - 1).blocksForMillis();
+  }
+
+  LettuceReply reply() {
+    return reply;
+  }
+
+  boolean isOnWire() {
+    return reply.isOnWire;
+  }
+
+  /** Whether its reply is still to come on this connection. */
+  boolean awaits(LettuceWire connection) {
+    return !isDone() && reply.isOnWire && wire == connection;
+  }
+
+  /** Returns the commands to write before this one, or null if this must not be written. */
+  synchronized List<Part> claim(LettuceWire wire) {
+    if (isDone() || reply.isOnWire) {
+      return null;
+    }
+    this.wire = wire;
+    reply.isOnWire = true;
+    reply.start = start.stream().map(it -> new Part(CommandType.MULTI, null, it.all(), new LettuceReply())).toList();
+    return reply.start;
+  }
+
+  /** Ends the try if it finds no connection in time, or if its connection falls silent. */
+  void watchWith(Timer timer) {
+    whenComplete((done, error) -> cancelTick());
+    scheduleTick(timer);
+  }
+
+  private void cancelTick() {
+    if (tick != null) {
+      tick.cancel();
+    }
+  }
+
+  private void scheduleTick(Timer timer) {
+    if (!isDone()) {
+      tick = timer.newTimeout(timeout -> onTick(timer), TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private synchronized void onTick(Timer timer) {
+    if (reply.isOnWire) {
+      wire.closeIfSilent();
+    } else if ((unsentMillis += TICK_MILLIS) > Call.TRY_TIMEOUT.toMillis()) {
+      completeExceptionally(new RedisConnectionException("no connection was ready in time"));
+    }
+    scheduleTick(timer);
+  }
+}

@@ -1,0 +1,71 @@
+package stripewell;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** The words of a command, and what they say of its keys and its wait. */
+record Words(List<byte[]> all) {
+  // These have no key, and so no receipt. Neither has a command with no argument.
+  private static final Pattern KEYLESS =
+      Pattern.compile(
+          "acl|auth|client|cluster|clusterscan|command|config|debug|echo|flushall|flushdb|function|hello|info|keys"
+              + "|latency|memory|once|ping|s?publish|pubsub|scan|script|select|slowlog|wait|.*subscribe");
+  private static final Pattern SCRIPT = Pattern.compile("(eval|evalsha|fcall)(_ro)?");
+
+  static byte[] bytesOf(String text) {
+    return text.getBytes(ISO_8859_1);
+  }
+
+  String name() {
+    return text(0).toLowerCase(Locale.ROOT);
+  }
+
+  /** The hash tag of the first key, or null if the command can have no receipt. */
+  String tag() {
+    var name = name();
+    var position = SCRIPT.matcher(name).matches() ? 3 : 1;
+    if (all.size() <= position || KEYLESS.matcher(name).matches() || (position == 3 && text(2).equals("0"))) {
+      return null;
+    }
+    var key = text(position);
+    var start = key.indexOf('{') + 1;
+    var end = key.indexOf('}', start);
+    return start > 0 && end > start ? key.substring(start, end) : key;
+  }
+
+  /** How long the server may block before it answers, which is infinite for a timeout of 0. */
+  double blocksForMillis() {
+    try {
+      return switch (name()) {
+        case "blpop", "brpop", "brpoplpush", "blmove", "bzpopmin", "bzpopmax" -> timeoutAt(all.size() - 1) * 1000;
+        case "blmpop", "bzmpop" -> timeoutAt(1) * 1000;
+        case "xread", "xreadgroup" -> streamTimeout();
+        default -> 0;
+      };
+    } catch (NumberFormatException | IndexOutOfBoundsException malformed) {
+      // The server refuses it at once.
+      return 0;
+    }
+  }
+
+  private double streamTimeout() {
+    for (var position = 1; !text(position).equalsIgnoreCase("streams"); position++) {
+      if (text(position).equalsIgnoreCase("block")) {
+        return timeoutAt(position + 1);
+      }
+    }
+    return 0;
+  }
+
+  private double timeoutAt(int position) {
+    var timeout = Double.parseDouble(text(position));
+    return timeout == 0 ? Double.POSITIVE_INFINITY : Math.max(timeout, 0);
+  }
+
+  private String text(int position) {
+    return new String(all.get(position), ISO_8859_1);
+  }
+}

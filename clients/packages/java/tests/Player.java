@@ -1,0 +1,179 @@
+import io.lettuce.core.LettuceFutures;
+import io.lettuce.core.RedisClient;
+import io.lettuce.core.RedisNoScriptException;
+import io.lettuce.core.RedisURI;
+import io.lettuce.core.ScriptOutputType;
+import io.lettuce.core.api.StatefulRedisConnection;
+import io.lettuce.core.api.sync.RedisCommands;
+import io.lettuce.core.cluster.api.async.RedisClusterAsyncCommands;
+import io.lettuce.core.cluster.api.sync.RedisClusterCommands;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Scanner;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import java.util.stream.Collectors;
+import redis.clients.jedis.HostAndPort;
+import redis.clients.jedis.UnifiedJedis;
+import redis.clients.jedis.exceptions.JedisNoScriptException;
+import stripewell.StripewellJedis;
+import stripewell.StripewellLettuce;
+import stripewell.UncertainException;
+
+/**
+ * The application of crates/stripewell/tests/real/exactly_once, whose player.rs has the protocol.
+ *
+ * <pre>Player jedis|lettuce nodes|gateway|plain ADDRESS...</pre>
+ */
+public class Player {
+  static final String PURCHASE = "redis.call('DECRBY', KEYS[2], 60) return redis.call('INCR', KEYS[1])";
+  static final String PURCHASE_HASH = io.lettuce.core.codec.Base16.digest(PURCHASE.getBytes());
+
+  // Lettuce logs each new connection. The field keeps the level from being collected.
+  static final Logger LOG = Logger.getLogger("io");
+
+  interface Game {
+    /** Returns null for a conflict. */
+    List<?> play(String caller, String move, String own, String shared);
+  }
+
+  public static void main(String[] words) {
+    LOG.setLevel(Level.SEVERE);
+    var addresses = Arrays.asList(words).subList(2, words.length);
+    var game = words[0].equals("jedis") ? withJedis(words[1], addresses) : withLettuce(words[1], addresses);
+    var threads = Executors.newCachedThreadPool();
+    for (var lines = new Scanner(System.in); lines.hasNextLine(); ) {
+      var line = lines.nextLine().split(" ");
+      threads.execute(() -> System.out.println(line[0] + " " + answer(game, line)));
+    }
+    System.exit(0);
+  }
+
+  static String answer(Game game, String[] line) {
+    try {
+      var values = game.play(line[0], line[1], line[2], line[3]);
+      return values == null ? "conflict" : values.stream().map(it -> " " + it).collect(Collectors.joining("", "ok", ""));
+    } catch (UncertainException error) {
+      return "uncertain " + error.getMessage();
+    } catch (RuntimeException error) {
+      return "error " + error.getMessage() + " (" + error.getClass() + ")";
+    }
+  }
+
+  static long after(String seen) {
+    return seen == null ? 1 : Long.parseLong(seen) + 1;
+  }
+
+  static Game withJedis(String mode, List<String> addresses) {
+    var first = HostAndPort.from(addresses.get(0));
+    var seeds = addresses.stream().map(HostAndPort::from).collect(Collectors.toSet());
+    UnifiedJedis client =
+        switch (mode) {
+          case "nodes" -> StripewellJedis.toCluster(seeds);
+          case "gateway" -> StripewellJedis.toGateway(first);
+          default -> redis.clients.jedis.RedisClient.create(first);
+        };
+    return (caller, move, own, shared) -> {
+      switch (move) {
+        case "count":
+          return List.of(client.incr(own));
+        case "buy":
+          try {
+            return List.of(client.evalsha(PURCHASE_HASH, 2, own, own + ":gold"));
+          } catch (JedisNoScriptException missing) {
+            return List.of(client.eval(PURCHASE, 2, own, own + ":gold"));
+          }
+        case "pop":
+          return List.of(client.blpop(0, own).get(1));
+        case "pipeline":
+          try (var pipeline = client.pipelined()) {
+            var responses = List.of(pipeline.incr(own), pipeline.incr(own));
+            pipeline.sync();
+            return responses.stream().map(it -> it.get()).toList();
+          }
+        case "multi":
+          try (var transaction = client.multi()) {
+            transaction.incr(own);
+            transaction.incr(own);
+            return transaction.exec();
+          }
+        default:
+          try (var transaction = client.transaction(false)) {
+            transaction.watch(shared);
+            var next = after(client.get(shared));
+            transaction.multi();
+            transaction.set(shared, Long.toString(next));
+            transaction.incr(own);
+            var replies = transaction.exec();
+            return replies == null ? null : List.of(replies.get(1), next);
+          }
+      }
+    };
+  }
+
+  static Game withLettuce(String mode, List<String> addresses) {
+    var seeds = addresses.stream().map(address -> RedisURI.create("redis://" + address)).toList();
+    if (mode.equals("nodes")) {
+      var client = StripewellLettuce.toCluster(seeds);
+      var common = client.connect();
+      return withLettuce(common.sync(), common.async(), () -> StripewellLettuce.connectForTransactions(client));
+    }
+    var client = mode.equals("gateway") ? StripewellLettuce.toGateway(seeds.get(0)) : RedisClient.create(seeds.get(0));
+    var common = client.connect();
+    return withLettuce(common.sync(), common.async(), client::connect);
+  }
+
+  static Game withLettuce(
+      RedisClusterCommands<String, String> sync,
+      RedisClusterAsyncCommands<String, String> async,
+      Supplier<StatefulRedisConnection<String, String>> connect) {
+    // Each caller has a connection to itself for its transactions.
+    var connections = new ConcurrentHashMap<String, StatefulRedisConnection<String, String>>();
+    return (caller, move, own, shared) -> {
+      switch (move) {
+        case "count":
+          return List.of(sync.incr(own));
+        case "buy":
+          try {
+            return List.of(sync.<Long>evalsha(PURCHASE_HASH, ScriptOutputType.INTEGER, own, own + ":gold"));
+          } catch (RedisNoScriptException missing) {
+            return List.of(sync.<Long>eval(PURCHASE, ScriptOutputType.INTEGER, own, own + ":gold"));
+          }
+        case "pop":
+          return List.of(sync.blpop(0, own).getValue());
+        case "delete":
+          return List.of(sync.del(own, shared));
+        case "pipeline":
+          var futures = List.of(async.incr(own), async.incr(own));
+          return futures.stream().map(it -> LettuceFutures.awaitOrCancel(it, 1, TimeUnit.MINUTES)).toList();
+        default:
+          var connection = connections.computeIfAbsent(caller, it -> connect.get());
+          return transact(connection.sync(), own, move.equals("watch") ? shared : null);
+      }
+    };
+  }
+
+  static List<?> transact(RedisCommands<String, String> commands, String own, String watched) {
+    var next = 0L;
+    if (watched != null) {
+      commands.watch(watched);
+      next = after(commands.get(watched));
+    }
+    commands.multi();
+    if (watched != null) {
+      commands.set(watched, Long.toString(next));
+    } else {
+      commands.incr(own);
+    }
+    commands.incr(own);
+    var result = commands.exec();
+    if (result.wasDiscarded()) {
+      return null;
+    }
+    return watched != null ? List.of(result.<Long>get(1), next) : result.stream().toList();
+  }
+}

@@ -1,0 +1,130 @@
+"""What an application asks for: a command, or a transaction."""
+
+import inspect
+import math
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any
+
+import redis
+from redis.client import EMPTY_RESPONSE, NEVER_DECODE
+from redis.exceptions import ExecAbortError, NoScriptError
+
+from ._servers import Address, Link
+from ._tickets import Call, reply_text, tag_of, text_of
+
+# The position of each blocking command's timeout, in seconds.
+TIMEOUT_POSITIONS = {"BLMPOP": 1, "BZMPOP": 1} | dict.fromkeys(
+    ["BLPOP", "BRPOP", "BRPOPLPUSH", "BLMOVE", "BZPOPMIN", "BZPOPMAX"], -1
+)
+
+
+async def read_reply(link: Link, blocks_for: float = 0, is_raw: bool = False) -> Any:
+    """Returns an error reply like any other, and raises only if the connection has failed."""
+    try:
+        return await link.read(blocks_for, is_raw)
+    except redis.RedisError as error:
+        if reply_text(error) is None:
+            raise
+        return error
+
+
+class Request:
+    call: Call
+    slot = 0
+    # The node that has answered the last try with ASK.
+    asked: Address | None = None
+    reply: Any = None
+    callbacks: Mapping[str, Callable[..., Any]] = {}
+
+    def wire(self) -> list[Sequence[Any]]:
+        """The commands of the next try."""
+        raise NotImplementedError
+
+    async def receive(self, link: Link) -> None:
+        """Reads the replies to those, and tells the call."""
+        raise NotImplementedError
+
+
+class Command(Request):
+    def __init__(self, args: Sequence[Any], options: Mapping[str, Any], scripts: Mapping[str, Any]) -> None:
+        self.args = args
+        self.options = options
+        self.words: Sequence[Any] = (*text_of(args[0]).split(), *args[1:])
+        self.name = self.words[0].upper()
+        is_by_hash = self.name.startswith("EVALSHA") and len(self.words) > 1
+        self.script = scripts.get(text_of(self.words[1])) if is_by_hash else None
+        self.call = Call(tag_of(self.words), self.name.lower())
+
+    def send_script_whole(self) -> None:
+        if self.script is not None:
+            self.words = (self.name.replace("SHA", ""), self.script, *self.words[2:])
+            self.script = None
+
+    def wire(self) -> list[Sequence[Any]]:
+        return [self.call.wrap(self.words)]
+
+    async def receive(self, link: Link) -> None:
+        self.callbacks = link.callbacks
+        self.reply = await read_reply(link, self.blocks_for(), NEVER_DECODE in self.options)
+        if isinstance(self.reply, NoScriptError) and self.script is not None:
+            self.send_script_whole()
+            self.call.failed(self.reply, was_sent=False, is_passing=True)
+        else:
+            self.call.replied(self.reply if isinstance(self.reply, Exception) else None)
+
+    def blocks_for(self) -> float:
+        try:
+            if self.name in TIMEOUT_POSITIONS:
+                return float(self.words[TIMEOUT_POSITIONS[self.name]]) or math.inf
+            if self.name in ("XREAD", "XREADGROUP"):
+                words = [text_of(word).upper() for word in self.words]
+                return float(words[words.index("BLOCK", 0, words.index("STREAMS")) + 1]) / 1000 or math.inf
+        except ValueError:
+            # It has no BLOCK, or the server will refuse it.
+            pass
+        return 0
+
+    async def result(self) -> Any:
+        """The value for the application, or the error."""
+        reply = self.call.failure() or self.reply
+        if isinstance(reply, redis.ResponseError) and EMPTY_RESPONSE in self.options:
+            return self.options[EMPTY_RESPONSE]
+        callback = self.callbacks.get(self.args[0])
+        if callback is None or isinstance(reply, Exception):
+            return reply
+        options = {name: value for name, value in self.options.items() if name not in ("keys", NEVER_DECODE)}
+        value = callback(reply, **options)
+        return await value if inspect.isawaitable(value) else value
+
+
+class Transaction(Request):
+    def __init__(self, queued: Sequence[Command], watches: Sequence[Call]) -> None:
+        self.queued = queued
+        # redis-py marks a command that it expects the server to refuse, such as MGET with no key.
+        self.sent = [command for command in queued if EMPTY_RESPONSE not in command.options]
+        tags = [call.tag for call in (*(command.call for command in queued), *watches) if call.tag is not None]
+        self.call = Call(tags[0] if tags else None, "exec", watches)
+        for command in queued:
+            command.send_script_whole()
+
+    def wire(self) -> list[Sequence[Any]]:
+        return [("MULTI",), *(command.words for command in self.sent), self.call.wrap(("EXEC",))]
+
+    async def receive(self, link: Link) -> None:
+        self.callbacks = link.callbacks
+        *queueing, self.reply = [await read_reply(link) for _ in range(len(self.sent) + 2)]
+        if isinstance(self.reply, ExecAbortError):
+            self.reply = next((reply for reply in queueing if isinstance(reply, Exception)), self.reply)
+        self.call.replied(self.reply if isinstance(self.reply, Exception) else None)
+
+    async def results(self) -> list[Any]:
+        reply = self.call.failure() or self.reply
+        if isinstance(reply, Exception):
+            raise reply
+        if reply is None:
+            raise redis.WatchError("Watched variable changed.")
+        for command, own in zip(self.sent, reply, strict=True):
+            command.reply = own
+            command.callbacks = self.callbacks
+            command.call.replied(None)
+        return [await it.result() if it.call.is_answered else it.options[EMPTY_RESPONSE] for it in self.queued]

@@ -1,0 +1,174 @@
+"""Finds and lends the connections of redis-py's four clients: blocking or asyncio, at the nodes or at a gateway.
+
+Everything here and in _sender is a coroutine. With a blocking client no coroutine ever suspends, so `finish` can run
+it with no event loop.
+"""
+
+import asyncio
+import contextlib
+import inspect
+import math
+import socket
+import struct
+import time
+from collections.abc import Callable, Coroutine, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, TypeVar
+
+import redis
+import redis.asyncio
+from redis.exceptions import AskError, MovedError, RedisClusterException
+
+Result = TypeVar("Result")
+Address = tuple[str, int]
+
+MIN_REFRESH_INTERVAL = 0.1
+
+
+def finish(coroutine: Coroutine[Any, Any, Result]) -> Result:
+    try:
+        coroutine.send(None)
+    except StopIteration as stop:
+        result: Result = stop.value
+        return result
+    raise AssertionError("a blocking client has suspended")
+
+
+async def outcome(result: Any) -> Any:
+    """The result of a method that blocks in one client and is a coroutine in the other."""
+    return await result if inspect.isawaitable(result) else result
+
+
+@dataclass
+class Link:
+    """A borrowed connection."""
+
+    address: Address
+    connection: Any
+    callbacks: Mapping[str, Callable[..., Any]]
+    give_back: Callable[[Any], Any]
+
+    async def send(self, commands: Sequence[Sequence[Any]]) -> None:
+        await outcome(self.connection.send_packed_command(self.connection.pack_commands(commands)))
+
+    async def read(self, blocks_for: float = 0, is_raw: bool = False) -> Any:
+        """Returns a reply, and raises an error reply. The command may block for so many seconds."""
+        connection = self.connection
+        options = {"disable_decoding": is_raw, "disconnect_on_error": False}
+        if not blocks_for:
+            return await outcome(connection.read_response(**options))
+        seconds = blocks_for + (connection.socket_timeout or math.inf)
+        limit = None if math.isinf(seconds) else seconds
+        if not isinstance(connection, redis.asyncio.connection.AbstractConnection):
+            return connection.read_response(timeout=limit, **options)
+        try:
+            return await asyncio.wait_for(self.connection.read_response(timeout=math.inf, **options), limit)
+        except asyncio.TimeoutError:  # noqa: UP041, since it is not the built-in one in Python 3.10
+            raise redis.TimeoutError(f"no reply from {self.address}") from None
+
+    async def release(self) -> None:
+        await outcome(self.give_back(self.connection))
+
+    async def abort(self) -> None:
+        """Closes with a reset, which discards what the network has yet to deliver, so that it cannot arrive late."""
+        writer = getattr(self.connection, "_writer", None)
+        transport = writer.get_extra_info("socket") if writer else getattr(self.connection, "_sock", None)
+        if transport is not None:
+            with contextlib.suppress(OSError):
+                transport.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        if writer:
+            writer.transport.abort()
+        try:
+            await outcome(self.connection.disconnect(nowait=True))
+        finally:
+            await self.release()
+
+
+class Gateway:
+    """One server, which takes every key."""
+
+    is_cluster = False
+
+    def __init__(self, client: Any) -> None:
+        self.client = client
+        self.is_async = inspect.iscoroutinefunction(client.execute_command)
+
+    async def sleep(self, seconds: float) -> None:
+        if self.is_async:
+            await asyncio.sleep(seconds)
+        else:
+            time.sleep(seconds)
+
+    async def slot_of(self, words: Sequence[Any]) -> int:
+        return 0
+
+    async def owner_of(self, slot: int) -> Address:
+        return ("gateway", 0)
+
+    async def borrow(self, address: Address) -> Link:
+        pool = self.client.connection_pool
+        return Link(address, await outcome(pool.get_connection()), self.client.response_callbacks, pool.release)
+
+    async def follow(self, error: Exception) -> Address | None:
+        """Learns from a redirection, and returns the node that an ASK names."""
+        return None
+
+    async def refresh(self, failed: Address | None) -> None:
+        """Reads the map of slots again."""
+
+
+class Nodes(Gateway):
+    """The nodes of a cluster."""
+
+    is_cluster = True
+    refreshed_at = -math.inf
+
+    async def slot_of(self, words: Sequence[Any]) -> int:
+        if str(words[0]).upper() in ("PUBLISH", "SPUBLISH"):
+            return int(self.client.keyslot(words[1]))
+        if not self.is_async:
+            return int(self.client.determine_slot(*words))
+        if self.client.get_default_node() is None:
+            await self.client.initialize()
+        return int(await self.client._determine_slot(*words))
+
+    async def owner_of(self, slot: int) -> Address:
+        node = self.client.nodes_manager.get_node_from_slot(slot)
+        return (node.host, node.port)
+
+    async def borrow(self, address: Address) -> Link:
+        node = self.client.get_node(*address)
+        if node is None:
+            raise redis.ConnectionError(f"{address} is not in the map of slots")
+        if not self.is_async:
+            server = self.client.get_redis_connection(node)
+            pool = server.connection_pool
+            return Link(address, pool.get_connection(), server.response_callbacks, pool.release)
+        link = Link(address, node.acquire_connection(), node.response_callbacks, node.release)
+        try:
+            if not link.connection.is_connected:
+                await link.connection.connect()
+        except BaseException:
+            await link.abort()
+            raise
+        return link
+
+    async def follow(self, error: Exception) -> Address | None:
+        if not isinstance(error, AskError):
+            return None
+        manager = self.client.nodes_manager
+        host, port = manager.remap_host_port(error.host, error.port)
+        # Only a move makes the library learn of a node. If the slot has not moved yet, that node sends it back.
+        if isinstance(error, MovedError) or manager.get_node(host, port) is None:
+            with contextlib.suppress(KeyError):
+                await outcome(manager.move_slot(error))
+        return None if isinstance(error, MovedError) else (host, port)
+
+    async def refresh(self, failed: Address | None) -> None:
+        if time.monotonic() < self.refreshed_at + MIN_REFRESH_INTERVAL:
+            return
+        self.refreshed_at = time.monotonic()
+        options: dict[str, Any] = {} if self.is_async else {"disconnect_startup_nodes_pools": False}
+        name = f"{failed[0]}:{failed[1]}" if failed else None
+        with contextlib.suppress(RedisClusterException, redis.RedisError):
+            await outcome(self.client.nodes_manager.initialize(last_failed_node_name=name, **options))
