@@ -1,4 +1,4 @@
-// The settings of docs/develop.md for ioredis. With them it recovers quickly, and sends no write twice.
+// Settings with which ioredis recovers quickly, and sends no write twice, without tickets. See docs/develop.md.
 
 const { Cluster, Redis } = require("ioredis");
 

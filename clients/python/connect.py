@@ -1,4 +1,4 @@
-"""The settings of docs/develop.md for redis-py. With them it recovers quickly, and sends no write twice."""
+"""Settings with which redis-py recovers quickly, and sends no write twice, without tickets. See docs/develop.md."""
 
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -54,6 +54,9 @@ class SendOnce(redis.Connection):
             super().send_packed_command(command, *args, **kwargs)  # type: ignore[no-untyped-call]
 
     def read_response(self, *args: Any, **kwargs: Any) -> Any:
+        # After a hidden failure, a pipeline goes on to read its other replies.
+        if not self.is_connected and not self.is_subscriber:
+            raise UncertainError("UNCERTAIN the connection has broken")
         with self.hiding_failures():
             return super().read_response(*args, **kwargs)
 

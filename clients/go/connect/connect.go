@@ -1,5 +1,5 @@
-// Package connect has the settings of docs/develop.md for go-redis. With them it recovers quickly, and sends no
-// write twice.
+// Package connect has settings with which go-redis recovers quickly, and sends no write twice, without tickets. See
+// docs/develop.md.
 package connect
 
 import (

@@ -99,7 +99,7 @@ func (it *client) sendShared(ctx context.Context, cmds []valkey.Completed) []val
 func (it *client) Dedicate() (valkey.DedicatedClient, func()) {
 	own := &session{client: it}
 	own.DedicatedClient, own.release = it.Client.Dedicate()
-	return own, func() { own.release() }
+	return own, own.end
 }
 
 func (it *client) Dedicated(use func(valkey.DedicatedClient) error) error {
@@ -119,6 +119,15 @@ type session struct {
 	open []valkey.Completed
 	// The node that has answered the last try with ASK.
 	asked valkey.Client
+}
+
+// end closes a connection that may still have a watch, which would fail the transaction of its next user.
+func (it *session) end() {
+	if it.watches != nil {
+		it.watches = nil
+		it.DedicatedClient.Close()
+	}
+	it.release()
 }
 
 func (it *session) Do(ctx context.Context, cmd valkey.Completed) valkey.ValkeyResult {
@@ -197,11 +206,10 @@ func (it *session) run(ctx context.Context, cmds []valkey.Completed) []valkey.Va
 
 func (it *session) send(ctx context.Context, cmds []valkey.Completed) (results []valkey.ValkeyResult) {
 	if node := it.asked; node != nil {
-		// The connection that follows an ASK is given up afterwards, so a WATCH on it counts as lost.
-		_ = node.Dedicated(func(visit valkey.DedicatedClient) error {
-			results = visit.DoMulti(ctx, append([]valkey.Completed{node.B().Asking().Build()}, cmds...)...)[1:]
-			return nil
-		})
+		// The connection that follows an ASK is closed afterwards, so a WATCH on it counts as lost.
+		visit, _ := node.Dedicate()
+		results = visit.DoMulti(ctx, append([]valkey.Completed{node.B().Asking().Build()}, cmds...)...)[1:]
+		visit.Close()
 	} else {
 		results = it.DedicatedClient.DoMulti(ctx, cmds...)
 	}
@@ -209,7 +217,7 @@ func (it *session) send(ctx context.Context, cmds []valkey.Completed) (results [
 	return results
 }
 
-// leaveIfFailed gives up the connection if the next try needs another. valkey-go has refreshed its map by itself.
+// leaveIfFailed closes the connection if the next try needs another. valkey-go has refreshed its map by itself.
 func (it *session) leaveIfFailed(results []valkey.ValkeyResult) {
 	it.asked = nil
 	for _, result := range results {
@@ -221,7 +229,7 @@ func (it *session) leaveIfFailed(results []valkey.ValkeyResult) {
 			}
 		}
 		if result.NonValkeyError() != nil || isReply && tickets.IsPassingRefusal(reply) {
-			it.release()
+			it.DedicatedClient.Close()
 			it.DedicatedClient, it.release = it.client.Client.Dedicate()
 			return
 		}

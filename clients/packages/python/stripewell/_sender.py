@@ -224,14 +224,16 @@ class Exchange:
                 await request.receive(self.link)
                 self.answered += 1
                 request.asked = await self.servers.follow(request.reply)
-        except FAILURES as error:
+        except Exception as error:
+            # Whatever has gone wrong, the requests may have run.
             self.fail(error)
 
     def fail(self, error: Exception) -> None:
         self.has_failed = True
+        is_passing = isinstance(error, FAILURES) and not isinstance(error, LASTING_FAILURES)
         for request in self.requests[self.answered :]:
             request.asked = None
-            request.call.failed(error, self.was_sent, is_passing=not isinstance(error, LASTING_FAILURES))
+            request.call.failed(error, self.was_sent, is_passing)
 
     async def end(self) -> None:
         """This also runs if the caller is cancelled or interrupted."""

@@ -142,8 +142,9 @@ class Nodes(Gateway):
             raise redis.ConnectionError(f"{address} is not in the map of slots")
         if not self.is_async:
             server = self.client.get_redis_connection(node)
-            pool = server.connection_pool
-            return Link(address, pool.get_connection(), server.response_callbacks, pool.release)
+            connection = server.connection_pool.get_connection()
+            # The link keeps the server alive. If that left the map and were freed, it would close the connection.
+            return Link(address, connection, server.response_callbacks, lambda it: server.connection_pool.release(it))
         link = Link(address, node.acquire_connection(), node.response_callbacks, node.release)
         try:
             if not link.connection.is_connected:
