@@ -1,4 +1,4 @@
-// node-redis, set up to recover quickly. See docs/develop.md.
+// node-redis 6 or later, set up to recover quickly. See docs/develop.md.
 
 const readline = require("node:readline");
 const { createClient, createCluster, TimeoutReadError } = require("redis");

@@ -9,6 +9,9 @@ client = connect.to_gateway(sys.argv[2]) if sys.argv[1] == "--gateway" else conn
 for line in sys.stdin:
     key, *value = line.split()
     try:
+        if key == "--pipeline":
+            print(*map(repr, client.pipeline().set("key", *value).get("key").execute(raise_on_error=False)), flush=True)
+            continue
         print("OK" if value and client.set(key, *value) else client.get(key), flush=True)
     except Exception as error:
         print("ERROR", repr(error), flush=True)

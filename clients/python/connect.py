@@ -1,5 +1,7 @@
 """Settings with which redis-py recovers quickly, and sends no write twice, without tickets. See docs/develop.md."""
 
+import socket
+import struct
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
@@ -29,6 +31,12 @@ class SendOnce(redis.Connection):
             super().connect()  # type: ignore[no-untyped-call]
         except UncertainError as error:
             raise redis.ConnectionError(str(error)) from error
+
+    def _connect(self) -> Any:
+        # A close then discards a request that the network has yet to deliver, so that it cannot run late.
+        link = super()._connect()  # type: ignore[no-untyped-call]
+        link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        return link
 
     def disconnect(self, *args: Any, **kwargs: Any) -> None:
         self.has_lost_watch = self.is_watching

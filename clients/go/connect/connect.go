@@ -48,6 +48,8 @@ func dialSendOnce(ctx context.Context, network, address string) (net.Conn, error
 	if err != nil {
 		return nil, err
 	}
+	// A close then discards a request that the network has yet to deliver, so that it cannot run late.
+	_ = conn.(*net.TCPConn).SetLinger(0)
 	return &sendOnce{TCPConn: conn.(*net.TCPConn)}, nil
 }
 

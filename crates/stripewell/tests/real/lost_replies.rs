@@ -135,6 +135,17 @@ fn sends_no_write_twice(mut command: Command, servers: Vec<String>) -> Result<()
 }
 
 #[test]
+fn redis_py_calls_each_command_of_a_broken_pipeline_uncertain() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let proxies = LossyProxies::start(cluster.addresses())?;
+    let mut client =
+        StockClient::start(crate::stock_clients::redis_py()?.args(proxies.addresses()))?;
+    let reply = client.ask(&format!("--pipeline {BREAKING_VALUE}"))?;
+    assert_eq!(reply.matches("UncertainError").count(), 2, "{reply}");
+    Ok(())
+}
+
+#[test]
 fn redis_py_runs_no_transaction_whose_watch_went_with_a_lost_reply() -> Result<()> {
     lose_a_reply_under_a_watch("--carry-on", "WatchError")
 }

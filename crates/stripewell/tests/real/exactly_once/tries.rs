@@ -30,7 +30,6 @@ macro_rules! at_nodes_and_at_a_gateway {
             }
 
             #[test]
-            #[ignore = "a gateway takes no ticket yet"]
             fn runs_each_write_once_at_a_gateway() -> Result<()> {
                 check_package($library, Mode::Gateway)
             }
