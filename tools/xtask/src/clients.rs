@@ -47,8 +47,7 @@ pub fn install_named(names: &[&str]) -> anyhow::Result<()> {
 /// Runs the long fault test of the packages and of the gateway's tickets, against the release build.
 pub fn check_exactly_once(faults: usize, seed: u64) -> anyhow::Result<()> {
     crate::install::programs_named(&["go", "pip", "npm", "javac", "mvn"])?;
-    let packages = ["packages/go", "packages/python", "packages/ioredis", "packages/java"];
-    install_named(&[&packages[..], &["python", "node"]].concat())?;
+    install_named(&["packages/go", "packages/python", "packages/ioredis", "packages/java"])?;
     let mut test = command("cargo test --locked --release --package stripewell --test real");
     test.args(["exact_through_many_faults", "--", "--ignored", "--nocapture"]);
     run(test.env("STRIPEWELL_FAULTS", faults.to_string()).env("STRIPEWELL_SEED", seed.to_string()))

@@ -284,7 +284,7 @@ pub fn installed(language: &str) -> Result<PathBuf> {
     Ok(home)
 }
 
-fn root() -> PathBuf {
+pub fn root() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
 }
 

@@ -8,7 +8,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
 
-use crate::stock_clients::{StockClient, installed, java, node, python};
+use crate::stock_clients::{StockClient, installed, java, root};
 
 pub const LIBRARIES: [&str; 7] =
     ["go-redis", "valkey-go", "redis-py", "asyncio", "ioredis", "jedis", "lettuce"];
@@ -56,14 +56,20 @@ impl Move {
 pub fn start(library: &str, mode: Mode, addresses: &[String]) -> Result<StockClient> {
     let mut command = match library {
         "go-redis" | "valkey-go" => Command::new(installed("packages/go")?.join("player")),
-        "redis-py" | "asyncio" => python("clients/packages/python/tests/player.py")?,
-        "ioredis" => node("clients/packages/ioredis/tests/player.js")?,
+        "redis-py" | "asyncio" => interpreted("python3", "python/tests/player.py"),
+        "ioredis" => interpreted("node", "ioredis/tests/player.js"),
         _ => java("packages/java", "Player")?,
     };
     command.env("PYTHONPATH", installed("packages/python")?);
     command.env("NODE_PATH", installed("packages/ioredis")?.join("node_modules"));
     command.env("JDK_JAVA_OPTIONS", "-Xmx200m -XX:TieredStopAtLevel=1 -XX:+UseSerialGC");
     StockClient::start(command.args([library, &format!("{mode:?}").to_lowercase()]).args(addresses))
+}
+
+fn interpreted(interpreter: &str, script: &str) -> Command {
+    let mut command = Command::new(interpreter);
+    command.arg(root().join("clients/packages").join(script));
+    command
 }
 
 /// What became of a move, by its answer.
