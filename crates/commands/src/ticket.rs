@@ -3,7 +3,7 @@
 use cluster::wire::ProtocolVersion;
 
 /// The first cluster version at which a lane may be given receipts.
-pub const TICKET_VERSION: ProtocolVersion = ProtocolVersion(4);
+pub const TICKET_VERSION: ProtocolVersion = cluster::ClusterSettings::TICKET_VERSION;
 
 /// The error of a request that has no receipt, but may have had one. A number that the lane would take follows.
 pub const FORGOTTEN_PREFIX: &str = "UNCERTAIN forgotten ";

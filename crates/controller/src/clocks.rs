@@ -53,6 +53,12 @@ impl HostClocks {
         TimeReport { requested_at, sent_at: now, unix_us, median_ahead_us, dating_ahead_us }
     }
 
+    /// The latest that the median clock may show now, or this controller's own if too few hosts have reported.
+    pub fn median_unix_us(&mut self, map: &ClusterMap) -> u64 {
+        let report = self.report(self.last_reading.instant, Some(map));
+        report.unix_us.saturating_add_signed(report.median_ahead_us.map_or(0, |(_, most)| most))
+    }
+
     /// The nodes of a host share a clock, so each host counts once. This controller's clock breaks a tie
     /// between clocks, and their median one between dates.
     fn medians_in(&self, map: &ClusterMap) -> [Option<ClockOffset>; 2] {

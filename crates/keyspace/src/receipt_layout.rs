@@ -26,6 +26,9 @@ pub const LINE_END: &[u8] = b"\r\n";
 /// This is enough for any integer, and for the id of a stream's entry.
 pub const INLINE_REPLY_BYTES: usize = 22;
 
+/// Clients are divided by their hashes into so many classes, for the floors.
+pub const CLIENT_CLASSES: usize = u64::BITS as usize;
+
 const _: () = assert!(ROOT_BYTES == 4 * RECEIPT_ROOTS && SLOT_BYTES == 48 && BUCKET_BYTES <= 1024);
 
 /// Which request a receipt is for.
@@ -62,7 +65,7 @@ pub struct ReceiptFloors {
     pub common: u64,
     /// The same for the clients in `fast_clients`, whose numbers were ahead of the clock.
     pub fast: u64,
-    /// A bit for each 64th of all clients.
+    /// A bit for each class of clients.
     pub fast_clients: u64,
 }
 
@@ -96,7 +99,7 @@ impl ReceiptFloors {
 }
 
 fn bit_of(client: u64) -> u64 {
-    1 << (client % 64)
+    1 << (client % CLIENT_CLASSES as u64)
 }
 
 /// What the lane's first page says of its receipts. It is valid only from lane format 4 on.

@@ -6,6 +6,7 @@ use crate::receipt_layout::{ClientMarks, ReceiptId};
 use crate::receipts::{
     LaneTicket, RECEIPT_RETENTION_US, Receipt, ReceiptTable, ReceiptUpdate, TicketStatus,
 };
+use crate::used_numbers::UsedNumbers;
 
 /// All receipts count as one key with this hash, so that a write which changes no other key is still a write.
 const RECEIPTS_HASH: u64 = 1;
@@ -19,8 +20,9 @@ impl Keyspace<'_> {
         &mut self,
         id: ReceiptId,
         shut_out_to: u64,
+        now_us: u64,
     ) -> Result<TicketStatus, TxnAbort> {
-        let status = ReceiptTable::open(&mut self.open()?.heap, 0)?.status(id, shut_out_to)?;
+        let status = ReceiptTable::open(&mut self.open()?.heap, now_us)?.status(id, shut_out_to)?;
         if status != TicketStatus::Fresh && probes::follows_rule(probes::Rule::RepeatWaits) {
             self.depend_on_all();
         }
@@ -50,6 +52,11 @@ impl Keyspace<'_> {
             pinned_until_s: if is_pinned { until_s } else { 0 },
         };
         self.change_receipts(now_us, |table| table.update(update))
+    }
+
+    /// How high the numbers of the lane's tickets have gone. This reads all its receipts.
+    pub fn used_ticket_numbers(&mut self) -> Result<UsedNumbers, TxnAbort> {
+        ReceiptTable::open(&mut self.open()?.heap, 0)?.used_numbers()
     }
 
     #[inline]

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use stripewell_keyspace::{
     ChangeLog, FreeMap, KeyChange, KeyCopy, KeyEntry, Keyspace, LaneTicket, MaintenanceBacklog,
     MaintenanceState, PlainMemory, RECEIPT_RETENTION_US, Receipt, ReceiptId, Superblock,
-    TicketStatus, TxnMemory, ValueKind,
+    TicketStatus, TxnMemory, UsedNumbers, ValueKind,
 };
 
 const SEED: u64 = 7;
@@ -41,6 +41,14 @@ impl Lane {
         Self { memory: Default::default(), maintenance: Default::default(), now_us: START_US }
     }
 
+    fn with_bytes(bytes: &[u8]) -> Self {
+        let mut lane = Self::new();
+        lane.memory.resize(bytes.len() as u32).unwrap();
+        lane.memory.write(0, bytes).unwrap();
+        lane.settle();
+        lane
+    }
+
     fn run<T>(&mut self, work: impl FnOnce(&mut Keyspace<'_>) -> T) -> T {
         self.run_at(self.now_us / 1000, work)
     }
@@ -53,7 +61,8 @@ impl Lane {
     }
 
     fn status(&mut self, ticket: LaneTicket) -> TicketStatus {
-        self.run(|keys| keys.ticket_status(ticket.id, 0).unwrap())
+        let now_us = self.now_us;
+        self.run(|keys| keys.ticket_status(ticket.id, 0, now_us).unwrap())
     }
 
     /// Returns whether the lane has taken the ticket.
@@ -173,6 +182,7 @@ fn run_model(seed: u64, is_harsh: bool) {
                     *first_reply = (!waits).then_some(reply);
                 }
             }
+            TicketStatus::Ahead { .. } => panic!("seed {seed}: no clock is so fast"),
             TicketStatus::Answered(None) => assert!(is_harsh && first_reply.is_some()),
             TicketStatus::Answered(reply) => assert_eq!(reply, first_reply, "seed {seed}"),
             TicketStatus::Superseded => {
@@ -277,6 +287,35 @@ fn a_node_with_a_wrong_clock_refuses_no_new_ticket() {
 }
 
 #[test]
+fn a_lane_that_a_clock_has_flushed_in_the_far_future_still_takes_tickets() {
+    let (mut lane, future_us) = (Lane::new(), START_US + 86_400 * SECOND_US);
+    lane.write(lone(1, START_US), b"+OK\r\n");
+    lane.run_at(future_us / 1000, |keys| keys.clear().unwrap());
+    for client in 0..10_000 {
+        let TicketStatus::Forgotten { floor } = lane.status(lone(client, START_US + 1)) else {
+            panic!("the floor is in the future")
+        };
+        lane.write(lone(client, floor + 1), b"+OK\r\n");
+    }
+}
+
+#[test]
+fn a_lane_that_is_built_in_place_of_another_refuses_its_numbers() {
+    let (mut old, fast) = (Lane::new(), lone(1, START_US + 100 * SECOND_US));
+    [fast, lone(2, START_US)].into_iter().for_each(|ticket| old.write(ticket, b"+OK\r\n"));
+    let (used, mut bytes) = (old.run(|keys| keys.used_ticket_numbers().unwrap()), Vec::new());
+    used.shut_out_of(&mut bytes, Superblock::new(0..=99, SEED), START_US);
+    // The next owner of a half-written lane has only its first bytes to go by.
+    let (kept, mut again) = (UsedNumbers::under_floors_in(&bytes), Vec::new());
+    kept.shut_out_of(&mut again, Superblock::new(0..=99, SEED), START_US);
+    assert_eq!(again, bytes);
+    let mut new = Lane::with_bytes(&bytes);
+    assert_eq!(new.status(fast), TicketStatus::Forgotten { floor: fast.id.number });
+    assert_eq!(new.status(lone(2, START_US)), TicketStatus::Forgotten { floor: START_US });
+    new.write(lone(2, START_US + 1), b"+OK\r\n");
+}
+
+#[test]
 fn a_blocked_request_outlasts_the_floor_and_so_does_its_receipt() {
     let (mut lane, blocked) = (Lane::new(), lone(1, START_US));
     for step in 0..20 {
@@ -339,10 +378,7 @@ fn the_same_receipts_give_the_golden_bytes() {
 
 #[test]
 fn the_golden_lane_is_read_as_its_receipts() {
-    let mut lane = Lane::new();
-    lane.memory.resize(GOLDEN_LANE.len() as u32).unwrap();
-    lane.memory.write(0, GOLDEN_LANE).unwrap();
-    lane.settle();
+    let mut lane = Lane::with_bytes(GOLDEN_LANE);
     for (ticket, reply) in golden_receipts() {
         assert_eq!(lane.status(ticket), answered(&reply));
     }

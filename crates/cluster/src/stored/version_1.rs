@@ -226,6 +226,7 @@ impl ClusterSettings {
             least_counted_bytes: Default::default(),
             voters_given_up_at: None,
             restores_cancelled_at: None,
+            ticket_floor_us: 0,
             reshape: None,
             cluster_version: CONVERTED.newest,
             compression: self.compression,

@@ -16,9 +16,6 @@ use crate::ticket::{
     AHEAD_PREFIX, DONE, FORGOTTEN_PREFIX, SUPERSEDED, TICKET_VERSION, TICKETS_NEED_UPGRADE, Ticket,
 };
 
-/// A number may be this far ahead of the node's clock. That allows for a client which has read the time from a node
-/// that is a minute fast, and writes to one that is a minute slow.
-const MAX_LEAD_US: u64 = 150_000_000;
 /// A blocked request notes in its lane that it has not run, once its ticket or its last such note is this old.
 const WAITING_NOTE_INTERVAL_US: u64 = RECEIPT_RETENTION_US / 8;
 /// A receipt changes at most this many bytes besides its reply's, if its table has to grow.
@@ -134,7 +131,7 @@ impl RequestContext<'_> {
         let user = self.shared.sessions[&self.client].user_name();
         let id = ReceiptId::new(user, ticket.client, ticket.number, map.seed);
         let ticket = LaneTicket { id, oldest: ticket.oldest, fence: ticket.fence };
-        let redemption = Redemption { ticket, is_blocking, shut_out_to: 0, start };
+        let redemption = Redemption { ticket, is_blocking, shut_out_to: map.settings.ticket_floor_us, start };
         // A repeat must see the receipt of a first try that has yet to be saved, and wait for it.
         self.host.forbid_look_back();
         let mut is_settled = false;
@@ -159,8 +156,8 @@ impl Redemption {
     #[inline(always)]
     fn run(self, txn: &mut CommandTxn, work: Work<'_>, is_settled: &mut bool) -> CommandResult {
         let number = self.ticket.id.number;
-        let noted_at_us = match txn.keys.drafts().ticket_status(self.ticket.id, self.shut_out_to)? {
-            TicketStatus::Fresh if number <= txn.now_us + MAX_LEAD_US => None,
+        let noted_at_us = match txn.keys.drafts().ticket_status(self.ticket.id, self.shut_out_to, txn.now_us)? {
+            TicketStatus::Fresh => None,
             TicketStatus::Waiting { until_s } => {
                 Some((u64::from(until_s) * 1_000_000).saturating_sub(RECEIPT_RETENTION_US))
             }
@@ -210,11 +207,12 @@ impl Redemption {
             receipt => receipt,
         };
         let is_pinned = self.is_blocking || noted_at_us.is_some();
+        let now_us = txn.now_us.max(self.shut_out_to);
         // [save-receipts]
         if follows_rule(Rule::SaveReceipts)
-            && !space.save_receipt(self.ticket, receipt, is_pinned, txn.now_us)?
+            && !space.save_receipt(self.ticket, receipt, is_pinned, now_us)?
         {
-            return exceed(ahead_error(txn.now_us));
+            return exceed(ahead_error(now_us));
         }
         outcome.map(drop)
     }
@@ -241,13 +239,14 @@ impl Redemption {
                 reach(RarePath::TicketSuperseded);
                 fail(SUPERSEDED)
             }
-            TicketStatus::Fresh | TicketStatus::Waiting { .. } => fail(ahead_error(txn.now_us)),
+            TicketStatus::Ahead { accepted } => fail(ahead_error(accepted)),
+            TicketStatus::Fresh | TicketStatus::Waiting { .. } => unreachable!("such a request runs"),
         }
     }
 }
 
-fn ahead_error(now_us: u64) -> String {
-    format!("{AHEAD_PREFIX}{now_us:x} take a ticket's number from TIME; nothing was changed")
+fn ahead_error(accepted: u64) -> String {
+    format!("{AHEAD_PREFIX}{accepted:x} take a ticket's number from TIME; nothing was changed")
 }
 
 /// Whether an error of a node's own is one that no receipt backs, and so says nothing of a request's earlier tries.

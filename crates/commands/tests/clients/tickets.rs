@@ -281,7 +281,7 @@ fn a_bad_ticket_gets_a_clear_error_and_changes_nothing() {
     assert_contains(clients.ask(&once(1)), "wrong number of arguments");
     assert_contains(clients.ask("MULTI;ONCE 1 INCR n;EXEC"), "EXECABORT");
     let ahead = clients.ask(&format!("{} INCR n", once(3_600_000_000)));
-    assert_contains(ahead, &format!("ERR ticket ahead {START_US:x} "));
+    assert_contains(ahead, &format!("ERR ticket ahead {:x} ", START_US + 1));
     assert_contains(clients.ask("ONCE 1.ffffffffffffffff.0.0 INCR n"), "ERR ticket ahead");
     clients.host.map.as_mut().unwrap().settings.cluster_version = ProtocolVersion(3);
     assert_contains(

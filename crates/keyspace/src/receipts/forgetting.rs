@@ -9,6 +9,7 @@ use crate::receipt_layout::{
     BUCKET_BYTES, ClientMarks, HashRange, ReceiptId, ReceiptRoot, SLOTS_PER_BUCKET, Slot,
     StoredReply,
 };
+use crate::used_numbers::UsedNumbers;
 
 /// The buckets may take one part in this many of the lane, and so may the long replies.
 const LANE_SHARE: u32 = 100;
@@ -211,15 +212,22 @@ impl ReceiptTable<'_, '_> {
         Ok(useful.is_empty() && next.is_some())
     }
 
+    /// This reads the whole table.
+    pub fn used_numbers(&self) -> Result<UsedNumbers, TxnAbort> {
+        let mut used = UsedNumbers::under(self.root.floors);
+        for bucket in self.all_buckets()? {
+            self.slots(bucket)?.iter().for_each(|slot| used.add(slot.id()));
+        }
+        Ok(used)
+    }
+
     /// Raises the floors above every receipt and to the present, and leaves the table to be freed with the heap.
     /// [flush-shuts-out-tickets]
     pub fn shut_out_all(&mut self) -> Result<(), TxnAbort> {
         let mut floors = self.root.floors;
         if follows_rule(Rule::FlushShutsOutTickets) {
+            floors = self.used_numbers()?.floors(self.now_us);
             floors.common = floors.common.max(self.now_us);
-            for bucket in self.all_buckets()? {
-                self.slots(bucket)?.iter().for_each(|slot| floors.cover(slot.id(), self.now_us));
-            }
         }
         self.root = ReceiptRoot { floors, ..ReceiptRoot::default() };
         Ok(())

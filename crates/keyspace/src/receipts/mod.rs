@@ -25,6 +25,9 @@ use crate::receipt_layout::{
 /// A receipt lasts until its number is this old, unless its client frees it or the table is full. This leaves a
 /// minute to a client whose numbers come from a clock that is a minute slow.
 pub const RECEIPT_RETENTION_US: u64 = 120_000_000;
+/// A number may be this far ahead of the clock. That allows for a client which has read the time from a node that is
+/// a minute fast, and writes to one that is a minute slow.
+const MAX_LEAD_US: u64 = 150_000_000;
 /// A number that is further ahead of the clock than this may be refused by a full table.
 const TOLERATED_LEAD_US: u64 = 1_000_000;
 
@@ -55,6 +58,11 @@ pub enum TicketStatus {
     Forgotten {
         /// The highest number that the lane refuses.
         floor: u64,
+    },
+    /// The number is too far in the future.
+    Ahead {
+        /// A number that the lane would take.
+        accepted: u64,
     },
     /// Its client has gone on without it, so it must not begin.
     Superseded,
@@ -99,7 +107,10 @@ impl ReceiptTable<'_, '_> {
         let floor = self.root.floors.of(id.client).max(shut_out_to);
         let latest = self.find_latest(id)?.map(|it| it.slot);
         if id.number > floor && latest.is_none_or(|it| it.id().number < id.number) {
-            return Ok(TicketStatus::Fresh);
+            // Such a receipt could not be forgotten without shutting out numbers that are still to come.
+            let accepted = self.now_us.max(shut_out_to).saturating_add(1);
+            let is_ahead = id.number.saturating_sub(accepted) > MAX_LEAD_US;
+            return Ok(if is_ahead { TicketStatus::Ahead { accepted } } else { TicketStatus::Fresh });
         }
         self.status_of_old(id, floor, latest.map(|it| it.marks()).unwrap_or_default())
     }

@@ -50,6 +50,8 @@ impl<'a, 't> ReceiptTable<'a, 't> {
     #[inline]
     pub fn open(heap: &'a mut Heap<'t>, now_us: u64) -> Result<Self, TxnAbort> {
         let root = heap.receipt_root()?;
+        // A former owner's clock may have left the floor in the future. Numbers must then go on from there.
+        let now_us = now_us.max(root.floors.common);
         Ok(Self { heap, root, stored_root: root, now_us })
     }
 
@@ -86,14 +88,23 @@ impl<'a, 't> ReceiptTable<'a, 't> {
         Ok((bucket, self.range_of(bucket)?.last().checked_add(1)))
     }
 
+    /// Those that are absent are all requested at once.
     pub fn all_buckets(&self) -> Result<Vec<Bucket>, TxnAbort> {
-        let (mut buckets, mut next) = (Vec::new(), self.root.has_table().then_some(0));
-        while let Some(hash) = next {
-            let bucket;
-            (bucket, next) = self.walk(hash)?;
-            buckets.push(bucket);
+        let mut starts = self.pointers()?;
+        starts.dedup();
+        let absent = starts.iter().filter(|&&start| !self.heap.memory.request(start, BUCKET_BYTES));
+        if absent.count() > 0 {
+            return Err(TxnAbort::Absent);
         }
-        Ok(buckets)
+        Ok(starts.into_iter().map(Bucket).collect())
+    }
+
+    fn pointers(&self) -> Result<Vec<u32>, TxnAbort> {
+        if !self.root.has_table() {
+            return Ok(Vec::new());
+        }
+        let bytes = self.heap.memory.read(self.root.directory, 4 << self.root.depth.min(MAX_DEPTH))?;
+        Ok(bytes.as_chunks().0.iter().map(|&it| u32::from_le_bytes(it)).collect())
     }
 
     #[inline]
@@ -273,8 +284,7 @@ impl<'a, 't> ReceiptTable<'a, 't> {
             return Ok(false);
         }
         if range.depth == self.root.depth {
-            let old = self.heap.memory.read(self.root.directory, 4 << self.root.depth)?;
-            let twice = old.as_chunks().0.iter().flat_map(|&it| [u32::from_le_bytes(it); 2]);
+            let twice = self.pointers()?.into_iter().flat_map(|start| [start; 2]);
             if !self.replace_directory(&Vec::from_iter(twice))? {
                 return Ok(false);
             }

@@ -19,7 +19,7 @@ use cluster::{
     ClusterMap, HashSlot, LaneId, LaneRestoreState, MonoTime, NodeId, RestoreJob, RestorePhase,
     RestoreStats, SlotRange,
 };
-use keyspace::{Keyspace, OverwriteStage};
+use keyspace::{Keyspace, OverwriteStage, TxnAbort, UsedNumbers};
 use probes::{RarePath, Rule, follows_rule, reach};
 use stripe::TxnError;
 
@@ -29,7 +29,7 @@ use crate::lanes::LaneHandle;
 use crate::lanes::data::DataLane;
 use crate::lanes::progress::{LaneWrite, RestoreStep};
 use crate::lanes::table::LaneTable;
-use crate::lanes::txn::TxnOptions;
+use crate::lanes::txn::{TxnDenial, TxnOptions};
 use crate::load::NodeLoad;
 
 /// A working backup takes a lane's last writes within this many intervals between segments.
@@ -59,6 +59,8 @@ pub struct RestoreScheduler {
     phase: RestorePhase,
     source: Option<LaneSource>,
     skips_damage: bool,
+    /// Whether lanes may have the format for receipts.
+    has_tickets: bool,
     loaded_bytes: u64,
     loaded_keys: u64,
     loaded_lanes: Vec<(LaneId, u64)>,
@@ -151,6 +153,7 @@ impl RestoreScheduler {
             phase: job.phase,
             source,
             skips_damage: job.source.as_ref().is_some_and(|it| it.skips_damage),
+            has_tickets: map.settings.cluster_version >= commands::TICKET_VERSION,
             loaded_bytes: 0,
             loaded_keys: 0,
             loaded_lanes: Vec::new(),
@@ -194,7 +197,7 @@ impl RestoreScheduler {
                 },
                 RestoreStep::Inspecting => self.inspect(&mut lane),
                 RestoreStep::Writing(write) => {
-                    let next = self.advance(id, write, step_bytes, options.now, &mut lane);
+                    let next = self.advance(id, write, step_bytes, options, &mut lane);
                     next.unwrap_or_else(|error| self.fail(error, retry_at))
                 }
                 step => step,
@@ -279,6 +282,7 @@ impl RestoreScheduler {
             lane,
             written_bytes: 0,
             is_announced: false,
+            has_ticket_floors: !self.has_tickets,
             generation: data.generation(),
             refused_since: None,
         })
@@ -290,13 +294,20 @@ impl RestoreScheduler {
         id: LaneId,
         mut write: LaneWrite,
         step_bytes: usize,
-        now: MonoTime,
+        options: TxnOptions,
         lane: &mut LaneHandle<'_>,
     ) -> Result<RestoreStep, String> {
+        let now = options.now;
         if write.generation != lane.data().generation() {
             write.written_bytes = 0;
             write.is_announced = false;
             write.generation = lane.data().generation();
+        }
+        if !write.has_ticket_floors {
+            write.has_ticket_floors =
+                shut_out_tickets(&mut write.lane, lane, options).is_some();
+            self.is_writing |= write.has_ticket_floors;
+            return Ok(RestoreStep::Writing(write));
         }
         let (bytes, length) = (&write.lane.bytes, lane.data().owner().length() as usize);
         if write.written_bytes == bytes.len() && length == bytes.len() {
@@ -454,6 +465,25 @@ fn saved_key_count(lane: &mut LaneHandle<'_>, options: TxnOptions) -> Option<u64
     keys
 }
 
+/// Makes the `loaded` lane refuse the tickets of its source, and of the `lane` that it replaces. Returns `None` if a
+/// page is absent, which a later turn will find. [restore-shuts-out-tickets]
+fn shut_out_tickets(loaded: &mut LoadedLane, lane: &mut LaneHandle<'_>, options: TxnOptions) -> Option<()> {
+    let (head, used) = (read_first_bytes(UsedNumbers::HEAD_BYTES, lane).ok()?, &mut loaded.used_numbers);
+    used.merge(&UsedNumbers::under_floors_in(&head));
+    // A former owner has put the numbers of a half-written lane into its floors.
+    if OverwriteStage::of(&head) != OverwriteStage::HalfWritten {
+        let add = &mut |it: &mut Keyspace<'_>| it.used_ticket_numbers().map(|it| used.merge(&it));
+        // A lane that cannot be read must not keep its own restore from ending.
+        if lane.dry_run(options, add) == Err(TxnDenial::Aborted(TxnAbort::Absent)) {
+            return None;
+        }
+    }
+    if follows_rule(Rule::RestoreShutsOutTickets) {
+        used.shut_out_of(&mut loaded.bytes, lane.data().superblock(), options.unix_ms * 1000);
+    }
+    Some(())
+}
+
 /// Makes the next delta of `write`, and returns how many bytes of the new lane that has written.
 fn write_step(
     write: &mut LaneWrite,
@@ -498,7 +528,11 @@ fn write_step(
 
 /// The bytes of a lane that tell its [`OverwriteStage`].
 fn read_head(lane: &mut LaneHandle<'_>) -> Result<Vec<u8>, TxnError> {
-    let size = lane.data().owner().length().min(OverwriteStage::HEAD_BYTES);
+    read_first_bytes(OverwriteStage::HEAD_BYTES, lane)
+}
+
+fn read_first_bytes(most: u32, lane: &mut LaneHandle<'_>) -> Result<Vec<u8>, TxnError> {
+    let size = lane.data().owner().length().min(most);
     let mut transaction = lane.begin_overwrite();
     let head = transaction.read(0, size).map(<[u8]>::to_vec);
     transaction.confirm_reads().and(head)

@@ -79,6 +79,8 @@ pub struct LaneWrite {
     pub written_bytes: usize,
     /// Whether the lane's notice of this write is known to be saved.
     pub is_announced: bool,
+    /// Whether the bytes refuse the tickets whose receipts they lack.
+    pub has_ticket_floors: bool,
     /// The lane's generation at the first step. A change means that steps may have been retracted.
     pub generation: u64,
     /// Since when the lane has been refused the memory for its next step.
