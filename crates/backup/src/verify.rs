@@ -103,7 +103,7 @@ impl VerifyStep {
                     current_keys += u64::from(piece.is_first && self.is_current(piece.key));
                     Ok(())
                 };
-                let VisitedLane { usage, damaged_keys } =
+                let VisitedLane { usage, damaged_keys, .. } =
                     visit_keys(lane, name.slots, count, invalid)?;
                 // A lane's bytes are not kept by slot, so those of some of its slots are estimated by their keys.
                 let share = |bytes: u64| (bytes * current_keys).checked_div(keys).unwrap_or(0);
