@@ -13,7 +13,8 @@ pub(crate) fn follow_replaced_lanes(
     unix_us: impl FnOnce() -> u64,
 ) {
     let (old, new) = (&before.settings, &after.settings);
-    let begins_restore = replacing_restore(new).is_some_and(|it| Some(it) != replacing_restore(old));
+    let begins_restore =
+        replacing_restore(new).is_some_and(|it| Some(it) != replacing_restore(old));
     let begins_import = is_importing(new) && !is_importing(old);
     // Only an emptied lane is whole from the version that gives it to its holder.
     let accepts_loss = after.slots.iter().any(|range| {

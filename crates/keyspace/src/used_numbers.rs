@@ -27,8 +27,10 @@ impl UsedNumbers {
 
     /// The numbers under the floors of the lane that starts with `head`, which a restore may have half written.
     pub fn under_floors_in(head: &[u8]) -> Self {
-        let format = head.get(FORMAT_OFFSET as usize..).and_then(|it| u32::read_from_prefix(it).ok());
-        let root = head.get(ROOT_OFFSET as usize..).and_then(|it| ReceiptRoot::read_from_prefix(it).ok());
+        let format =
+            head.get(FORMAT_OFFSET as usize..).and_then(|it| u32::read_from_prefix(it).ok());
+        let root =
+            head.get(ROOT_OFFSET as usize..).and_then(|it| ReceiptRoot::read_from_prefix(it).ok());
         match format.zip(root) {
             Some(((FORMAT_WITH_RECEIPTS.., _), (root, _))) => Self::under(root.floors),
             _ => Self::default(),

@@ -21,6 +21,10 @@ pub fn unix_ms(time: TrueTime) -> u128 {
     (START + time).as_millis()
 }
 
+pub fn unix_us(time: TrueTime) -> u64 {
+    (START + time).as_micros() as u64
+}
+
 /// When a perfect wall clock shows `unix_us`, or the start of the run if that is later.
 pub fn true_time(unix_us: u64) -> TrueTime {
     Duration::from_micros(unix_us).saturating_sub(START)

@@ -131,7 +131,8 @@ impl RequestContext<'_> {
         let user = self.shared.sessions[&self.client].user_name();
         let id = ReceiptId::new(user, ticket.client, ticket.number, map.seed);
         let ticket = LaneTicket { id, oldest: ticket.oldest, fence: ticket.fence };
-        let redemption = Redemption { ticket, is_blocking, shut_out_to: map.settings.ticket_floor_us, start };
+        let redemption =
+            Redemption { ticket, is_blocking, shut_out_to: map.settings.ticket_floor_us, start };
         // A repeat must see the receipt of a first try that has yet to be saved, and wait for it.
         self.host.forbid_look_back();
         let mut is_settled = false;
@@ -156,16 +157,17 @@ impl Redemption {
     #[inline(always)]
     fn run(self, txn: &mut CommandTxn, work: Work<'_>, is_settled: &mut bool) -> CommandResult {
         let number = self.ticket.id.number;
-        let noted_at_us = match txn.keys.drafts().ticket_status(self.ticket.id, self.shut_out_to, txn.now_us)? {
-            TicketStatus::Fresh => None,
-            TicketStatus::Waiting { until_s } => {
-                Some((u64::from(until_s) * 1_000_000).saturating_sub(RECEIPT_RETENTION_US))
-            }
-            status => {
-                *is_settled = true;
-                return self.answer_without_running(txn, status);
-            }
-        };
+        let noted_at_us =
+            match txn.keys.drafts().ticket_status(self.ticket.id, self.shut_out_to, txn.now_us)? {
+                TicketStatus::Fresh => None,
+                TicketStatus::Waiting { until_s } => {
+                    Some((u64::from(until_s) * 1_000_000).saturating_sub(RECEIPT_RETENTION_US))
+                }
+                status => {
+                    *is_settled = true;
+                    return self.answer_without_running(txn, status);
+                }
+            };
         let outcome = work(txn);
         let mut error = Vec::new();
         let receipt = match &outcome {
@@ -240,7 +242,9 @@ impl Redemption {
                 fail(SUPERSEDED)
             }
             TicketStatus::Ahead { accepted } => fail(ahead_error(accepted)),
-            TicketStatus::Fresh | TicketStatus::Waiting { .. } => unreachable!("such a request runs"),
+            TicketStatus::Fresh | TicketStatus::Waiting { .. } => {
+                unreachable!("such a request runs")
+            }
         }
     }
 }

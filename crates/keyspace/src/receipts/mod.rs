@@ -110,7 +110,11 @@ impl ReceiptTable<'_, '_> {
             // Such a receipt could not be forgotten without shutting out numbers that are still to come.
             let accepted = self.now_us.max(shut_out_to).saturating_add(1);
             let is_ahead = id.number.saturating_sub(accepted) > MAX_LEAD_US;
-            return Ok(if is_ahead { TicketStatus::Ahead { accepted } } else { TicketStatus::Fresh });
+            return Ok(if is_ahead {
+                TicketStatus::Ahead { accepted }
+            } else {
+                TicketStatus::Fresh
+            });
         }
         self.status_of_old(id, floor, latest.map(|it| it.marks()).unwrap_or_default())
     }

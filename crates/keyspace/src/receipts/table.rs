@@ -103,7 +103,8 @@ impl<'a, 't> ReceiptTable<'a, 't> {
         if !self.root.has_table() {
             return Ok(Vec::new());
         }
-        let bytes = self.heap.memory.read(self.root.directory, 4 << self.root.depth.min(MAX_DEPTH))?;
+        let bytes =
+            self.heap.memory.read(self.root.directory, 4 << self.root.depth.min(MAX_DEPTH))?;
         Ok(bytes.as_chunks().0.iter().map(|&it| u32::from_le_bytes(it)).collect())
     }
 

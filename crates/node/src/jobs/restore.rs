@@ -304,8 +304,7 @@ impl RestoreScheduler {
             write.generation = lane.data().generation();
         }
         if !write.has_ticket_floors {
-            write.has_ticket_floors =
-                shut_out_tickets(&mut write.lane, lane, options).is_some();
+            write.has_ticket_floors = shut_out_tickets(&mut write.lane, lane, options).is_some();
             self.is_writing |= write.has_ticket_floors;
             return Ok(RestoreStep::Writing(write));
         }
@@ -467,8 +466,13 @@ fn saved_key_count(lane: &mut LaneHandle<'_>, options: TxnOptions) -> Option<u64
 
 /// Makes the `loaded` lane refuse the tickets of its source, and of the `lane` that it replaces. Returns `None` if a
 /// page is absent, which a later turn will find. [restore-shuts-out-tickets]
-fn shut_out_tickets(loaded: &mut LoadedLane, lane: &mut LaneHandle<'_>, options: TxnOptions) -> Option<()> {
-    let (head, used) = (read_first_bytes(UsedNumbers::HEAD_BYTES, lane).ok()?, &mut loaded.used_numbers);
+fn shut_out_tickets(
+    loaded: &mut LoadedLane,
+    lane: &mut LaneHandle<'_>,
+    options: TxnOptions,
+) -> Option<()> {
+    let (head, used) =
+        (read_first_bytes(UsedNumbers::HEAD_BYTES, lane).ok()?, &mut loaded.used_numbers);
     used.merge(&UsedNumbers::under_floors_in(&head));
     // A former owner has put the numbers of a half-written lane into its floors.
     if OverwriteStage::of(&head) != OverwriteStage::HalfWritten {

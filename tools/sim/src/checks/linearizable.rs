@@ -10,6 +10,7 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 
 use super::model::{ModelAnswer, ModelRecord, Op};
+use super::tickets::CallTicket;
 use crate::time::TrueTime;
 
 /// One request and its outcome.
@@ -20,12 +21,18 @@ pub struct RecordedCall {
     pub connection: usize,
     pub made: TrueTime,
     pub outcome: CallOutcome,
+    pub ticket: Option<CallTicket>,
 }
 
 impl RecordedCall {
     /// The connection of a read from a backup. That shows a record until its deletion is saved, whether
     /// or not it has expired.
     pub const FROM_BACKUP: usize = usize::MAX / 2;
+
+    /// What stands for the connection of a key's call that has been sent more than once, and so follows no other.
+    pub fn connection_of_repeat(call: usize) -> usize {
+        usize::MAX / 4 + call
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -210,8 +217,10 @@ impl OrderPrefix {
 
 impl fmt::Debug for RecordedCall {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { op, connection, made, outcome } = self;
-        write!(out, "{:10.6} #{connection} {op:?} -> ", made.as_secs_f64())?;
+        let Self { op, connection, made, outcome, ticket } = self;
+        write!(out, "{:10.6} #{connection} {op:?} ", made.as_secs_f64())?;
+        ticket.iter().try_for_each(|ticket| write!(out, "{ticket:x?} "))?;
+        out.write_str("-> ")?;
         match outcome {
             CallOutcome::Answered(answer, at) => {
                 write!(out, "{answer:?} at {:.6}", at.as_secs_f64())
@@ -233,7 +242,7 @@ mod tests {
     }
 
     fn call(op: Op, made: u64, outcome: CallOutcome) -> RecordedCall {
-        RecordedCall { op, connection: made as usize, made: millis(made), outcome }
+        RecordedCall { op, connection: made as usize, made: millis(made), outcome, ticket: None }
     }
 
     fn set(name: u8, made: u64, returned: u64) -> RecordedCall {

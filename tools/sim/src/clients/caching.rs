@@ -194,6 +194,7 @@ impl CachingConn {
             cached.vouched_at = since + PING_INTERVAL;
             let hits = &mut workload.keys[id.0].cache_hits;
             hits.push(RecordedCall {
+                ticket: None,
                 op: Op::Get,
                 // No other call has this connection, so the hit need follow none.
                 connection: usize::MAX - 1 - hits.len(),

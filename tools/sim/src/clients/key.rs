@@ -74,7 +74,13 @@ impl KeyUnderTest {
     /// Records a request, and returns its index in the history.
     pub fn begin(&mut self, op: Op, connection: usize, now: TrueTime) -> usize {
         self.pending_writes += usize::from(op != Op::Get);
-        self.calls.push(RecordedCall { op, connection, made: now, outcome: CallOutcome::Pending });
+        self.calls.push(RecordedCall {
+            op,
+            connection,
+            made: now,
+            outcome: CallOutcome::Pending,
+            ticket: None,
+        });
         self.calls.len() - 1
     }
 

@@ -8,6 +8,7 @@ mod messaging;
 mod queues;
 mod resp_codec;
 mod sequences;
+mod tickets;
 mod workload;
 
 pub use caching::CachingClient;

@@ -3,18 +3,21 @@
 //! At all times, no job is given out twice, and none whose push was refused. After each storm, the workers
 //! empty every queue, and each job whose push was answered is accounted for. A list's workers move their jobs
 //! to another list, and a stream's leave theirs pending, so that count is exact. A sorted set may lack one job
-//! for each pop whose outcome is unknown.
+//! for each pop whose outcome is unknown. With tickets, a push or a pop is sent again until its outcome is known.
 
 use std::collections::{BTreeMap, BTreeSet};
+
+use std::time::Duration;
 
 use cluster::ClusterMap;
 use resp::{RespReply, encode_request};
 
 use super::resp_codec::failure;
+use super::tickets::{TicketIssuer, TicketVerdict, ticket_word};
 use super::workload::Workload;
 use crate::actor::{ActorId, NodeAddress, PortKind};
 use crate::backups::awaits_host_for_restore;
-use crate::checks::{CallOutcome, Violation};
+use crate::checks::{CallOutcome, CallTicket, Violation};
 use crate::network::SimNetwork;
 use crate::rng::SimRng;
 use crate::stream::BufferedSocket;
@@ -23,6 +26,8 @@ use crate::time::{TrueTime, millis};
 const WORKERS_PER_QUEUE: usize = 3;
 /// More would make a lane much longer than the others.
 const MAX_JOBS_PER_QUEUE: usize = 400;
+/// Tickets are this old when they are made, so that a pop soon counts as having waited for long.
+const TICKET_LAG: Duration = Duration::from_secs(14);
 
 /// Each returns how many jobs wait, and then those that have been taken.
 const LIST_CENSUS: &str =
@@ -66,10 +71,21 @@ struct Queue {
     unknown_pops: usize,
     /// The first is the producer's. Each has one request at most.
     conns: [Option<QueueConn>; 1 + WORKERS_PER_QUEUE],
+    /// One for each connection, or none.
+    issuers: Vec<TicketIssuer>,
+    /// The request with a ticket that each connection must send again, if its reply is lost.
+    open_calls: [Option<OpenCall>; 1 + WORKERS_PER_QUEUE],
     /// Whether a census has found every job, since the audit began.
     is_counted: bool,
     /// Whether the last pop was refused because its stripe takes no writes, which no worker can help.
     is_stuck: bool,
+}
+
+struct OpenCall {
+    request: Request,
+    ticket: CallTicket,
+    words: Vec<String>,
+    may_have_run: bool,
 }
 
 struct QueueConn {
@@ -82,6 +98,7 @@ struct QueueConn {
 
 pub struct QueueClient {
     pub actor: ActorId,
+    has_tickets: bool,
     rng: SimRng,
     queues: Vec<Queue>,
     /// The queues get new keys whenever saved writes may have been given up, and after each audit.
@@ -92,9 +109,10 @@ pub struct QueueClient {
 }
 
 impl QueueClient {
-    pub fn new(actor: ActorId, rng: SimRng) -> Self {
+    pub fn new(actor: ActorId, has_tickets: bool, rng: SimRng) -> Self {
         Self {
             actor,
+            has_tickets,
             rng,
             queues: Vec::new(),
             generation: 0,
@@ -135,6 +153,11 @@ impl QueueClient {
             self.queues.iter_mut().for_each(|queue| queue.hang_up_all(network));
             let kinds = [QueueKind::List, QueueKind::Sorted, QueueKind::Stream];
             self.queues = kinds.map(|kind| Queue::new(kind, self.generation)).into();
+            for queue in self.queues.iter_mut().filter(|_| self.has_tickets) {
+                queue
+                    .issuers
+                    .resize_with(1 + WORKERS_PER_QUEUE, || TicketIssuer::new(self.rng.seed()));
+            }
         }
         for queue in &mut self.queues {
             (0..=WORKERS_PER_QUEUE).try_for_each(|index| queue.read_reply(index, network))?;
@@ -156,6 +179,10 @@ impl QueueClient {
     }
 }
 
+fn is_stuck_by(error: &[u8]) -> bool {
+    error.starts_with(b"OOM") || error.starts_with(b"NOREPLICAS")
+}
+
 impl Queue {
     fn new(kind: QueueKind, generation: usize) -> Self {
         Self {
@@ -165,6 +192,8 @@ impl Queue {
             delivered: BTreeSet::new(),
             unknown_pops: 0,
             conns: Default::default(),
+            issuers: Vec::new(),
+            open_calls: Default::default(),
             is_counted: false,
             is_stuck: false,
         }
@@ -187,14 +216,17 @@ impl Queue {
             // A worker that waits stays where it is, so that only its node can send it after the lane.
             let is_of_no_use =
                 !is_busy && conn.is_some_and(|conn| conn.node != owner || conn.is_doubted);
-            let gives_up =
-                index > 0 && !is_auditing && self.kind != QueueKind::Sorted && rng.chance(0.01);
+            let may_give_up = self.kind != QueueKind::Sorted || !self.issuers.is_empty();
+            let gives_up = index > 0 && !is_auditing && may_give_up && rng.chance(0.01);
             if is_of_no_use || gives_up {
                 self.hang_up(index, network);
             } else if is_busy {
                 continue;
             }
             let request = match index {
+                // A push that is refused for good must not hold the census up.
+                0 if is_auditing && self.is_stuck => Request::Census,
+                _ if let Some(call) = &self.open_calls[index] => call.request,
                 0 if is_auditing => Request::Census,
                 0 if self.pushes.len() < MAX_JOBS_PER_QUEUE && rng.chance(0.6) => {
                     self.pushes.push(PushOutcome::Unknown);
@@ -204,6 +236,7 @@ impl Queue {
                 _ => continue,
             };
             let words = self.words_of(request, rng.pick(&[0, 0, 20, 1500]));
+            let words = self.with_ticket(index, request, words, network.now);
             let conn = self.conns[index].get_or_insert_with(|| {
                 let socket =
                     network.dial(ActorId::QUEUE_CLIENT, ActorId::Node(owner), PortKind::Client);
@@ -218,6 +251,44 @@ impl Queue {
             conn.pending = Some(request);
             conn.stream.flush(network);
         }
+    }
+
+    /// The words of the connection's open call, which `request` begins if there is none.
+    fn with_ticket(
+        &mut self,
+        index: usize,
+        request: Request,
+        words: Vec<String>,
+        now: TrueTime,
+    ) -> Vec<String> {
+        let Some(issuer) = self.issuers.get_mut(index).filter(|_| request != Request::Census)
+        else {
+            return words;
+        };
+        let call = self.open_calls[index].get_or_insert_with(|| {
+            let ticket = issuer.begin(now, TICKET_LAG);
+            let words = [vec!["ONCE".into(), ticket_word(ticket, None)], words].concat();
+            OpenCall { request, ticket, words, may_have_run: false }
+        });
+        call.words.clone()
+    }
+
+    /// Ends the connection's open call, if `reply` settles it. Returns whether `reply` is its request's outcome.
+    fn settle(&mut self, index: usize, reply: &RespReply<'_>) -> bool {
+        let Some(call) = &mut self.open_calls[index] else { return true };
+        let error = if let RespReply::Error(error) = reply { *error } else { b"" };
+        let (verdict, text) = (TicketVerdict::of(error), String::from_utf8_lossy(error));
+        let outcome = failure(&text).filter(|_| verdict.is_none() && !text.starts_with("ERR"));
+        if outcome.is_some_and(|it| call.may_have_run || it == CallOutcome::Unknown) {
+            call.may_have_run = true;
+            self.is_stuck = is_stuck_by(error);
+            return false;
+        }
+        let is_unknown = verdict.is_some_and(|it| it == TicketVerdict::Done || call.may_have_run);
+        self.unknown_pops += usize::from(is_unknown && call.request == Request::Pop);
+        self.issuers[index].end(call.ticket, is_unknown);
+        self.open_calls[index] = None;
+        verdict.is_none()
     }
 
     fn words_of(&self, request: Request, timeout_ms: u16) -> Vec<String> {
@@ -258,8 +329,10 @@ impl Queue {
             conn.stream.input.drain(..length);
             conn.is_doubted = matches!(reply, RespReply::Error(error) if error.starts_with(b"ASK"));
             let request = conn.pending.take().ok_or_else(malformed)?;
-            let verdict = self.judge(request, &reply).ok_or_else(malformed)?;
-            verdict.map_err(|why| Violation::BadJob(self.key.clone(), why))?;
+            if request == Request::Census || self.settle(index, &reply) {
+                let verdict = self.judge(request, &reply).ok_or_else(malformed)?;
+                verdict.map_err(|why| Violation::BadJob(self.key.clone(), why))?;
+            }
         }
         if !is_open {
             self.hang_up(index, network);
@@ -277,8 +350,7 @@ impl Queue {
                     Request::Push(job) if is_refused => self.pushes[job] = PushOutcome::Refused,
                     Request::Pop => {
                         self.unknown_pops += usize::from(!is_refused);
-                        self.is_stuck =
-                            error.starts_with(b"OOM") || error.starts_with(b"NOREPLICAS");
+                        self.is_stuck = is_stuck_by(error);
                     }
                     _ => {}
                 }
@@ -334,14 +406,20 @@ impl Queue {
             }
         }
         // The reply to the last pop may still be on its way, so too many missing jobs only prolong the audit.
-        self.is_counted = missing <= self.unknown_pops;
+        let open_pops = self.open_calls[1..].iter().flatten().filter(|it| it.may_have_run).count();
+        self.is_counted = missing <= self.unknown_pops + if self.is_stuck { open_pops } else { 0 };
         Ok(())
     }
 
     fn hang_up(&mut self, index: usize, network: &mut SimNetwork) {
         let Some(conn) = self.conns[index].take() else { return };
         let was_sent = !network.was_refused(conn.stream.socket);
-        self.unknown_pops += usize::from(conn.pending == Some(Request::Pop) && was_sent);
+        match &mut self.open_calls[index] {
+            Some(call) => call.may_have_run |= conn.pending.is_some() && was_sent,
+            None => {
+                self.unknown_pops += usize::from(conn.pending == Some(Request::Pop) && was_sent)
+            }
+        }
         network.close(conn.stream.socket);
     }
 

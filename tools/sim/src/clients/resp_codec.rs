@@ -20,6 +20,8 @@ const REFUSALS: [&str; 9] = [
     "EXECABORT",
 ];
 
+const BROKEN_WATCH: &str = "the watch went off";
+
 const TRADE: &str = "\
     local from, size = tonumber(ARGV[1]), tonumber(ARGV[2])
     local purses = {redis.call('GET', KEYS[1]) or ARGV[3], redis.call('GET', KEYS[2]) or ''}
@@ -34,10 +36,39 @@ pub struct CommandWriter<'a> {
     pub has_large_collections: bool,
     /// Whether the operation answers an `ASK`.
     pub is_asking: bool,
+    /// Where the last command starts, and how many words it has.
+    last: (usize, usize),
+    /// Where `MULTI` starts, and how many commands are before it.
+    multi: Option<(usize, usize)>,
 }
 
-impl CommandWriter<'_> {
+impl<'a> CommandWriter<'a> {
+    pub fn new(output: &'a mut Vec<u8>, has_large_collections: bool) -> Self {
+        Self {
+            output,
+            count: 0,
+            has_large_collections,
+            is_asking: false,
+            last: (0, 0),
+            multi: None,
+        }
+    }
+
+    pub fn is_transaction(&self) -> bool {
+        self.multi.is_some()
+    }
+
+    /// Gives the last command a ticket. Returns the requests that a repeat sends, and how many they are.
+    pub fn add_ticket(&mut self, ticket: &str) -> (Vec<u8>, usize) {
+        let (start, words) = self.last;
+        let once = format!("*{}\r\n$4\r\nONCE\r\n${}\r\n{ticket}\r\n", words + 2, ticket.len());
+        self.output.splice(start..start + format!("*{words}\r\n").len(), once.bytes());
+        let (start, earlier) = self.multi.unwrap_or((start, self.count - 1));
+        (self.output[start..].to_vec(), self.count - earlier)
+    }
+
     pub(super) fn write(&mut self, words: &[&[u8]]) {
+        self.last = (self.output.len(), words.len());
         encode_request(self.output, words);
         self.count += 1;
     }
@@ -106,6 +137,7 @@ impl CommandWriter<'_> {
             Op::Delete => self.write(&[b"DEL", left, right]),
             // The condition is the watch that was set when the expected value was read.
             Op::SetIf(_, vault) => {
+                self.multi = Some((self.output.len(), self.count));
                 self.write(&[b"MULTI"]);
                 self.write(&[b"SET", left, vault.sides().0]);
                 self.write(&[b"SET", right, vault.sides().1]);
@@ -163,7 +195,7 @@ pub fn outcome(
         }
         // A watch may fire spuriously, so an aborted transaction says nothing about the vault.
         (Op::SetIf(..), RespReply::Null) if kind == KeyKind::Vault => {
-            return Some(CallOutcome::Refused("the watch went off".into()));
+            return Some(CallOutcome::Refused(BROKEN_WATCH.into()));
         }
         (Op::SetIf(..), RespReply::Array(replies))
             if *replies == [const { RespReply::Simple(b"OK") }; 2] =>
@@ -191,6 +223,11 @@ pub fn failure(error: &str) -> Option<CallOutcome> {
             .contains(&code.trim_end_matches(':'))
             .then(|| CallOutcome::Refused(error.into())),
     }
+}
+
+/// Whether no other try of a ticket can have run either, since this refusal is the ticket's receipt.
+pub fn is_final_refusal(error: &str) -> bool {
+    error == BROKEN_WATCH || error.starts_with("ERR")
 }
 
 /// A key's value among the pieces of stored keys, or `None` if it is impossible.

@@ -9,6 +9,7 @@ use super::key::{KeyId, KeyKind, KeyUnderTest};
 use super::members::PRESENT;
 use crate::actor::NodeAddress;
 use crate::checks::{Op, Value, VaultSide};
+use crate::faults::FaultPattern;
 use crate::rng::SimRng;
 use crate::scenario::Scenario;
 use crate::time::{TrueTime, millis};
@@ -52,6 +53,8 @@ pub struct Workload {
     /// Whether a read now and then scans all of its node's keys too.
     pub has_scans: bool,
     pub has_watches: bool,
+    /// Whether a lane may have forgotten a recent ticket, for lack of room or since keys have been given up.
+    pub may_forget_tickets: bool,
     /// Until this time, clients send as fast as the network allows, so that faults hit work in
     /// flight.
     pub burst_until: TrueTime,
@@ -93,6 +96,8 @@ impl Workload {
             keys: (0..scenario.keys).map(new_key).collect(),
             has_scans: true,
             has_watches: scenario.has_watches,
+            may_forget_tickets: scenario.memory_bytes.is_some()
+                || scenario.fault_patterns.contains(&FaultPattern::FullTmpfs),
             load_level: LoadLevel::Idle,
             burst_until: TrueTime::ZERO,
             current: (0..scenario.keys).map(KeyId).collect(),

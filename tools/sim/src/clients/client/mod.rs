@@ -1,4 +1,6 @@
-//! A simulated cluster client. It pipelines, and resends only what a node has refused with `ASK`.
+//! A simulated cluster client. It pipelines. Without tickets, it resends only what a node has refused with `ASK`.
+
+mod ticketed;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -8,11 +10,12 @@ use resp::{RespReply, encode_request};
 use rustc_hash::FxHashMap;
 use tracing::debug;
 
-use super::key::{KeyId, KeyKind};
-use super::resp_codec::{self, CommandWriter};
-use super::workload::Workload;
 use crate::actor::{ActorId, NodeAddress, PortKind};
 use crate::checks::{CallOutcome, ModelAnswer, Op, VaultSide, Violation, traded};
+use crate::clients::key::{KeyId, KeyKind};
+use crate::clients::resp_codec::{self, CommandWriter};
+use crate::clients::tickets::{ClientTickets, TicketVerdict, TicketedCall};
+use crate::clients::workload::Workload;
 use crate::network::SimNetwork;
 use crate::rng::SimRng;
 use crate::stream::BufferedSocket;
@@ -86,12 +89,15 @@ pub struct SimClient {
     conns: BTreeMap<NodeAddress, NodeConn>,
     routes: FxHashMap<HashSlot, NodeAddress>,
     next_burst: TrueTime,
+    tickets: Option<ClientTickets>,
 }
 
 /// A connection to one node.
 struct NodeConn {
     stream: BufferedSocket,
     waiting: VecDeque<PendingRequest>,
+    /// The number of the latest `WATCH`'s ticket.
+    watch_number: Option<u64>,
 }
 
 struct PendingRequest {
@@ -102,6 +108,9 @@ struct PendingRequest {
     watch: WatchState,
     /// Whether one of its replies was `ASK`.
     is_asked_again: bool,
+    /// The call of which this is one try, if it has a ticket, and what the last reply says of that ticket.
+    ticketed: Option<TicketedCall>,
+    verdict: Option<TicketVerdict>,
 }
 
 /// A request's role in a transaction. A connection has at most one transaction under way.
@@ -115,12 +124,18 @@ enum WatchState {
 impl SimClient {
     pub fn new(actor: ActorId, behaviour: ClientBehaviour, rng: SimRng) -> Self {
         let (conns, routes) = Default::default();
-        Self { actor, behaviour, rng, conns, routes, next_burst: TrueTime::ZERO }
+        Self { actor, behaviour, rng, conns, routes, next_burst: TrueTime::ZERO, tickets: None }
+    }
+
+    /// No wall clock is wrong by more than `skew`.
+    pub fn with_tickets(mut self, skew: Duration) -> Self {
+        Self { tickets: Some(ClientTickets::new(skew, &mut self.rng)), ..self }
     }
 
     /// Whether no request is in flight.
     pub fn is_idle(&self) -> bool {
         self.conns.values().all(|conn| conn.waiting.is_empty())
+            && self.tickets.as_ref().is_none_or(|tickets| tickets.retries.is_empty())
     }
 
     /// Gives the client a turn at once, because the load level has changed.
@@ -137,7 +152,7 @@ impl SimClient {
     ) -> Result<(), Violation> {
         network.poll(self.actor);
         for node_address in self.conns.keys().copied().collect::<Vec<_>>() {
-            self.read_replies(node_address, network, workload)?;
+            self.read_replies(node_address, network, workload, map)?;
         }
         if self.next_burst <= network.now {
             let pause = workload.pause(network.now).filter(|_| self.behaviour.burst > 0);
@@ -146,6 +161,7 @@ impl SimClient {
                     self.send_random_request(network, workload, map);
                 }
             }
+            self.send_repeats(network, workload, map);
             self.next_burst = network.now + pause.unwrap_or(millis(500));
         }
         self.conns.values_mut().for_each(|conn| conn.stream.flush(network));
@@ -189,7 +205,13 @@ impl SimClient {
             true => (workload.pick_write(key, network.now), WatchState::None),
             false => (Op::Get, WatchState::None),
         };
-        conn.send(key, op, watch, workload, network.now);
+        if op != Op::Get && self.tickets.is_some() {
+            return self.send_ticketed(node_address, (key, op), workload, map, network.now);
+        }
+        if watch == WatchState::Reading {
+            self.conn(node_address, network).watch_number = self.watch_ticket(network.now);
+        }
+        self.conn(node_address, network).send(key, op, watch, workload, network.now);
     }
 
     fn route(&mut self, key: KeyId, workload: &Workload, map: &ClusterMap) -> NodeAddress {
@@ -217,7 +239,7 @@ impl SimClient {
                 encode_request(&mut stream.output, &["CLIENT", "REPLY", "SKIP"]);
                 encode_request(&mut stream.output, &["CLIENT", "SETINFO", "LIB-NAME", library]);
             }
-            NodeConn { stream, waiting: VecDeque::new() }
+            NodeConn { stream, waiting: VecDeque::new(), watch_number: None }
         })
     }
 
@@ -227,6 +249,7 @@ impl SimClient {
         node_address: NodeAddress,
         network: &mut SimNetwork,
         workload: &mut Workload,
+        map: &ClusterMap,
     ) -> Result<(), Violation> {
         let conn = self.conns.get_mut(&node_address).expect("only this hangs up");
         let open = conn.stream.fill(network);
@@ -236,13 +259,13 @@ impl SimClient {
                     .map_err(|reply| Violation::MalformedReply(node_address, reply))
             })?
         {
-            self.record_outcome(node_address, &request, outcome, workload, network.now);
+            self.record_outcome(node_address, request, outcome, workload, map, network.now)?;
         }
         let conn = &self.conns[&node_address];
         let orphaned = network.is_orphan(conn.stream.socket).then_some(millis(1000));
         let waited = conn.waiting.front().map(|request| network.now - request.sent);
         if !open || self.behaviour.timeout.or(orphaned).is_some_and(|most| waited > Some(most)) {
-            self.hang_up(node_address, network, workload);
+            self.hang_up(node_address, network, workload)?;
         }
         Ok(())
     }
@@ -250,13 +273,21 @@ impl SimClient {
     fn record_outcome(
         &mut self,
         node_address: NodeAddress,
-        request: &PendingRequest,
+        mut request: PendingRequest,
         outcome: CallOutcome,
         workload: &mut Workload,
+        map: &ClusterMap,
         now: TrueTime,
-    ) {
-        let key = &mut workload.keys[request.key.0];
-        key.end(request.call, outcome.clone());
+    ) -> Result<(), Violation> {
+        match request.ticketed.take() {
+            Some(ticketed) => {
+                let has_ended =
+                    self.handle_try(ticketed, (&outcome, request.verdict), workload, now)?;
+                request.is_asked_again &= has_ended;
+            }
+            None => workload.keys[request.key.0].end(request.call, outcome.clone()),
+        }
+        let key = &workload.keys[request.key.0];
         debug!("{} at {node_address:?}: {:?}", key.name, key.calls[request.call]);
         let slot = key.slot;
         let op = key.calls[request.call].op.clone();
@@ -273,8 +304,13 @@ impl SimClient {
             {
                 let after =
                     traded(vault.as_ref(), self.rng.pick(&[VaultSide::Left, VaultSide::Right]));
-                let conn = self.conns.get_mut(&node_address).expect("it has just answered");
-                conn.send(request.key, Op::SetIf(vault, after), WatchState::None, workload, now);
+                let op = Op::SetIf(vault, after);
+                if self.tickets.is_some() {
+                    self.send_ticketed(node_address, (request.key, op), workload, map, now);
+                } else {
+                    let conn = self.conns.get_mut(&node_address).expect("it has just answered");
+                    conn.send(request.key, op, WatchState::None, workload, now);
+                }
             }
             // A transaction has lost its watch, which was its condition.
             CallOutcome::Refused(_) if request.is_asked_again && !is_transaction => {
@@ -292,6 +328,7 @@ impl SimClient {
             }
             _ => {}
         }
+        Ok(())
     }
 
     fn hang_up(
@@ -299,21 +336,26 @@ impl SimClient {
         node_address: NodeAddress,
         network: &mut SimNetwork,
         workload: &mut Workload,
-    ) {
-        let Some(conn) = self.conns.remove(&node_address) else { return };
+    ) -> Result<(), Violation> {
+        let Some(conn) = self.conns.remove(&node_address) else { return Ok(()) };
         for request in conn.waiting {
-            let key = &mut workload.keys[request.key.0];
             let unsent = network.was_refused(conn.stream.socket);
             let outcome = if unsent {
                 CallOutcome::Refused("no connection".into())
             } else {
                 CallOutcome::Unknown
             };
+            if let Some(ticketed) = request.ticketed {
+                self.handle_try(ticketed, (&outcome, None), workload, network.now)?;
+                continue;
+            }
+            let key = &mut workload.keys[request.key.0];
             key.end(request.call, outcome);
             debug!("{} at {node_address:?}: {:?}", key.name, key.calls[request.call]);
         }
         network.close(conn.stream.socket);
         self.routes.retain(|_, route| *route != node_address);
+        Ok(())
     }
 }
 
@@ -331,14 +373,12 @@ impl NodeConn {
         }
         let (has_large_collections, key) =
             (workload.has_large_collections, &mut workload.keys[id.0]);
-        let mut commands = CommandWriter {
-            output: &mut self.stream.output,
-            count: 0,
-            has_large_collections,
-            is_asking: false,
-        };
+        let mut commands = CommandWriter::new(&mut self.stream.output, has_large_collections);
         if watch == WatchState::Reading {
             commands.watch(key);
+            if let Some(number) = self.watch_number {
+                commands.add_ticket(&format!("0.{number:x}.0.0"));
+            }
         }
         if watch == WatchState::None
             && workload.has_scans
@@ -356,6 +396,8 @@ impl NodeConn {
             replies_to_come,
             watch,
             is_asked_again: false,
+            ticketed: None,
+            verdict: None,
         });
         call
     }
@@ -364,12 +406,8 @@ impl NodeConn {
         workload.record_proof(self.stream.socket.0, None, now);
         let has_large_collections = workload.has_large_collections;
         let key = &mut workload.keys[id.0];
-        let mut commands = CommandWriter {
-            output: &mut self.stream.output,
-            count: 0,
-            has_large_collections,
-            is_asking: true,
-        };
+        let mut commands = CommandWriter::new(&mut self.stream.output, has_large_collections);
+        commands.is_asking = true;
         commands.write(&[b"ASKING"]);
         commands.op(key, &op);
         self.waiting.push_back(PendingRequest {
@@ -379,6 +417,8 @@ impl NodeConn {
             sent: now,
             watch: WatchState::None,
             is_asked_again: false,
+            ticketed: None,
+            verdict: None,
         });
     }
 
@@ -402,7 +442,11 @@ impl NodeConn {
             if request.replies_to_come == 0 {
                 let key = &workload.keys[request.key.0];
                 let op = &key.calls[request.call].op;
-                let outcome = resp_codec::outcome(key.kind, op, &reply, now)
+                if let (RespReply::Error(error), Some(_)) = (&reply, &request.ticketed) {
+                    request.verdict = TicketVerdict::of(error);
+                }
+                let outcome = (request.verdict.map(|_| CallOutcome::Unknown))
+                    .or_else(|| resp_codec::outcome(key.kind, op, &reply, now))
                     .ok_or_else(|| format!("{} to {op:?} on {}", quote(), key.name))?;
                 self.stream.input.drain(..length);
                 return Ok(self.waiting.pop_front().map(|request| (request, outcome)));
