@@ -30,7 +30,7 @@ fn backed_up_cluster_of(nodes: usize, k: u8) -> World {
     backed_up_cluster_with(nodes, |it| it.layout.code.k = k)
 }
 
-fn backed_up_cluster_with(nodes: usize, adjust: impl FnOnce(&mut Scenario)) -> World {
+pub fn backed_up_cluster_with(nodes: usize, adjust: impl FnOnce(&mut Scenario)) -> World {
     let profile =
         BackupProfile { retention: millis(60_000), latency: millis(1), flakiness: 0.0, reach: 1 };
     let mut world = cluster("3+2", nodes, |it| {

@@ -43,6 +43,7 @@ mod stream_readers;
 mod subscriptions;
 mod sweeps;
 mod through_gateway;
+mod tickets;
 
 use std::ops::Range;
 use std::time::Duration;

@@ -54,7 +54,7 @@ impl World {
         assert!(map.stripes_with_ids().all(|(_, it)| it.code.to_string() == code));
     }
 
-    fn leave_watch_open(&mut self, place: u8) {
+    pub fn leave_watch_open(&mut self, place: u8) {
         let key = self.key_at(place);
         let client = DirectClient::connect(self, &key);
         client.ask(self, &["CLIENT", "SETINFO", "LIB-NAME", "ioredis"]);
@@ -206,8 +206,12 @@ fn a_cache_does_not_outlast_a_switch_that_its_node_has_missed() {
 
 #[test]
 fn each_rule_of_a_reshape_is_needed() {
-    for rule in [Rule::ReshapeFollowsWrites, Rule::ReshapeClosesSources, Rule::ReshapeAwaitsTargets]
-    {
+    for rule in [
+        Rule::ReshapeFollowsWrites,
+        Rule::ReshapeClosesSources,
+        Rule::ReshapeAwaitsTargets,
+        Rule::ReshapeCopiesReceipts,
+    ] {
         let catches =
             |seed| run(seed, Some(rule)).violation.is_some() && run(seed, None).violation.is_none();
         assert!((FIRST_RESHAPE_SEED..).take(300).any(catches), "no seed misses {}", rule.name());
