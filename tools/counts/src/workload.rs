@@ -18,6 +18,9 @@ const TIMED_ROUNDS: usize = 41;
 /// Another thread gives the lanes their huge pages.
 const TIME_TO_COLLAPSE: Duration = Duration::from_secs(2);
 const DEPTHS: [usize; 2] = [1, 16];
+const TICKET_CLIENTS: u64 = 1_000;
+/// A gateway still waits for the requests of so long a time.
+const WINDOW_US: u64 = 2_000;
 const TIME_PER_REQUEST: Duration = Duration::from_micros(10);
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -28,6 +31,8 @@ pub enum Dataset {
     Compressed,
     /// Hashes of ten fields, of 20 B to 200 B each.
     Hashes,
+    /// Values of 256 B, which are written with tickets and without.
+    Tickets,
 }
 
 #[derive(Clone, Copy)]
@@ -35,6 +40,10 @@ enum Request {
     Get,
     /// `SET` with `EX`.
     Set,
+    /// The same with a ticket from one of many clients, each of which waits for nothing else.
+    SetOnce,
+    /// The same from a gateway, which has many requests under way.
+    SetOnceInWindow,
     Expire,
     Hget,
     Hset,
@@ -55,6 +64,14 @@ impl Dataset {
             Self::Strings => (Set, &[("GET", Get), ("SET EX", Set), ("EXPIRE", Expire)]),
             Self::Compressed => (Set, &[("GET compressed", Get), ("SET EX compressed", Set)]),
             Self::Hashes => (Hset, &[("HGET", Hget), ("HSET", Hset)]),
+            Self::Tickets => (
+                Set,
+                &[
+                    ("SET 256 B", Set),
+                    ("ONCE SET 256 B", SetOnce),
+                    ("ONCE SET in a window", SetOnceInWindow),
+                ],
+            ),
         }
     }
 }
@@ -113,18 +130,23 @@ struct Client {
     random: fastrand::Rng,
     /// The value of each key, or of each field.
     values: Vec<Vec<u8>>,
+    last_ticket_number: u64,
 }
 
 impl Client {
     fn load(dataset: Dataset, nodes: Nodes, keys: usize) -> anyhow::Result<Self> {
         let (random, values) = (fastrand::Rng::with_seed(1), vec![Vec::new(); keys]);
-        let mut client = Self { dataset, nodes, random, values };
+        let mut client = Self { dataset, nodes, random, values, last_ticket_number: 0 };
         let (write, _) = dataset.requests();
         client.send(write, 16, 0..keys);
         // Dictionaries are trained meanwhile, and the rewrites leave the heap with its usual holes.
         for _ in 0..4 {
             client.nodes.idle(Duration::from_secs(1));
             client.send_at_random(write, 16, keys / 2);
+        }
+        if dataset == Dataset::Tickets {
+            // The tables of receipts grow to their lasting size.
+            client.send_at_random(Request::SetOnce, 16, 2 * REQUESTS);
         }
         let stats = client.nodes.owner().stats();
         let is_compressed = stats.compression.saved_bytes > stats.memory.raw / 3;
@@ -158,9 +180,10 @@ impl Client {
         replies: &mut Vec<u8>,
     ) {
         let is_new = self.values[item].is_empty();
-        if let Request::Set | Request::Hset = request {
+        if !matches!(request, Request::Get | Request::Expire | Request::Hget) {
             self.values[item] = self.new_value();
         }
+        let ticket = self.ticket_for(request);
         let value = &self.values[item][..];
         let names = [
             format!("session:{item:016}"),
@@ -172,6 +195,10 @@ impl Client {
         let (words, reply): (&[&[u8]], _) = match request {
             Request::Get => (&[b"GET", key], bulk()),
             Request::Set => (&[b"SET", key, value, b"EX", b"3600"], b"+OK\r\n".into()),
+            Request::SetOnce | Request::SetOnceInWindow => (
+                &[b"ONCE", ticket.as_bytes(), b"SET", key, value, b"EX", b"3600"],
+                b"+OK\r\n".into(),
+            ),
             Request::Expire => (&[b"EXPIRE", key, b"7200"], b":1\r\n".into()),
             Request::Hget => (&[b"HGET", hash, field], bulk()),
             Request::Hset => {
@@ -182,6 +209,17 @@ impl Client {
         replies.extend(reply);
     }
 
+    fn ticket_for(&mut self, request: Request) -> String {
+        let (client, window_us) = match request {
+            Request::SetOnce => (self.random.u64(1..=TICKET_CLIENTS), 0),
+            Request::SetOnceInWindow => (0, WINDOW_US),
+            _ => return String::new(),
+        };
+        self.last_ticket_number = self.nodes.unix_us().max(self.last_ticket_number + 1);
+        let number = self.last_ticket_number;
+        format!("{:x}.{number:x}.{:x}.0", !client, number - window_us)
+    }
+
     fn new_value(&mut self) -> Vec<u8> {
         let length = match self.dataset {
             Dataset::Compressed => {
@@ -190,6 +228,7 @@ impl Client {
             }
             // As many in each doubling of the size.
             Dataset::Strings => self.random.u32(128..256) << self.random.u32(0..5),
+            Dataset::Tickets => 256,
             Dataset::Hashes => self.random.u32(20..=200),
         };
         let mut value = vec![0; length as usize];

@@ -112,7 +112,7 @@ fn a_flush_shuts_out_a_ticket_from_a_fast_clock_for_good() {
             assert_eq!(world.count_once(&ticket, &key), ":1\r\n");
             world.flush_owner_of(&key);
             world.reshape();
-            assert_eq!(world.count_once(&world.ticket(2, 0), &key), ":1\r\n");
+            assert_eq!(world.count_once(&world.ticket(3, 0), &key), ":1\r\n");
             world.count_once(&ticket, &key)
         });
     }
@@ -129,7 +129,7 @@ fn an_accepted_loss_shuts_out_earlier_tickets_and_no_later_one() {
         world.await_recovery().unwrap();
         world.accept_loss().unwrap();
         world.await_recovery().unwrap();
-        assert_eq!(world.count_once(&world.ticket(2, 0), &key), ":1\r\n");
+        assert_eq!(world.count_once(&world.ticket(3, 0), &key), ":1\r\n");
         world.count_once(&ticket, &key)
     });
 }
@@ -152,7 +152,7 @@ fn a_restore_shuts_out_a_ticket_from_a_fast_clock() {
             }
             world.restore(scope, (scope != RestoreScope::Lost).then_some(before_us));
             let count = if scope == RestoreScope::Lost { ":2\r\n" } else { ":1\r\n" };
-            assert_eq!(world.count_once(&world.ticket(2, 0), &key), count);
+            assert_eq!(world.count_once(&world.ticket(3, 0), &key), count);
             world.count_once(&ticket, &key)
         });
     }
@@ -176,7 +176,7 @@ fn a_repeat_is_not_answered_before_its_receipt_is_saved() {
         let mut world = quiet_cluster(6);
         let (key, ticket) = (world.key_at(0), world.ticket(1, 0));
         let clients = [(); 2].map(|()| DirectClient::connect(&mut world, &key));
-        world.count_once(&world.ticket(2, 0), &key);
+        world.count_once(&world.ticket(3, 0), &key);
         world.cut(&world.holders([0]), &world.holders([4]), 100);
         let words = ["ONCE", &ticket, "INCR", &key];
         let replies = clients.map(|client| client.ask_briefly(&mut world, &words, millis(10)));
