@@ -64,6 +64,7 @@ mod state_dirs;
 mod stock_clients;
 mod stock_tools;
 mod surges;
+mod tickets;
 mod tls;
 mod torture_runs;
 mod unauthenticated;

@@ -183,3 +183,20 @@ fn a_repeat_is_not_answered_before_its_receipt_is_saved() {
         if replies.concat().is_empty() { "silence".into() } else { replies.concat() }
     });
 }
+
+#[test]
+fn a_full_cluster_answers_a_repeat_and_saves_the_receipt_of_a_deletion() {
+    let mut world = cluster("3+2", 5, |it| (it.memory_bytes, it.clients) = (Some(48 << 10), 0));
+    let (key, ticket) = (world.key_at(0), world.ticket(1, 0));
+    assert_eq!(world.count_once(&ticket, &key), ":1\r\n");
+    let (other, value) = (world.key_at(1), "v".repeat(100));
+    let client = DirectClient::connect(&mut world, &other);
+    let mut fillers = (0..).map(|it| format!("{{{other}}}{it}"));
+    fillers.find(|filler| {
+        client.ask_briefly(&mut world, &["SET", filler, &value], millis(20)).starts_with("-OOM")
+    });
+    assert_eq!(world.count_once(&ticket, &key), ":1\r\n");
+    let deletion = ["ONCE", &world.ticket(1, 0), "GETDEL", &format!("{{{other}}}0")];
+    let replies = [(); 2].map(|()| client.ask(&mut world, &deletion));
+    assert_eq!(replies, [(); 2].map(|()| format!("$100\r\n{value}\r\n")));
+}
