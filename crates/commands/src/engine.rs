@@ -3,6 +3,7 @@
 
 use std::ops::ControlFlow;
 
+use client_guard::WatchKind;
 use cluster::WorkClocks;
 
 use crate::acl::UserTable;
@@ -10,7 +11,7 @@ use crate::gateway_link::{GatewayLinkId, PublisherStamp};
 use crate::groups::COMMAND_TABLE;
 use crate::hot_keys::HotKeys;
 use crate::lookahead::{Lookahead, PeekedKey};
-use crate::lost_watches::{LostWatches, WatchKind};
+use crate::lost_watches::LostWatches;
 use crate::meter::RequestMeter;
 use crate::pubsub::{Message, PubSubAction, Subscriptions};
 use crate::random::SplitMix64;
@@ -47,6 +48,7 @@ impl CommandEngine {
         let shared = &mut self.shared;
         for (&client, session) in &mut shared.sessions {
             let Some(old) = session.user.as_ref().filter(|_| !session.is_relayed) else { continue };
+            session.unusual = None;
             session.user =
                 users.for_login(old.name.as_bytes()).filter(|new| new.is_enabled).cloned();
             let subscriptions = &shared.observers.pubsub.subscriptions;
@@ -331,5 +333,6 @@ impl CommandEngine {
     /// Says which events of keys the commands announce.
     pub fn set_key_event_flags(&mut self, flags: cluster::KeyEventFlags) {
         self.shared.observers.pubsub.set_key_event_flags(flags);
+        self.shared.unusual.set(crate::Unusual::KEY_EVENTS, flags.announce_any());
     }
 }

@@ -148,11 +148,6 @@ impl KeyLocks {
         }
     }
 
-    /// Whether the client's request has met a lock or an earlier claim, and has not run since.
-    pub fn is_waiting(&self, client: ClientId) -> bool {
-        self.claimants.get(&client).is_some_and(|claimant| claimant.refusal.is_some())
-    }
-
     /// The earliest claimant whose turn may have come.
     #[inline]
     pub fn poll_called(&mut self) -> Option<ClientId> {

@@ -47,11 +47,6 @@ impl SecondRun {
 }
 
 impl CommandEngine {
-    /// Whether the client's request waits for a key that another has locked or claimed.
-    pub fn awaits_lock(&self, client: ClientId) -> bool {
-        self.shared.observers.long.locks.is_waiting(client)
-    }
-
     /// The next client that waits for a key, and whose turn may have come.
     #[inline]
     pub fn poll_lock_waiter(&mut self) -> Option<ClientId> {

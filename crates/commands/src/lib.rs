@@ -16,7 +16,7 @@
 //!    `typed_keyspace`, `observers`, `long_plan`, `key_locks`, `tracking`, `change_log`, `pubsub`, `statistics`,
 //!    `script_cache`, `script_source`,
 //!    `sweep_guard`, `scan_progress`, `cluster_cursor`, `blocked`, `relayed_reads`, `watch`, `lost_watches`, `slowlog`, `cost`, `topology`, `glob`,
-//!    `resends`, `hot_keys`, `slot_traffic`, `score` and `long_double`: state and algorithms that know of no command.
+//!    `hot_keys`, `slot_traffic`, `score` and `long_double`: state and algorithms that know of no command.
 //! 6. `meter`: the time and memory of the running request.
 //! 7. `unsupported`, `arg`, `failure`, `host`, `settings`, `category`, `client_id`, `gateway_link`, `ticket`, `slot` and
 //!    `random`: the basic types.
@@ -57,7 +57,6 @@ mod pubsub;
 mod random;
 mod relayed_reads;
 mod request;
-mod resends;
 mod route;
 mod scan_progress;
 mod score;
@@ -77,10 +76,14 @@ mod tracking;
 mod typed_keyspace;
 mod unblocking;
 mod unsupported;
+mod unusual;
 mod watch;
 
 pub use acl::{IMPORT_USER, UserTable};
 pub use acl_file::AclFileError;
+pub use client_guard::{
+    AbandonedWrites, AppliedWrites, Fingerprint, MIN_PATIENCE, ResendingLibrary,
+};
 pub use client_id::ClientId;
 pub use cluster_cursor::plain_cursor;
 pub use dispatch::StepResult;
@@ -91,14 +94,13 @@ pub use failure::{CROSS_SLOT, NOTHING_POPPED, refused_exec_error};
 pub use gateway_link::{GatewayLinkId, PublisherStamp, Refusal, SCRIPT_ERROR_PREFIX, UNRUN};
 pub use groups::{CLEARED_POSITION, PIECE_WORD, has_command, keys_of_write, slot_of_write};
 pub use host::{
-    CommandHost, Fingerprint, HostCounters, HostError, LaneMoves, RequestNote, ResendingLibrary,
-    TxnBody,
+    CommandHost, GuardHost, Hold, HostCounters, HostError, LaneMoves, NodeView, Scheduler, TxnBody,
 };
 pub use hot_keys::HotKeys;
 pub use late_write::SecondRun;
 pub use lone_read::LoneReadHost;
 pub use lookahead::PeekedKey;
-pub use lost_watches::{LOST_WATCH_ERROR, LostWatches, MarkUpdate, WatchKind, can_lose_watch};
+pub use lost_watches::{LOST_WATCH_ERROR, LostWatches, MarkUpdate, can_lose_watch};
 pub use manual::manual;
 pub use pubsub::{
     InterestChange, KEYEVENT_PREFIX, Message, MessageOrigin, PubSubAction, Subscriptions,
@@ -106,7 +108,6 @@ pub use pubsub::{
 };
 pub use relayed_reads::{ReaderPlace, RelayedRead};
 pub use request::leaves_no_receipt;
-pub use resends::{AbandonedWrites, AppliedWrites, MIN_PATIENCE};
 pub use route::{Route, route};
 pub use screening::ScreeningResult;
 pub use script_source::MAX_SCRIPT_BYTES;
@@ -117,3 +118,4 @@ pub use ticket::{
     TICKETS_NEED_UPGRADE, Ticket,
 };
 pub use tracking::{InvalidationTracker, NULL_INVALIDATION};
+pub use unusual::Unusual;

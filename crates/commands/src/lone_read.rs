@@ -1,6 +1,6 @@
 //! The short way for a read of one key: past the meter, the observers and the transaction (`journal/950`).
 //!
-//! It answers only when nothing about the client, the node or the key is out of the ordinary. Otherwise it does
+//! It answers only when nothing about the client, the node or the key is [unusual](crate::unusual). Otherwise it does
 //! nothing at all, and [`CommandEngine::step`] decides.
 
 use cluster::HashSlot;
@@ -10,7 +10,8 @@ use resp::{ParseProgress, ReplyWriter};
 use crate::cost::MAX_QUICK_REQUEST_BYTES;
 use crate::engine::CommandEngine;
 use crate::lookahead::PreparedRequest;
-use crate::request::{ClientId, ReplyMode};
+use crate::request::ClientId;
+use crate::unusual::Unusual;
 
 /// What a lone read needs of the node.
 pub trait LoneReadHost {
@@ -22,6 +23,10 @@ pub trait LoneReadHost {
         key: LookupKey<'_>,
         answer: impl FnOnce(Option<WholeValue<'_>>) -> Option<()>,
     ) -> Option<()>;
+
+    /// The connection's bits that only the node knows. They must stay clear until the connection hangs up, or has a request
+    /// take the general way.
+    fn find_unusual(&self) -> Unusual;
 
     /// The time of day.
     fn unix_us(&self) -> u64;
@@ -45,18 +50,18 @@ impl CommandEngine {
         let (command, (slot, key)) = (command?, only_key?);
         let answer = command.lone_read?;
         let observers = &mut shared.observers;
-        let is_plain_client = session.queue.is_none()
-            && session.reply_mode == ReplyMode::On
-            && session.retries == 0
-            && session.gateway_link.as_ref().is_none_or(|link| link.batch_left == 0)
-            && session.scan.is_none()
-            && !observers.pubsub.subscriptions.is_subscriber(client);
-        let is_observed = observers.tracker.is_active()
-            || observers.pubsub.key_event_flags().is_some()
-            || observers.stats.of(command.id).is_sample_due();
-        let may_be_held = shared.pause.is_some() || length > MAX_QUICK_REQUEST_BYTES;
-        if !is_plain_client || is_observed || may_be_held || !session.user.as_ref()?.is_unrestricted
-        {
+        if session.unusual.is_none() {
+            session.unusual = Some(session.find_unusual(client, observers) | host.find_unusual());
+        }
+        if !(shared.unusual | session.unusual?).is_empty() || observers.tracker.is_active() {
+            return None;
+        }
+        debug_assert_eq!(
+            session.find_unusual(client, observers) | host.find_unusual(),
+            Unusual::empty()
+        );
+        // These two are of the request itself. The general way times it, or asks whether it fits the turn.
+        if observers.stats.of(command.id).is_sample_due() || (length > MAX_QUICK_REQUEST_BYTES) {
             return None;
         }
 

@@ -15,6 +15,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use client_guard::{Fingerprint, Habit};
 use cluster::timeouts::LOST_WATCH_MEMORY;
 use cluster::{ClockReading, HashSlot, LaneId, MonoTime};
 use keyspace::{Keyspace, MarkSet, TxnAbort, WatchMarks};
@@ -22,7 +23,6 @@ use resp::RespVersion;
 use rustc_hash::FxHashMap;
 
 use crate::client_id::ClientId;
-use crate::host::Fingerprint;
 
 /// For this long after a lane has arrived, a client may still be given a map that leaves this node out. ioredis
 /// then closes its connection, and tells the program nothing.
@@ -47,17 +47,8 @@ pub const LOST_WATCH_ERROR: &str = "UNCERTAIN this transaction may have lost its
 pub fn can_lose_watch(library: &str, protocol: RespVersion, spelling: &[u8]) -> bool {
     match library {
         "" => (protocol == RespVersion::Resp3) || spelling.iter().all(u8::is_ascii_lowercase),
-        _ => ["ioredis", "iovalkey", "Lettuce"].iter().any(|it| library.starts_with(it)),
+        _ => Habit::LosesWatches.is_of(library),
     }
-}
-
-/// What becomes of a watch if its lane leaves, from the least harm to the most.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum WatchKind {
-    /// Its transaction comes on the same connection, and fails cleanly.
-    Pinned,
-    /// It has a mark, since its transaction goes to the next owner. That can only call the transaction uncertain.
-    Marked,
 }
 
 /// A moment in the order of the events by which this node can have lost watches.

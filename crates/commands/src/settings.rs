@@ -9,6 +9,7 @@ pub const REDIS_VERSION: &str = "7.0.15";
 /// The longest request, but for a `RESTORE`. It is far above the longest value, so that a client that sends too large
 /// a value gets an error and keeps its connection.
 pub const MAX_REQUEST_BYTES: usize = 16 << 20;
+const _: () = assert!(MAX_REQUEST_BYTES <= client_guard::Fingerprint::MAX_HASHED_BYTES);
 /// What a `RESTORE` may take besides its payload.
 const RESTORE_WORDS_BYTES: usize = 4 << 10;
 /// The longest payload that every node takes, and that is handled in one turn.

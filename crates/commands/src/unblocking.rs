@@ -29,6 +29,7 @@ impl CommandEngine {
     pub fn handle_hangup(&mut self, client: ClientId) {
         if let Some(session) = self.shared.sessions.get_mut(&client) {
             session.has_hung_up = true;
+            session.unusual = None;
             self.shared.observers.blocked.interrupt(client, None);
         }
     }

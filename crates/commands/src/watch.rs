@@ -7,9 +7,10 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
+use client_guard::WatchKind;
 use siphasher::sip::SipHasher13;
 
-use crate::lost_watches::{SessionMarks, WatchKind};
+use crate::lost_watches::SessionMarks;
 
 /// About what one watch costs, beside its key.
 const OVERHEAD_BYTES: usize = 128;

@@ -190,7 +190,7 @@ impl ForwardedWrites {
 
     /// Whether the client may be in the middle of a pipeline, all of which it would send again.
     pub fn may_continue(&self) -> bool {
-        lock(&self.pipeline).applied.is_piece_long()
+        lock(&self.pipeline).applied.may_continue()
     }
 
     pub fn held_bytes(&self) -> usize {

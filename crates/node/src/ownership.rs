@@ -14,6 +14,7 @@ mod newcomers;
 
 use std::time::Duration;
 
+pub use client_guard::OwnershipStamp;
 use cluster::timeouts::SHORTEST_CLIENT_TIMEOUT;
 use cluster::{
     ClusterMap, LaneId, LaneRoute, MapVersion, MemberState, MonoTime, NodeId, SlotRange,
@@ -22,11 +23,6 @@ use cluster::{
 use probes::{Rule, follows_rule};
 
 use self::newcomers::Newcomers;
-
-/// A moment in the order of a node's changes of ownership. A connection has the stamp that was the latest
-/// when it was made, or an earlier one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct OwnershipStamp(u64);
 
 #[derive(Default)]
 pub struct OwnershipLog {
@@ -91,7 +87,7 @@ impl OwnershipLog {
     }
 
     pub fn handle_absence(&mut self) {
-        self.latest.0 += 1;
+        self.latest = self.latest.next();
         self.absence = self.latest;
     }
 
@@ -140,7 +136,7 @@ impl OwnershipLog {
         let known = earlier.as_ref().map(VersionHistory::latest);
         let missed = known.map(|it| map.history.between(it));
         let has_missed_none = missed.as_ref().is_some_and(Vec::is_empty);
-        let stamp = OwnershipStamp(self.latest.0 + 1);
+        let stamp = self.latest.next();
         let has_predecessor = map
             .members
             .iter()

@@ -10,6 +10,7 @@ use crate::arg::ArgExt;
 use crate::blocked::{Attempt, Awaited, Release, SeenLane, WaitRequest};
 use crate::category::Category;
 use crate::failure::{CommandFailure, CommandResult, NOTHING_POPPED, WRONG_TYPE, exceed, fail};
+use crate::host::Hold;
 use crate::observers::TxnObservers;
 use crate::request::{ClientId, CommandSpec, CommandTxn, RequestContext};
 use crate::score::parse_score;
@@ -71,7 +72,7 @@ fn attempt(
     }
     if let Some(slot) = slot.filter(|_| await_twins(context, args)) {
         let lane = context.lane_of(slot)?;
-        context.host.block(lane);
+        context.host.hold(Hold::Keys(lane));
         return Err(CommandFailure::Wait);
     }
     // A push calls its waiters before it is saved. One that was ordered before the push would sleep on.
@@ -113,7 +114,7 @@ fn attempt(
     context.shared.observers.long.forget_request(client);
     context.shared.observers.blocked.has_new_place = after_ids.len() < request.after_ids.len();
     let lane = park(context, (request, has_deferred), command.keys_in(args), slot)?;
-    context.host.block(lane);
+    context.host.hold(Hold::Keys(lane));
     Err(CommandFailure::Wait)
 }
 

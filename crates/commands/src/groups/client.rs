@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use client_guard::{RequestNote, ResendingLibrary};
 use resp::{RequestArgs, parse_integer};
 
 use super::introspection::help;
@@ -9,7 +10,6 @@ use super::kill::ClientType;
 use super::{blocking, kill, pause, tracking};
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, SYNTAX, exceed, fail};
-use crate::host::{RequestNote, ResendingLibrary};
 use crate::pubsub::TopicKind;
 use crate::request::CommandFlag::{Fast, NoMulti, Unrestricted};
 use crate::request::{

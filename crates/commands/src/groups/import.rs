@@ -13,6 +13,7 @@
 
 use std::ops::RangeInclusive;
 
+use client_guard::RequestNote;
 use cluster::{ClusterMap, HashSlot, ImportPhase, LaneId, SourceShard};
 use keyspace::{ValueKind, ValuePiece};
 use probes::{Rule, follows_rule};
@@ -24,7 +25,6 @@ use super::hyperloglog::CACHING_PFCOUNT;
 use crate::acl::IMPORT_USER;
 use crate::arg::ArgExt;
 use crate::failure::{CommandFailure, CommandResult, NOT_FORMED, SYNTAX, exceed, fail};
-use crate::host::RequestNote;
 use crate::observers::TxnObservers;
 use crate::request::{CommandFlag, CommandHandler, CommandSpec, CommandTable};
 use crate::request::{CommandTxn, RequestContext};

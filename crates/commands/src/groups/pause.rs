@@ -7,6 +7,7 @@ use resp::RequestArgs;
 use crate::arg::ArgExt;
 use crate::category::Category;
 use crate::failure::{CommandResult, fail};
+use crate::host::Hold;
 use crate::request::{ClientPause, CommandFlag, CommandSpec, RequestContext};
 
 pub fn pause(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
@@ -29,7 +30,7 @@ pub fn pause(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
         pause.until = pause.until.max(former.until);
         pause.holds_reads |= former.holds_reads;
     }
-    context.shared.pause = Some(pause);
+    context.shared.set_pause(Some(pause));
     context.reply.ok();
     Ok(())
 }
@@ -38,7 +39,7 @@ pub fn pause(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
 const LONGEST_PAUSE: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
 pub fn unpause(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
-    context.shared.pause = None;
+    context.shared.set_pause(None);
     context.reply.ok();
     Ok(())
 }
@@ -47,7 +48,7 @@ pub fn unpause(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
 #[cold]
 pub fn is_held_by_pause(context: &mut RequestContext, command: &CommandSpec) -> bool {
     let now = context.host.now();
-    context.shared.pause.take_if(|pause| pause.until <= now);
+    context.shared.set_pause(context.shared.pause.filter(|pause| now < pause.until));
     let Some(pause) = context.shared.pause else { return false };
     // The operator's commands and an import must get through, and a scan that has begun must not be left half done.
     let session = context.session();
@@ -60,7 +61,7 @@ pub fn is_held_by_pause(context: &mut RequestContext, command: &CommandSpec) -> 
     let queue = session.queue.as_ref().filter(|_| command.name == "exec");
     let writes =
         may_write(command) || queue.is_some_and(|queue| queue.iter().any(|(it, _)| may_write(it)));
-    (writes || pause.holds_reads) && context.host.hold_for_pause(pause.until)
+    (writes || pause.holds_reads) && context.host.hold(Hold::Pause(pause.until))
 }
 
 fn may_write(command: &CommandSpec) -> bool {

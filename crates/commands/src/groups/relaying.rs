@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use client_guard::Fingerprint;
 use cluster::HashSlot;
 use keyspace::StreamId;
 use resp::{RequestArgs, RespVersion, encode_request};
 
 use crate::blocked::{Attempt, Awaited, WaitRequest};
 use crate::failure::{CommandFailure, CommandResult, fail};
-use crate::host::Fingerprint;
+use crate::host::Hold;
 use crate::relayed_reads::{Relay, RelayedRead};
 use crate::request::{ClientSession, RequestContext};
 
@@ -93,7 +94,7 @@ pub fn relay_after(
             return Err(failure);
         }
         blocked.await_relay(client, leaves_at, None);
-        context.host.block(lane);
+        context.host.hold(Hold::Keys(lane));
         return Err(CommandFailure::Wait);
     }
     let mut relay = blocked.relay_of(client).and_then(Option::take).unwrap_or_else(|| {
@@ -135,7 +136,7 @@ pub fn relay_after(
         });
     }
     blocked.await_relay(client, relay.next_read_at.min(gives_up_at), Some(relay));
-    context.host.block(lane);
+    context.host.hold(Hold::Keys(lane));
     Err(CommandFailure::Wait)
 }
 

@@ -22,6 +22,7 @@ mod streams;
 
 use std::time::Duration;
 
+use client_guard::RequestNote;
 use cluster::{HashSlot, MonoTime};
 use keyspace::{DraftKey, Keyspace, TxnAbort};
 use probes::{PanicSite, RarePath, reach};
@@ -36,7 +37,7 @@ use self::streams::{EntryJob, StreamPayloadJob};
 use crate::acl::IMPORT_USER;
 use crate::failure::{CommandFailure, CommandResult, fail};
 use crate::gateway_link::LONG_REQUEST;
-use crate::host::RequestNote;
+use crate::host::Hold;
 use crate::key_locks::{LOCK_RETRY_INTERVAL, LockRefusal};
 use crate::long_plan::{Finding, LongPlan, StagedString};
 use crate::observers::TxnObservers;
@@ -159,7 +160,7 @@ pub fn await_lock(context: &mut RequestContext, refusal: LockRefusal) -> Command
     let TxnObservers { long, watches, .. } = &mut context.shared.observers;
     long.locks.release_stalled(watches, now);
     long.locks.claim(context.client, refusal, now);
-    if context.host.hold_for_pause(now + LOCK_RETRY_INTERVAL) {
+    if context.host.hold(Hold::Lock(now + LOCK_RETRY_INTERVAL)) {
         Err(CommandFailure::Wait)
     } else {
         fail(STOPPING)

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use client_guard::Fingerprint;
 use cluster::HashSlot;
 use resp::{OwnedArgs, ParseProgress, RequestArgs, RespVersion};
 
@@ -10,11 +11,11 @@ use super::CommandSpec;
 use crate::acl::{AclUser, DEFAULT_USER};
 use crate::cost::RecentRuns;
 use crate::gateway_link::GatewayLink;
-use crate::host::Fingerprint;
 use crate::lost_watches::LossStamp;
 use crate::scan_progress::ScanProgress;
 use crate::sweep_guard::SweepWarnings;
 use crate::topology::{MasterAddresses, split_address};
+use crate::unusual::Unusual;
 use crate::watch::SessionWatches;
 
 #[derive(Default)]
@@ -25,6 +26,9 @@ pub struct ClientSession {
     pub preparsed_requests: Range<u64>,
     pub protocol: RespVersion,
     pub reply_mode: ReplyMode,
+    /// The connection's [word](crate::unusual), if that is known. Whatever changes a session outside its own requests
+    /// must forget it.
+    pub unusual: Option<Unusual>,
     /// Who the client has authenticated as.
     pub user: Option<Arc<AclUser>>,
     /// Whether the session runs a read for another node, so that its user is in no table.

@@ -41,6 +41,10 @@ impl LoneReadHost for TestHost {
         )?)
     }
 
+    fn find_unusual(&self) -> stripewell_commands::Unusual {
+        stripewell_commands::Unusual::empty()
+    }
+
     fn unix_us(&self) -> u64 {
         self.unix_us
     }

@@ -25,7 +25,7 @@ impl ClientConns {
             return;
         }
         // They get a slice of their own, so that a saturated node does not starve them.
-        let other_slice = self.runner.slice_ends_us.take();
+        let other_slice = self.runner.slice.ends_us.take();
         while let Some(client) = self.runner.engine.poll_unblocked(context.txn_options.now) {
             let conn = self.conn_ids[&client];
             let client_conn = self.conns.get_mut(&conn).expect(STILL_OPEN);
@@ -38,7 +38,7 @@ impl ClientConns {
         if self.runner.has_overrun() {
             self.skip_turn();
         } else {
-            self.runner.slice_ends_us = other_slice;
+            self.runner.slice.ends_us = other_slice;
         }
     }
 }

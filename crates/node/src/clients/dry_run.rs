@@ -45,7 +45,7 @@ impl DryRun {
         runner: &mut RequestRunner,
         context: &mut NodeContext<'_>,
     ) {
-        let (now, stopwatch_us) = (context.txn_options.now, runner.stopwatch_us);
+        let (now, stopwatch_us) = (context.txn_options.now, runner.slice.stopwatch_us);
         if self.next_pass.is_some_and(|due| due <= now) {
             *self = Self::default();
         }

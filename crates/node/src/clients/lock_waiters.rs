@@ -3,7 +3,7 @@
 use cluster::MonoTime;
 
 use super::conn::ClientConn;
-use super::{ClientConns, NodeContext, RequestRunner};
+use super::{ClientConns, NodeContext, RequestRunner, WaitReason};
 use crate::io::ActionQueue;
 
 impl ClientConn {
@@ -15,9 +15,7 @@ impl ClientConn {
             if self.claimed_bytes.take().is_some() {
                 runner.engine.drop_claims(client);
             }
-        } else if self.claimed_bytes.is_some()
-            || self.pipeline.is_behind_long_request(&runner.engine)
-        {
+        } else if self.claimed_bytes.is_some() || self.pipeline.is_behind_long_request() {
             let start = self.claimed_bytes.unwrap_or_default().max(consumed_bytes);
             let rest = self.input().get((start - consumed_bytes) as usize..).unwrap_or_default();
             let is_first = self.claimed_bytes.is_none();
@@ -41,7 +39,7 @@ impl ClientConns {
         while let Some(client) = self.runner.engine.poll_lock_waiter() {
             let conn = self.conn_ids[&client];
             let client_conn = self.conns.get_mut(&conn).expect("a claim ends with its connection");
-            if self.runner.engine.awaits_lock(client) {
+            if client_conn.pipeline.wait_reason() == Some(WaitReason::Lock) {
                 client_conn.resume(&mut self.runner, context);
                 self.after_progress(conn, context, actions);
                 if self.runner.is_out_of_time() {

@@ -3,17 +3,17 @@
 //! It lets a read through only where [`RequestAttempt`](super::host::RequestAttempt) would run it with no further
 //! question. Every wait, redirect and refusal is left to that.
 
+use client_guard::ConnGuard;
 use cluster::HashSlot;
-use commands::LoneReadHost;
+use commands::{LoneReadHost, Unusual};
 use keyspace::{LookupKey, WholeValue};
 
 use super::host::NodeContext;
 use super::overload::AdmissionCheck;
-use crate::OwnershipStamp;
 use crate::lanes::{LookBack, ReplyGate, TxnOptions};
 use crate::overload::{Decision, OverloadControl};
 
-/// One attempt at a lone read, by a connection that is in no doubt and has not been redirected.
+/// One attempt at a lone read.
 pub struct LoneReadAttempt<'a, 'p> {
     pub node: &'a mut NodeContext<'p>,
     /// `None` while the node keeps up with its clients.
@@ -21,8 +21,9 @@ pub struct LoneReadAttempt<'a, 'p> {
     /// Where the request begins in all the connection's input.
     pub offset: u64,
     pub look_back: LookBack,
-    /// The connection's input was sent after this.
-    pub stamp: OwnershipStamp,
+    pub guard: &'a ConnGuard,
+    /// Whether the request, or one before it in the input, has had to wait.
+    pub is_delayed: bool,
     /// What the reply must wait for.
     pub gate: Option<ReplyGate>,
 }
@@ -37,7 +38,7 @@ impl LoneReadHost for LoneReadAttempt<'_, '_> {
     ) -> Option<()> {
         let NodeContext { map, ownership, lanes, holding, txn_options, .. } = &mut *self.node;
         let lane = map.filter(|map| map.import_phase().is_none())?.lane_of(slot);
-        if ownership.may_be_late(lane, self.stamp, false) {
+        if ownership.may_be_late(lane, self.guard.recency.stamp(), false) {
             return None;
         }
         // Admission does not judge a request for another node's keys.
@@ -55,6 +56,14 @@ impl LoneReadHost for LoneReadAttempt<'_, '_> {
         let options = TxnOptions { look_back: self.look_back, ..*txn_options };
         self.gate = handle.serve_lone_read(key, options, answer)?;
         Some(())
+    }
+
+    #[inline]
+    fn find_unusual(&self) -> Unusual {
+        let mut unusual = Unusual::empty();
+        unusual.set(Unusual::GUARDED, !self.guard.is_ordinary());
+        unusual.set(Unusual::DELAYED, self.is_delayed);
+        unusual
     }
 
     #[inline]

@@ -5,6 +5,7 @@ use std::time::Duration;
 use cluster::{HashSlot, MonoTime};
 
 use super::ClientConns;
+use super::WaitReason;
 use super::conn::ClientConn;
 use super::pipeline::ClientState;
 use crate::overload::{
@@ -83,9 +84,14 @@ impl ClientConn {
             ClientState::Stopping | ClientState::Closing => None,
             ClientState::Idle => (unread_bytes > 0).then_some(BacklogCause::Cpu),
             ClientState::Yielded | ClientState::Deferred => Some(BacklogCause::Cpu),
-            ClientState::Waiting { wait, .. } if wait.is_for_keys => None,
+            ClientState::Waiting { wait, .. } if wait.reason == WaitReason::Keys => None,
             ClientState::Paced => Some(BacklogCause::Links),
-            ClientState::Waiting { wait, .. } if wait.is_for_memory || wait.is_for_pause => {
+            ClientState::Waiting { wait, .. }
+                if matches!(
+                    wait.reason,
+                    WaitReason::Memory | WaitReason::Pause | WaitReason::Lock
+                ) =>
+            {
                 Some(BacklogCause::Recovery)
             }
             ClientState::Waiting { since, .. } => Some(cause_of_wait(since)),
@@ -102,7 +108,7 @@ impl ClientConn {
 impl ClientConns {
     #[inline]
     pub fn wants_survey(&mut self, has_unread_input: bool, now: MonoTime) -> bool {
-        self.runner.admission.wants_survey(has_unread_input || self.runner.is_contended, now)
+        self.runner.admission.wants_survey(has_unread_input || self.runner.slice.is_contended, now)
     }
 
     pub fn handle_survey(&mut self, unread: impl Iterator<Item = SocketBacklog>, now: MonoTime) {

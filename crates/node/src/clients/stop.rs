@@ -13,7 +13,7 @@ use cluster::timeouts::{
     HANDOVER_LINGER, HANDOVER_TIMEOUT, MAX_LINGERING_STOP, REPLACEMENT_TIMEOUT,
 };
 use cluster::{ClusterMap, MapVersion, MonoTime, StopStage};
-use commands::ResendingLibrary;
+use commands::Unusual;
 
 use super::ClientConns;
 use super::conn::ClientConn;
@@ -132,7 +132,7 @@ impl Node {
         if self.stop_phase() == StopPhase::Serving {
             self.clients.stop.began_at = now;
             self.clients.enter_phase(StopPhase::EndingWatches, now);
-            self.clients.runner.leaving_lanes.begin_stop(now);
+            self.clients.runner.guard.leaving_lanes.begin_stop(now);
             self.send_heartbeat();
         }
     }
@@ -235,7 +235,11 @@ impl ClientConns {
         let elapsed = now - self.stop.phase_since;
         let next = match self.runner.stop_phase {
             StopPhase::EndingWatches
-                if self.runner.leaving_lanes.advance_stop(&self.runner.engine, now)
+                if self
+                    .runner
+                    .guard
+                    .leaving_lanes
+                    .advance_stop(self.runner.engine.watched_slots(), now)
                     && elapsed >= MIN_NOTICE_TIME
                     && now >= self.stop.needed_until =>
             {
@@ -267,13 +271,9 @@ impl ClientConns {
     }
 
     /// A request for a key shows that some client's map still names this node, however long ago the handover was.
-    /// Silence shows nothing of go-redis: it refreshes its map only when it is used, and meanwhile sends by the old
-    /// one. Its transactions and pipelines then fail if the port is closed.
     fn have_clients_left(&self, now: MonoTime) -> bool {
-        let is_go_redis =
-            |it: &ClientConn| it.pipeline.applied.library() == Some(ResendingLibrary::GoRedis);
-        let is_quiet = (now - self.runner.turned_away_at >= HANDOVER_LINGER)
-            && !self.conns.values().any(|it| is_go_redis(it));
+        let is_quiet = (now - self.runner.guard.turned_away_at >= HANDOVER_LINGER)
+            && !self.conns.values().any(|it| it.pipeline.guard.may_keep_old_map());
         let is_overdue = now - self.stop.began_at >= MAX_LINGERING_STOP;
         let has_waited = now - self.stop.phase_since >= HANDOVER_LINGER;
         self.conns.is_empty() || (has_waited && (is_quiet || is_overdue))
@@ -320,6 +320,7 @@ impl ClientConns {
 
     fn enter_phase(&mut self, phase: StopPhase, now: MonoTime) {
         self.runner.stop_phase = phase;
+        self.runner.engine.set_unusual(Unusual::STOPPING);
         self.stop.phase_since = now;
         if phase == StopPhase::Leaving {
             // Heirs may change any key from now on, and this node will not hear of it.

@@ -16,7 +16,8 @@ use std::time::Duration;
 
 use cluster::MonoTime;
 use cluster::timeouts::{ACKNOWLEDGE_SLACK, MAX_PROBE_TIME, REQUEST_HOLD_TIMEOUT};
-pub use commands::MIN_PATIENCE;
+
+use crate::resends::MIN_PATIENCE;
 
 /// What the two kernels may take over an urgent byte, besides two round trips.
 const URGENT_BYTE_SLACK: Duration = Duration::from_millis(20);
@@ -59,6 +60,7 @@ pub struct Hangup {
     pub has_waiting_request: bool,
 }
 
+/// What is known of whether one connection's client still waits.
 #[derive(Default)]
 pub struct Presence {
     /// When the connection was made, or last brought input.
@@ -89,6 +91,7 @@ enum State {
 }
 
 impl Presence {
+    /// That of a client which has just connected.
     pub fn new(now: MonoTime) -> Self {
         Self { heard_at: now, ..Self::default() }
     }
@@ -113,6 +116,7 @@ impl Presence {
         now < self.suspect_until
     }
 
+    /// So many bytes have arrived.
     #[inline]
     pub fn handle_input(&mut self, bytes: usize, now: MonoTime) {
         self.heard_at = now;
@@ -140,6 +144,7 @@ impl Presence {
         }
     }
 
+    /// The client has closed its side.
     pub fn handle_hangup(&mut self, hangup: Hangup, now: MonoTime) {
         let is_long_ago = |at: MonoTime| now - at.max(self.excused_at) >= MIN_PATIENCE;
         let is_overdue =
@@ -167,6 +172,7 @@ impl Presence {
         self.may_have_given_up
     }
 
+    /// Whether a write must wait for a probe, or for the answer to one.
     #[inline]
     pub fn is_in_doubt(&self, now: MonoTime) -> bool {
         match self.state {
@@ -195,6 +201,7 @@ impl Presence {
         Some(probe)
     }
 
+    /// The driver has sent the probe that was requested.
     pub fn handle_probe_sent(&mut self, outcome: ProbeOutcome, now: MonoTime) {
         let wait_with = |slack| MAX_PROBE_TIME.min(2 * outcome.round_trip + slack);
         let wait = match self.state {

@@ -11,6 +11,7 @@ use cluster::MonoTime;
 /// A shorter wait is part of being busy, and a long pipeline can have any number of those.
 const MIN_COUNTED_WAIT: Duration = Duration::from_millis(100);
 
+/// How long the earlier requests of a pipeline have been held.
 #[derive(Default)]
 pub struct HoldBudget {
     /// The requests that begin before this offset have been held up for `spent` by earlier ones.

@@ -1,6 +1,6 @@
 //! What proves that a connection's requests were sent after a lane came back (journal/730).
 //!
-//! At first, all that is known is that [a request is younger than its connection](crate::ownership). A write
+//! At first, all that is known is that a request is younger than its connection. A write
 //! that may be older than its lane's return is refused with `ASK` and the node's own address, and the
 //! connection stays open. A client that then sends `ASKING` and the same request has read the refusal. So
 //! that request is recent, and so is all that follows it on its connection.
@@ -16,11 +16,11 @@ use std::time::Duration;
 
 use cluster::timeouts::SHORTEST_CLIENT_TIMEOUT;
 use cluster::{HashSlot, MonoTime};
-use commands::Fingerprint;
 use rustc_hash::FxHashMap;
 
-use super::challenges::{Challenges, Unanswered};
-use crate::OwnershipStamp;
+use crate::challenges::{Challenges, Unanswered};
+use crate::habits::Habit;
+use crate::request::Fingerprint;
 
 /// One answer proves a connection, and clients answer in order. So a pipeline's first refusals are enough.
 const MAX_REMEMBERED_REFUSALS: usize = 64;
@@ -28,9 +28,22 @@ const MAX_REMEMBERED_REFUSALS: usize = 64;
 const MAX_IGNORED_REFUSALS: usize = 3;
 const IGNORED_REFUSAL_INTERVAL: Duration = Duration::from_secs(1);
 
+/// A moment in the order of a node's changes of ownership. A connection has the stamp that was the latest
+/// when it was made, or an earlier one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct OwnershipStamp(u64);
+
+impl OwnershipStamp {
+    /// The moment after one more change.
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
 /// Where a request is in its connection's input, in bytes from the start.
 #[derive(Clone, Copy, Default)]
 pub struct InputPosition {
+    /// Where the request begins.
     pub start: u64,
     /// The end of all that has arrived.
     pub received: u64,
@@ -41,13 +54,18 @@ pub struct InputPosition {
 /// A request for the keys of one slot.
 #[derive(Clone, Copy)]
 pub struct KeyedRequest {
+    /// The slot of its keys.
     pub slot: HashSlot,
+    /// A hash of its bytes.
     pub fingerprint: Fingerprint,
+    /// Where it is in its connection's input.
     pub position: InputPosition,
 }
 
+/// Whether a request is known to be younger than its lane's return.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Verdict {
+    /// It may read and write.
     Recent,
     /// It may read, and is refused if it writes.
     MayBeLate,
@@ -69,15 +87,9 @@ struct Doubt {
     is_asking: bool,
     /// Where the last request that followed `ASKING` starts. It may be attempted several times.
     answer_start: Option<u64>,
-    /// Whether the client sends a refused request again without `ASKING`, and resets its connection when it
-    /// times out.
+    /// The client's [habits](Habit) of these names.
     repeats_without_asking: bool,
-    /// Whether the client follows `ASK` even when it seems not to. redis-py first sends its whole pipeline.
-    /// go-redis answers on other connections, where identical requests hide each other's answers. Both would
-    /// send applied writes again if a close cut their pipeline.
-    always_answers: bool,
-    /// Whether the client always waits for the reply to its `WATCH`, and follows no `ASK` on that connection
-    /// even after `EXEC`.
+    always_answers_ask: bool,
     waits_for_watch: bool,
     /// Whether the open transaction was judged as it was queued, so that it has its place in its slot's order.
     is_transaction_admitted: bool,
@@ -146,11 +158,9 @@ impl Recency {
 
     pub fn handle_library(&mut self, library: &str) {
         let doubt = self.doubt.get_or_insert_default();
-        // Jedis's pipelines hand `ASK` to the application, which can only send the request again.
-        doubt.repeats_without_asking = library.starts_with("jedis");
-        doubt.waits_for_watch = library.starts_with("go-redis");
-        doubt.always_answers =
-            ["redis-py", "valkey-py", "go-redis"].iter().any(|it| library.starts_with(it));
+        doubt.repeats_without_asking = Habit::RepeatsWithoutAsking.is_of(library);
+        doubt.waits_for_watch = Habit::WaitsForWatch.is_of(library);
+        doubt.always_answers_ask = Habit::AlwaysAnswersAsk.is_of(library);
     }
 
     pub fn handle_asking(&mut self) {
@@ -390,7 +400,7 @@ impl Doubt {
     fn count_ignored(&mut self, request: KeyedRequest, challenges: &Challenges, now: MonoTime) {
         let count = match self.ignored {
             // A client cannot answer while it is still sending the same pipeline.
-            _ if self.always_answers => return,
+            _ if self.always_answers_ask => return,
             Some(_) if request.position.drained < self.refused_input => return,
             Some(ignored) if now - ignored.sampled_at < IGNORED_REFUSAL_INTERVAL => return,
             Some(ignored) if challenges.may_be_unanswered(ignored.sample) => ignored.count + 1,

@@ -11,8 +11,7 @@ use cluster::timeouts::{
     LEAVING_LANE_HOLD, LEAVING_LANE_REPORT_PERIOD, OPEN_WATCH_TIMEOUT, UNPINNED_WATCH_TIMEOUT,
     WATCH_UNMARK_DELAY,
 };
-use cluster::{ClusterMap, LaneId, MonoTime, NodeId};
-use commands::{CommandEngine, WatchKind};
+use cluster::{ClusterMap, HashSlot, LaneId, MonoTime, NodeId};
 use rustc_hash::FxHashMap;
 
 /// A lane stays this long after its last watch. go-redis keeps its connection for the rest of a `Watch` callback
@@ -24,6 +23,16 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(2);
 // The next owner would take a watch for lost if its mark was still in the lane.
 const _: () = assert!(2 * WATCH_UNMARK_DELAY.as_micros() <= AFTERMATH.as_micros());
 
+/// What becomes of a watch if its lane leaves, from the least harm to the most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum WatchKind {
+    /// Its transaction comes on the same connection, and fails cleanly.
+    Pinned,
+    /// It has a mark, since its transaction goes to the next owner. That can only call the transaction uncertain.
+    Marked,
+}
+
+/// The lanes of a node that are about to leave.
 #[derive(Default)]
 pub struct LeavingLanes {
     /// A node whose clients have never used `WATCH` needs no notice.
@@ -71,6 +80,7 @@ impl WatchWait {
 }
 
 impl LeavingLanes {
+    /// A controller means to move `lane`.
     pub fn handle_notice(&mut self, lane: LaneId, now: MonoTime) {
         // A controller repeats its notice until it has the report, which must not prolong the wait.
         if self.notices.get(&lane).is_none_or(|it| it.has_held_for(LEAVING_LANE_REPORT_PERIOD, now))
@@ -79,14 +89,19 @@ impl LeavingLanes {
         }
     }
 
+    /// The node has been told to stop, so all its lanes are about to leave.
     pub fn begin_stop(&mut self, now: MonoTime) {
         self.stop = Some(WatchWait::new(now));
     }
 
     /// Returns whether a stopping node has waited long enough for its clients' watches.
-    pub fn advance_stop(&mut self, engine: &CommandEngine, now: MonoTime) -> bool {
+    pub fn advance_stop(
+        &mut self,
+        watches: impl Iterator<Item = (HashSlot, WatchKind)>,
+        now: MonoTime,
+    ) -> bool {
         if let Some(wait) = &mut self.stop {
-            wait.advance(engine.watched_slots().map(|(_, kind)| kind).max(), now);
+            wait.advance(watches.map(|(_, kind)| kind).max(), now);
         }
         self.stop.take_if(|wait| wait.has_ended);
         self.stop.is_none()
@@ -103,7 +118,7 @@ impl LeavingLanes {
     #[inline]
     pub fn review(
         &mut self,
-        engine: &CommandEngine,
+        watches: impl Iterator<Item = (HashSlot, WatchKind)>,
         map: Option<&ClusterMap>,
         id: NodeId,
         now: MonoTime,
@@ -113,7 +128,9 @@ impl LeavingLanes {
             let is_own = |lane| map.and_then(|it| it.holder(lane)).is_some_and(|it| it.node == id);
             self.notices
                 .retain(|&lane, it| !it.has_held_for(LEAVING_LANE_HOLD, now) && is_own(lane));
-            map.into_iter().for_each(|map| self.advance_notices(engine, map, now));
+            if let Some(map) = map {
+                self.advance_notices(watches, map, now);
+            }
         }
         std::mem::take(&mut self.is_report_due)
     }
@@ -123,17 +140,22 @@ impl LeavingLanes {
         self.notices.values().any(|it| !it.has_ended).then(|| self.next_review + REVIEW_INTERVAL)
     }
 
-    fn advance_notices(&mut self, engine: &CommandEngine, map: &ClusterMap, now: MonoTime) {
+    fn advance_notices(
+        &mut self,
+        watches: impl Iterator<Item = (HashSlot, WatchKind)>,
+        map: &ClusterMap,
+        now: MonoTime,
+    ) {
         if self.notices.values().all(|it| it.has_ended) {
             return;
         }
-        let mut watches = FxHashMap::<LaneId, WatchKind>::default();
-        for (slot, kind) in engine.watched_slots() {
-            let open = watches.entry(map.lane_of(slot)).or_insert(kind);
+        let mut by_lane = FxHashMap::<LaneId, WatchKind>::default();
+        for (slot, kind) in watches {
+            let open = by_lane.entry(map.lane_of(slot)).or_insert(kind);
             *open = kind.max(*open);
         }
         for (lane, wait) in self.notices.iter_mut().filter(|(_, it)| !it.has_ended) {
-            wait.advance(watches.get(lane).copied(), now);
+            wait.advance(by_lane.get(lane).copied(), now);
             self.is_report_due |= wait.has_ended;
         }
     }

@@ -7,10 +7,10 @@
 use std::time::Duration;
 
 use cluster::MonoTime;
-use commands::Fingerprint;
 use rustc_hash::FxHashMap;
 
-use crate::OwnershipStamp;
+use crate::recency::OwnershipStamp;
+use crate::request::Fingerprint;
 
 const MAX_CHALLENGES: usize = 1 << 14;
 /// A client answers as soon as it has read the refusal, or never.

@@ -13,7 +13,8 @@ use cluster::timeouts::REQUEST_HOLD_TIMEOUT;
 use cluster::{HashSlot, MonoTime};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::host::{Fingerprint, ResendingLibrary};
+use crate::habits::ResendingLibrary;
+use crate::request::Fingerprint;
 
 /// The most writes that are remembered of one pipeline, and of all abandoned pipelines together.
 const MAX_REMEMBERED_WRITES: usize = 1 << 14;
@@ -146,11 +147,6 @@ impl AppliedWrites {
             self.writes.push(AnsweredWrite { id, slot, must_not_run_again, piece: self.piece });
             self.has_counted |= must_not_run_again;
         }
-    }
-
-    /// Whether the latest piece is so long that its library may be about to write another of the same pipeline.
-    pub fn is_piece_long(&self) -> bool {
-        self.piece_bytes >= MIN_LONG_PIECE_BYTES
     }
 
     /// Whether the rest of the pipeline may wait no longer. Its writes could be sent again to another node, which

@@ -1,0 +1,71 @@
+//! What a request may know of its node.
+
+use cluster::{ClusterMap, LaneId, MonoTime, NodeId, NodeStats};
+use commands::{HostCounters, LaneMoves, NodeView};
+
+use super::RequestAttempt;
+use crate::stats;
+use crate::transport::RelayMessage;
+
+impl NodeView for RequestAttempt<'_, '_, '_> {
+    fn map(&self) -> Option<&ClusterMap> {
+        self.node.map
+    }
+
+    fn id(&self) -> NodeId {
+        self.node.id
+    }
+
+    fn now(&self) -> MonoTime {
+        self.node.txn_options.now
+    }
+
+    fn unix_us(&self) -> u64 {
+        self.node.unix_us
+    }
+
+    fn has_stopped(&self) -> bool {
+        self.has_left()
+    }
+
+    fn is_cut_off(&self) -> bool {
+        if self.has_left() {
+            return true;
+        }
+        let Some(map) = self.node.map else { return false };
+        let mut stripes = map.stripes.iter().filter(|it| !it.halted);
+        !self.node.lanes.outbox().reaches_all()
+            && stripes.any(|it| {
+                it.holders().any(|(_, holder)| holder.node == self.node.id)
+                    && self.is_cut_off_from(it)
+            })
+    }
+
+    fn lane_moves(&self) -> LaneMoves {
+        self.node.ownership.moves(self.guard.connected, self.node.txn_options.now)
+    }
+
+    fn can_relay_reads(&self, lane: LaneId) -> bool {
+        let owner = self.node.map.and_then(|map| map.members.get(&map.owner(lane).node));
+        !self.has_left() && owner.is_none_or(|it| it.profile.versions.newest >= RelayMessage::SINCE)
+    }
+
+    fn stats(&mut self) -> NodeStats {
+        containment::exempt(|| stats::gather(self.node, self.stats))
+    }
+
+    fn counters(&self) -> HostCounters {
+        HostCounters {
+            max_clients: self.node.settings.max_clients,
+            rejected_connections: self.stats.rejected_connections,
+            input_bytes: self.stats.input_bytes,
+            output_bytes: self.stats.output_bytes,
+            expired_keys: self.node.lanes.expired_key_count(),
+            cpu: (self.node.settings.cpu_times)(),
+        }
+    }
+
+    fn controllers(&self) -> &[String] {
+        &self.node.settings.controllers
+    }
+}
