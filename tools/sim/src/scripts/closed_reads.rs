@@ -61,6 +61,16 @@ fn slots_that_are_switching_can_be_read_while_half_of_the_votes_are_lost() {
     assert_eq!(ask(&mut world, owner, &["GET", &key]), OLD);
 }
 
+#[test]
+#[should_panic(expected = "the key is not served")]
+fn known_bug_a_key_that_expires_while_its_slot_switches_in_a_disaster_cannot_be_read() {
+    let (mut world, key, owner) = disaster_in_a_switch();
+    let nodes = world.nodes_except(&[]);
+    set_clocks(&mut world, &nodes, HOUR_US);
+    let reply = ask(&mut world, owner, &["GET", &key]);
+    assert_eq!(reply, "$-1\r\n", "the key is not served");
+}
+
 /// The switch may have won, and the target's clock may be slower.
 #[test]
 fn a_closed_source_shows_no_expiry() {

@@ -8,9 +8,10 @@ use anyhow::{Context, Result, ensure};
 use testkit::TestCluster;
 use testkit::program::CapturedRun;
 
+use super::losses::put_pipe_for_first_part;
 use super::{
     await_finished_job, expect_all, list_loss, lose_first_lane, run_patiently, set_all,
-    spoilt_cluster,
+    spoilt_cluster, while_truncated,
 };
 use crate::backups::{backup_dir, expect_refusal, files_in};
 use crate::migration::succeed;
@@ -18,6 +19,28 @@ use crate::program::stripewell;
 
 fn restore(cluster: &TestCluster, flags: &str) -> Command {
     stripewell(&format!("restore --at {} {flags}", cluster.address(0)))
+}
+
+/// The command makes the trial itself beside an unfinished restore, here one of lost slots.
+#[test]
+fn a_cancel_stops_a_restore_that_its_command_is_trying() -> Result<()> {
+    let (dir, url) = backup_dir();
+    let (mut cluster, until) = spoilt_cluster(&url)?;
+    let lost = lose_first_lane(&mut cluster)?;
+    while_truncated(&url, "/pages/00000-", || {
+        list_loss(&cluster)?;
+        expect_refusal(&cluster, &["restore", "--lost"], "is truncated")?;
+        let hidden = dir.path().join("part");
+        let pipe = put_pipe_for_first_part(&url, &hidden)?;
+        let flags = format!("--until {until} --replace --skip-damaged");
+        let undo = CapturedRun::start(restore(&cluster, &flags))?;
+        undo.wait_for("Trying it here")?;
+        succeed(restore(&cluster, "--cancel"))?;
+        let _writer = fs::File::options().read(true).write(true).open(&pipe)?;
+        fs::rename(hidden, pipe)?;
+        undo.wait_for("has begun or ended meanwhile")
+    })?;
+    expect_all(&cluster, |slot| (slot > lost[0].last.0).then_some("mistake"))
 }
 
 /// Exports the backup at `url`, and has the nodes finish a restore of those files after its command has ended.

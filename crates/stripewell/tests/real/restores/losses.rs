@@ -102,7 +102,7 @@ fn a_cancel_that_comes_too_late_says_so_and_a_partial_count_is_called_that() -> 
 }
 
 /// Moves that part to `hidden`, and returns its former path. A trial then lasts until the pipe is opened.
-fn put_pipe_for_first_part(url: &str, hidden: &Path) -> Result<PathBuf> {
+pub fn put_pipe_for_first_part(url: &str, hidden: &Path) -> Result<PathBuf> {
     let is_first_part = |path: &PathBuf| path.to_string_lossy().contains("/pages/00000-");
     let part = files_in(Path::new(url)).into_iter().find(is_first_part).context("no part")?;
     fs::rename(&part, hidden)?;
