@@ -50,7 +50,7 @@
 - [1184 A given log retention was cut in silence](../1184-a-given-log-retention-was-cut-in-silence.md). `--backup-log-retention` was capped by a stored retention, and `--backup off` forgot both, so history was deleted early.
 - [1186 A flush promised an undo that the backup could not give](../1186-a-flush-promised-an-undo-that-the-backup-could-not-give.md). `flush` said that `restore --until` could undo it, though the backup's store had been down while the keys were written.
 - [1188 Two more inputs were restored in part](../1188-two-more-inputs-were-restored-in-part.md). `restore --from` loaded a stale `dump.rdb` beside an append-only directory, and an export that lacked a file, and exited with 0.
-- [1191 A backup that just passed its trial did not fit](../1191-a-backup-that-just-passed-its-trial-did-not-fit.md). A backup that was up to 4% too large passed [the trial](1180-a-restore-is-tried-before-it-replaces-any-key.md), and the restore then failed with the old keys replaced.
+- [1191 A backup that just passed its trial did not fit](../1191-a-backup-that-just-passed-its-trial-did-not-fit.md). A backup that was up to 4% too large passed [the trial](../1180-a-restore-is-tried-before-it-replaces-any-key.md), and the restore then failed with the old keys replaced.
 - [1192 A restore skipped its trial beside an unfinished one](../1192-a-restore-skipped-its-trial-beside-an-unfinished-one.md). After a failed `restore --lost`, `--replace` made no trial, and destroyed the keys that had survived.
 - [1193 A refused restore erased the record of a finished one](../1193-a-refused-restore-erased-the-record-of-a-finished-one.md). A restore that its trial refused had taken the place of a finished job, whose command then repeated it over later writes.
 - [1202 Sets that were saved out of order](../1202-sets-that-were-saved-out-of-order.md). A collection that release 0.2.0 saved with members twice is found by an audit, refused by name, reported by `backup verify`, and repaired by a restore.

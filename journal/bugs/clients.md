@@ -105,7 +105,7 @@
 - [1648 A close hid behind a waiting pipeline](../1648-a-close-hid-behind-a-waiting-pipeline.md). A node reads on behind any request that is stuck, so that it sees its client time out and close.
 - [1649 Nagle keeps input back too](../1649-nagle-keeps-input-back-too.md). Input that has waited for an acknowledgement is suspect only until it has run, and a slow reply no longer switches the test off.
 - [1650 A reader took its twin's place](../1650-a-reader-took-its-twins-place.md). A reader that has taken its place from a stopping node is answered only once the readers that look the same have come too.
-- [1651 A wait for a lock had no age](../1651-a-wait-for-a-lock-had-no-age.md). A close counts as a timeout if the first request has been stuck for 0.2 s, however lately the connection has sent anything.
+- [1651 A wait for a lock had no age](../1651-a-wait-for-a-lock-had-no-age.md). A close counts as a timeout if the first request has been stuck for 0.2 s, however lately the connection has sent anything. *Replaced by [2151](../2151-writes-behind-a-lock-run-in-order.md).*
 - [1681 What clears a transaction of a left watch](../1681-what-clears-a-transaction-of-a-left-watch.md). A watch that a gateway's client has left stops a newer connection's first transaction, unless something proves that the transaction does not need it.
 - [1682 A message came before its write](../1682-a-message-came-before-its-write.md). Through a gateway, a message now waits for the earlier writes of its pipeline or transaction in every slot.
 - [1683 A plus skipped entries at a gateway](../1683-a-plus-skipped-entries-at-a-gateway.md). A gateway replaces the `+` of a blocking `XREAD` by 0 if its stream is empty.
@@ -118,7 +118,7 @@
 - [1903 A dead master stays in a round](../1903-a-dead-master-stays-in-a-round.md). Showing redis-py a master that had died since its sweep made its round fail, but stalled other clients, and was taken out. *Open.*
 - [1904 A next transaction proves nothing](../1904-a-next-transaction-proves-nothing.md). Taking valkey-go's next transaction for proof that it has read a refusal ended the errors of `Dedicated`, and let a late write undo a saved one. *Open.*
 - [1905 A starved ioredis cannot start](../1905-a-starved-ioredis-cannot-start.md). The only failure of the tests of planned operations that starved cores reproduced is ioredis timing out on its own start, as it does with Valkey. *Open.*
-- [1906 A late TLS record is not tested](../1906-a-late-tls-record-is-not-tested.md). After a short outage, a late write runs if its TLS record takes several packets. *Open.*
+- [1906 A late TLS record is not tested](../1906-a-late-tls-record-is-not-tested.md). After a short outage, a late write runs if its TLS record takes several packets. *Replaced by [2150](../2150-a-guard-needs-a-fault.md).*
 - [1931 A malformed EXEC left a gateway in its transaction](../1931-a-malformed-exec-left-a-gateway-in-its-transaction.md). A gateway now ends a transaction at any `EXEC`, and spoils one for a `WATCH` that a node would refuse.
 - [1932 A gateway popped for a client that had gone](../1932-a-gateway-popped-for-a-client-that-had-gone.md). A blocking pop of a client that has hung up runs only if that client has acknowledged its earlier replies, and none of its requests was held up.
 - [1933 An event came late after its lane had returned](../1933-an-event-came-late-after-its-lane-had-returned.md). An event is compared with the latest version that its slot has been announced in, whichever node did so.

@@ -10,5 +10,5 @@
 - [1220 A suspect lane is checked before use](../1220-a-suspect-lane-is-checked-before-use.md). A lane's header shows whether an earlier release has made a large collection in it, and no collection of such a lane is used or freed until it has been checked.
 - [1269 The way back asks for the layout of streams](../1269-the-way-back-asks-for-the-layout-of-streams.md). A stream with a value of 16,378 bytes crashed a Redis 8 source on the way back, so the sender now has the master show its own layout.
 - [1408 The last map of the first release had no vote](../1408-the-last-map-of-the-first-release.md). A map of 0.1.0 gets no successor while more than m whole places of some stripe are missing.
-- [1553 The payload of a queue suits Redis 7.0](../1553-dump-of-a-queue-suits-redis-7-0.md). `DUMP` writes a stream in the format of Redis 7.0 at the newest, which reverses [1215](1215-the-version-of-a-streams-payload.md).
+- [1553 The payload of a queue suits Redis 7.0](../1553-dump-of-a-queue-suits-redis-7-0.md). `DUMP` writes a stream in the format of Redis 7.0 at the newest, which reverses [1215](../1215-the-version-of-a-streams-payload.md).
 - [1809 Every lane of an earlier release is audited](../1809-every-lane-of-an-earlier-release-is-audited.md). A damaged packed set escaped the check if 0.2.0 had renamed it while it was its lane's only key.

@@ -48,10 +48,13 @@
 - [1361 No node can tell a repeat from a new write](../1361-no-node-can-tell-a-repeat-from-a-new-write.md). No rule in the nodes can be exact about a write that a library sends again, so the guide gives each library settings with which it never does. *Open.*
 - [1364 Keepalives stay a second apart](../1364-keepalives-stay-a-second-apart.md). Every client is tested once a second, however many there are, since a longer period hides outages that outlast the guide's timeout.
 - [1378 A rule with no names was built, and lost](../1378-a-rule-with-no-names-was-built-and-lost.md). A receipt in the lane stops a library's repeats, but refuses many more new writes than that, so it was not kept. *Open.*
-- [1640 A late close waits for its acknowledgement](../1640-a-late-close-waits-for-its-acknowledgement.md). A write that could undo another is left unacknowledged for a moment, since only a kernel that has lost packets keeps its close back until then.
+- [1640 A late close waits for its acknowledgement](../1640-a-late-close-waits-for-its-acknowledgement.md). A write that could undo another is left unacknowledged for a moment, since only a kernel that has lost packets keeps its close back until then. *Replaced by [2150](../2150-a-guard-needs-a-fault.md).*
 - [1851 A staged string is patched](../1851-a-staged-string-is-patched.md). A script's long string may differ from the one that its earlier run had staged.
-- [1900 A late close shows in its header](../1900-a-late-close-shows-in-its-header.md). Reading a close's IP header spared healthy clients, but let other late writes through, and was taken out. *Open.*
+- [1900 A late close shows in its header](../1900-a-late-close-shows-in-its-header.md). Reading a close's IP header spared healthy clients, but let other late writes through, and was taken out. *Replaced by [2150](../2150-a-guard-needs-a-fault.md).*
 - [1902 Copies of a request show its delay](../1902-copies-of-a-request-show-its-delay.md). A request that arrives three times has been held up, and a late write with no sign at all cannot be told from a healthy one.
 - [2125 Nothing is delivered past a gap](../2125-nothing-is-delivered-past-a-gap.md). A subscription is answered only once no publisher that its node hears from can be given a list without it.
+- [2150 A guard needs a fault](../2150-a-guard-needs-a-fault.md). A guard against late and repeated writes acts only where the node has itself seen a fault, and the withheld acknowledgement is deleted.
+- [2151 Writes behind a lock run in order](../2151-writes-behind-a-lock-run-in-order.md). A write that waits for a lock is never dropped: it claims its key, and later writes wait for it.
+- [2152 When a path is seen to work](../2152-when-a-path-is-seen-to-work.md). Doubt of a client's path ends when input has come over it, or at a close that its kernel has sent unasked, and not at an answered keepalive.
 - [2200 Where receipts are kept](../2200-where-receipts-are-kept.md). Receipts are in a hidden hash table of fixed slots in each lane, in which most writes overwrite one slot.
 - [2250 A publisher leaves a node only once that owes nothing](../2250-a-publisher-leaves-a-node-only-once-that-owes-nothing.md). A gateway asks a node whether its answered messages have been delivered, and until then lets their publishers reach no other process.

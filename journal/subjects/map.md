@@ -28,7 +28,7 @@
 - [980 Another code or number of stripes, by copying keys](../980-reshape.md). One mechanism splits, merges and recodes: the keys of a few old stripes are copied into new ones, and one version of the map switches their slots.
 - [981 Which stripes a reshape converts together](../981-blocks-of-a-reshape.md). A reshaped cluster is within a tenth of a new one in memory and evenness, but its `CLUSTER SLOTS` is longer, and not all stripes can merge. *Open.*
 - [1022 A node at a new address counts once](../1022-a-node-at-a-new-address-counts-once.md). A node that returned at a new address before its old process was missed counted twice, which moved lanes for nothing.
-- [1032 The last fork, and a slow clock](../1032-the-last-fork-and-a-slow-clock.md). No default can remove the fork of [931](931-controllers-pool-their-records.md) without taking back promised availability, and a version now always passes the recorded one. *Open.*
+- [1032 The last fork, and a slow clock](../1032-the-last-fork-and-a-slow-clock.md). No default can remove the fork of [931](../931-controllers-pool-their-records.md) without taking back promised availability, and a version now always passes the recorded one. *Open.*
 - [1071 Maps on a full link](../1071-maps-on-a-full-link.md). Long control messages are compressed, and a node that is late with a change is no longer sent ever more copies of it.
 - [1077 The control plane at 4,000 nodes](../1077-the-control-plane-at-4000-nodes.md). A failover's change is now 2 KB at any size, but one controller could not hear 4,000 nodes, and its plans still grow with the cluster. *Open.*
 - [1080 A reshape beside large values](../1080-a-reshape-beside-large-values.md). Four faults kept a reshape from ending, or gave a needless `UNCERTAIN`, while large values were being rewritten. *Open.*

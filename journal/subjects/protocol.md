@@ -14,3 +14,4 @@
 - [850 A transaction on copies](../850-a-transaction-on-copies.md). A transaction works on private, verified copies of its pages, and goes on in the lane itself only beyond 256 KiB of them.
 - [1082 Nodes reopen a reshape's slots by themselves](../1082-nodes-reopen-closed-slots.md). If no controller switches a closed batch in time, one of its holders holds the vote on the next version of the map.
 - [1607 Three bugs that lose nothing, and stay](../1607-three-bugs-that-lose-nothing-and-stay.md). The status behind a firewall that rejects had a trial which was not kept, and a broken return and switching slots were only reasoned about. *Open.*
+- [2127 A closed source asks its targets](../2127-a-closed-source-asks-its-targets.md). Slots that stay closed in a reshape can be read once m+1 holders of their target say that they have not heard of the switch.

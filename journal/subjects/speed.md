@@ -42,4 +42,3 @@
 - [1094 The speed of imports and gateways](../1094-the-speed-of-imports-and-gateways.md). An index of a transaction's copies makes an import of small values 11 to 16% faster, which still leaves it at 0.17 to 0.45 of a Valkey replica's rate, and a gateway's time is mostly the kernel's. *Open.*
 - [1177 What the fixes since 0.2.0 cost a request](../1177-what-the-fixes-since-0-2-0-cost-a-request.md). The fixes add 3% to 5% to a read's instructions, and about 2% to a pipelined write's.
 - [1688 What the fixes since 0.2.0 cost a gateway](../1688-what-the-fixes-since-0-2-0-cost-a-gateway.md). A pipelined script takes 29% more of a gateway's CPU time, and the cost to plain requests is within the noise.
-- [2126 A turn's slices did not fit in a turn](../2126-a-turn-s-slices-did-not-fit.md). Slices are now declared in the phases that the bound adds up, and a turn with a slow request leaves its jobs to the next.

@@ -148,7 +148,8 @@ fn line_of(entry: &Entry, entries: &BTreeMap<Number, Entry>) -> Result<String> {
         State::Replaced(by) => format!(" *Replaced by {}.*", links(by)?),
         State::PartlyReplaced(by) => format!(" *Replaced in part by {}.*", links(by)?),
     };
-    Ok(format!("- [{}](../{}). {}{state}\n", entry.title, entry.file, entry.summary))
+    let summary = entry.summary.replace("](", "](../");
+    Ok(format!("- [{}](../{}). {summary}{state}\n", entry.title, entry.file))
 }
 
 /// The text of every page of the index, by its path in the journal.

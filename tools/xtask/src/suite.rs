@@ -21,7 +21,7 @@ pub enum Group {
     Smoke,
     /// Needs minutes of CPU, and reads no real clock.
     Exhaustive,
-    /// Needs programs that `cargo xtask install` brings, or cores that are not shared with other tests.
+    /// Needs programs that `cargo xtask install` brings, root, or cores that are not shared with other tests.
     Demanding,
 }
 
@@ -36,6 +36,7 @@ const GROUPS: &[(&str, Group)] = &[
     ("crates/backup-store/lib", Group::Demanding),
     ("crates/commands/clients", Group::Demanding),
     ("crates/controller-server/lib", Group::Demanding),
+    ("crates/node-server/lib", Group::Demanding),
     ("crates/stripewell/metrics", Group::Demanding),
     ("crates/stripewell/real", Group::Demanding),
     ("tools/hostile/costly_requests", Group::Demanding),
