@@ -137,7 +137,8 @@ impl CommandEngine {
         visit: impl FnMut(PeekedKey) -> ControlFlow<()>,
     ) -> usize {
         let session = self.shared.sessions.get_mut(&client).expect("only open clients have input");
-        let (length, kept) = self.lookahead.peek(&mut self.parser, input, seed, visit);
+        let (length, kept) =
+            self.lookahead.peek(&mut self.parser, input, (seed, session.user_name()), visit);
         session.preparsed_requests = kept;
         length
     }

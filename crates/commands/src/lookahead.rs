@@ -7,7 +7,7 @@
 use std::ops::{ControlFlow, Range};
 
 use cluster::HashSlot;
-use keyspace::{KeyUse, LookupKey, MAX_KEY_BYTES, SeededHash};
+use keyspace::{KeyUse, LookupKey, MAX_KEY_BYTES, ReceiptHint, ReceiptId, SeededHash};
 use resp::{ArgPositions, ParseLimits, ParseProgress, RequestArgs, RequestParser};
 
 use crate::groups::COMMAND_TABLE;
@@ -37,6 +37,8 @@ pub struct PeekedKey {
     pub key_use: KeyUse,
     /// Where in the input the key's request begins.
     pub request_offset: u32,
+    /// Where the request's receipt goes, if it has a ticket.
+    pub receipt: Option<ReceiptHint>,
 }
 
 /// Kept requests are numbered from 0 for the life of the process. A client's are consecutive, so
@@ -70,6 +72,11 @@ pub struct PreparedRequest<'a> {
     pub only_key: Option<(HashSlot, LookupKey<'a>)>,
 }
 
+#[inline(never)]
+fn receipt_hint(ticket: &[u8], user: &str, seed: u64) -> Option<ReceiptHint> {
+    Some(ReceiptId::new(user, Ticket::client_in(ticket)?, 0, seed).into())
+}
+
 impl Lookahead {
     /// Shows `visit` the keys of the requests in `input`, until it breaks. Returns the length of
     /// those requests, and the numbers of the ones that were kept, which are the first in `input`.
@@ -78,7 +85,7 @@ impl Lookahead {
         &mut self,
         parser: &mut RequestParser,
         input: &[u8],
-        seed: u64,
+        (seed, user): (u64, &str),
         mut visit: impl FnMut(PeekedKey) -> ControlFlow<()>,
     ) -> (usize, Range<u64>) {
         if self.unanswered == 0 || self.words.len() >= MAX_KEPT_WORDS {
@@ -98,7 +105,10 @@ impl Lookahead {
                 continue;
             };
             let is_write = command.is_write_with(args.len());
+            let has_ticket = ticket.is_some() && command.heeds_ticket();
+            let receipt = ticket.filter(|_| has_ticket).and_then(|it| receipt_hint(it, user, seed));
             let peek = |key| PeekedKey {
+                receipt,
                 slot: slot_of(key),
                 hash: SeededHash::of(key, seed),
                 is_write,
@@ -113,7 +123,6 @@ impl Lookahead {
             };
             // The words of an inline request are unquoted into the parser, and are not in `input`.
             is_keeping &= rest[0] == b'*' && args.len() <= MAX_KEPT_WORDS;
-            let has_ticket = ticket.is_some() && command.heeds_ticket();
             is_keeping &= has_ticket || ticket.is_none_or(|word| Ticket::parse(word).is_some());
             if is_keeping {
                 let words = self.words.push(if has_ticket { all_args } else { args });

@@ -86,6 +86,11 @@ impl<'a> Ticket<'a> {
         Ticket { client, number, oldest, fence, watches: &[] }
     }
 
+    /// The first field of `word`, which may be no ticket.
+    pub(crate) fn client_in(word: &[u8]) -> Option<u64> {
+        take_number(word).map(|(client, _)| client)
+    }
+
     /// The numbers of the tickets of the `WATCH`es that an `EXEC` relies on.
     pub fn watches(&self) -> impl Iterator<Item = u64> + use<'a> {
         std::iter::successors(take_next_number(self.watches), |(_, rest)| take_next_number(rest))

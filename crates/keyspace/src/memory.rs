@@ -5,6 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::free_map::FreeMap;
+use crate::receipt_budget::ReceiptBudget;
 use crate::receipt_layout::ReceiptId;
 
 /// Why a transaction cannot go on. Pass it up with `?`, and the memory's owner will roll back.
@@ -192,6 +193,11 @@ pub trait TxnMemory {
     /// Whether such writes have made the memory longer than its limit.
     fn is_overdrawn(&self) -> bool {
         false
+    }
+
+    /// The budget that the lane's receipts share with those of other lanes. With none, the lane has a whole one.
+    fn receipt_budget(&mut self) -> Option<&mut ReceiptBudget> {
+        None
     }
 
     /// Fails if a page that the transaction has accessed is corrupt, and has that page repaired.

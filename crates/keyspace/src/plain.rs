@@ -4,6 +4,7 @@ use crate::free_map::FreeMap;
 use crate::header::{HEADER_OFFSET, KeyspaceHeader};
 use crate::key_change::ChangeLog;
 use crate::memory::{KeyAccess, KeyChange, TransactionSize, TxnAbort, TxnMemory};
+use crate::receipt_budget::ReceiptBudget;
 
 const PAGE_BYTES: u32 = 1024;
 
@@ -22,6 +23,8 @@ pub struct PlainMemory {
     may_overdraw: bool,
     /// The keys that change are listed here, if it is set.
     pub changes: Option<ChangeLog>,
+    /// The budget of receipts, if it is not a whole one of the usual size.
+    pub receipt_budget: Option<ReceiptBudget>,
     bytes: Vec<u8>,
     greatest_length: u32,
     free_map: FreeMap,
@@ -170,6 +173,10 @@ impl TxnMemory for PlainMemory {
         self.bytes.resize(length as usize, 0);
         self.greatest_length = self.greatest_length.max(length);
         Ok(())
+    }
+
+    fn receipt_budget(&mut self) -> Option<&mut ReceiptBudget> {
+        self.receipt_budget.as_mut()
     }
 
     fn free_map(&mut self) -> &mut FreeMap {

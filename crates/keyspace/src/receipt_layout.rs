@@ -12,6 +12,7 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 
 use crate::header::WATCH_MARKS_OFFSET;
 use crate::index_layout::RECEIPT_ROOTS;
+use crate::receipt_budget::ReceiptBytes;
 
 pub const ROOT_BYTES: u32 = size_of::<ReceiptRoot>() as u32;
 pub const ROOT_OFFSET: u32 = WATCH_MARKS_OFFSET - ROOT_BYTES;
@@ -132,6 +133,13 @@ impl ReceiptRoot {
         if self.has_table() { (4 << self.depth) + TRAILER_BYTES } else { 0 }
     }
 
+    pub fn taken(&self) -> ReceiptBytes {
+        ReceiptBytes {
+            buckets: (self.buckets * BUCKET_BYTES).into(),
+            replies: self.reply_bytes.into(),
+        }
+    }
+
     /// The bytes of all the table's blocks.
     pub fn bytes(&self) -> u32 {
         self.directory_bytes() + self.buckets * BUCKET_BYTES + self.reply_bytes
@@ -200,6 +208,12 @@ pub enum StoredReply {
         start: u32,
         size: u32,
     },
+}
+
+impl StoredReply {
+    pub fn block_bytes(self) -> u64 {
+        if let Self::Block { size, .. } = self { size.into() } else { 0 }
+    }
 }
 
 /// A client's latest request is in a slot that is found by the client alone, and which also has the client's marks.

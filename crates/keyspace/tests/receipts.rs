@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use stripewell_keyspace::{
     ChangeLog, FreeMap, KeyChange, KeyCopy, KeyEntry, Keyspace, LaneTicket, MaintenanceBacklog,
-    MaintenanceState, PlainMemory, RECEIPT_RETENTION_US, Receipt, ReceiptId, Superblock,
-    TicketStatus, TxnMemory, UsedNumbers, ValueKind,
+    MaintenanceState, PlainMemory, RECEIPT_RETENTION_US, Receipt, ReceiptBudget, ReceiptBytes,
+    ReceiptId, Superblock, TicketStatus, TxnMemory, UsedNumbers, ValueKind,
 };
 
 const SEED: u64 = 7;
@@ -29,7 +29,7 @@ fn lone(client: u64, number: u64) -> LaneTicket {
 }
 
 fn reply(length: usize, number: u64) -> Vec<u8> {
-    format!("+{:x>length$}\r\n", number % 1000).into_bytes()
+    format!("+{}{:x>3}\r\n", "x".repeat(length - 3), number % 1000).into_bytes()
 }
 
 fn answered(reply: &[u8]) -> TicketStatus {
@@ -39,6 +39,12 @@ fn answered(reply: &[u8]) -> TicketStatus {
 impl Lane {
     fn new() -> Self {
         Self { memory: Default::default(), maintenance: Default::default(), now_us: START_US }
+    }
+
+    fn with_small_budget() -> Self {
+        let (mut lane, least) = (Self::new(), ReceiptBytes { buckets: 256 << 10, replies: 0 });
+        lane.memory.receipt_budget = Some(ReceiptBudget::new(least));
+        lane
     }
 
     fn with_bytes(bytes: &[u8]) -> Self {
@@ -248,7 +254,7 @@ fn a_flood_is_bounded_and_shuts_out_no_other_client() {
         |step, now_us| lone(1000 + step, now_us + 100 * SECOND_US),
     ];
     for (rank, flood) in floods.into_iter().enumerate() {
-        let (mut lane, waiting) = (Lane::new(), lone(1, START_US));
+        let (mut lane, waiting) = (Lane::with_small_budget(), lone(1, START_US));
         lane.write(waiting, b":1\r\n");
         for step in 0..30_000 {
             lane.now_us += 10;
@@ -288,7 +294,7 @@ fn a_node_with_a_wrong_clock_refuses_no_new_ticket() {
 
 #[test]
 fn a_lane_that_a_clock_has_flushed_in_the_far_future_still_takes_tickets() {
-    let (mut lane, future_us) = (Lane::new(), START_US + 86_400 * SECOND_US);
+    let (mut lane, future_us) = (Lane::with_small_budget(), START_US + 86_400 * SECOND_US);
     lane.write(lone(1, START_US), b"+OK\r\n");
     lane.run_at(future_us / 1000, |keys| keys.clear().unwrap());
     for client in 0..10_000 {
@@ -331,16 +337,83 @@ fn a_blocked_request_outlasts_the_floor_and_so_does_its_receipt() {
     assert_eq!(lane.status(blocked), answered(&reply(100, 1)));
 }
 
+/// Workers that have gone or are idle never free their last replies.
 #[test]
-fn old_long_replies_make_room_for_new_ones() {
-    let (mut lane, long) = (Lane::new(), reply(60_000, 1));
-    for client in 0..200 {
-        lane.now_us += SECOND_US / 2;
-        lane.write(lone(client, lane.now_us), &long);
-        assert_eq!(lane.status(lone(client, lane.now_us)), answered(&long));
+fn the_oldest_long_replies_make_room_for_new_ones() {
+    let (mut lane, long) = (Lane::new(), reply(100_000, 1));
+    let worker = |client| lone(client, START_US + client * SECOND_US / 100);
+    for client in 0..400 {
+        lane.now_us = worker(client).id.number;
+        assert!(lane.save(worker(client), Receipt::Reply(&long), client % 2 == 0));
+        assert_eq!(lane.status(worker(client.saturating_sub(64))), answered(&long));
     }
-    assert!(lane.receipt_bytes() < 5 << 20);
-    assert_eq!(lane.status(lone(0, START_US + SECOND_US / 2)), TicketStatus::Answered(None));
+    assert!(lane.receipt_bytes() < 9 << 20);
+    assert_eq!(lane.status(worker(0)), TicketStatus::Answered(None));
+}
+
+#[test]
+fn the_lanes_of_a_node_share_one_budget_and_give_it_back() {
+    let (mut memories, long) = (vec![PlainMemory::default(); 80], reply(50_000, 1));
+    let mut budget = Some(ReceiptBudget::default());
+    // Returns the bytes of the lane's receipts.
+    let mut run = |slot: u16, now_us: u64, work: &dyn Fn(&mut Keyspace<'_>)| {
+        let memory = &mut memories[usize::from(slot)];
+        memory.receipt_budget = budget.take();
+        let mut keys = Keyspace::new(memory, Superblock::new(slot..=slot, SEED), now_us / 1000);
+        work(&mut keys);
+        let bytes = keys.usage().unwrap().receipt_bytes;
+        budget = memory.receipt_budget.take();
+        memory.commit();
+        bytes
+    };
+    let write = |keys: &mut Keyspace<'_>, client, now_us| {
+        let ticket = lone(client, now_us);
+        assert!(keys.save_receipt(ticket, Receipt::Reply(&long), false, now_us).unwrap());
+        assert_eq!(keys.ticket_status(ticket.id, 0, now_us), Ok(answered(&long)));
+    };
+    for client in 0..4000 {
+        run(client as u16 % 80, START_US, &|keys| write(keys, client, START_US + client));
+    }
+    assert!((0..80).map(|slot| run(slot, START_US, &|_| ())).sum::<u64>() < 12 << 20);
+    // One hot queue then gets what the idle lanes have had.
+    for second in 0..15 {
+        for slot in 0..80 {
+            let maintain =
+                |keys: &mut Keyspace<'_>| _ = keys.maintain(&mut Default::default()).unwrap();
+            run(slot, START_US + second * SECOND_US, &maintain);
+        }
+    }
+    let later_us = START_US + 15 * SECOND_US;
+    let sizes =
+        (0..200).map(|client| run(0, later_us, &|keys| write(keys, client, later_us + client)));
+    assert!(sizes.max() > Some(4 << 20));
+}
+
+#[test]
+fn one_client_may_have_tens_of_thousands_of_requests_under_way_in_one_lane() {
+    let (mut lane, numbers) = (Lane::new(), START_US..START_US + 30_000);
+    lane.now_us = numbers.end;
+    numbers.clone().for_each(|number| lane.write(ticket(1, number, START_US, 0), b":1\r\n"));
+    assert!(numbers.into_iter().all(|it| lane.status(lone(1, it)) == answered(b":1\r\n")));
+}
+
+#[test]
+fn a_full_table_takes_the_number_that_a_flush_has_sent_a_client_to() {
+    let mut lane = Lane::with_small_budget();
+    let fill = |lane: &mut Lane, lead_us| {
+        for client in 0..10_000 {
+            lane.save(lone(client, START_US + lead_us + client), Receipt::Reply(b"+OK\r\n"), false);
+        }
+    };
+    fill(&mut lane, 140 * SECOND_US);
+    lane.run(|keys| keys.clear().unwrap());
+    fill(&mut lane, 145 * SECOND_US);
+    for client in 20_000..21_000 {
+        let TicketStatus::Forgotten { floor } = lane.status(lone(client, START_US + 1)) else {
+            panic!("every class has had a fast client")
+        };
+        lane.write(lone(client, floor + 1), b"+OK\r\n");
+    }
 }
 
 #[test]

@@ -29,8 +29,8 @@ pub struct MaintenanceState {
     expiry: expire::ExpiryScan,
     /// How far the sweep of the bulky hash that is due first has got.
     bulky_sweep_rank: usize,
-    /// The next bucket of receipts to be swept.
-    receipt_cursor: u32,
+    /// The next bucket of receipts to be swept, and the next to be searched for old replies.
+    receipt_cursors: [u32; 2],
     survey: rebuild_free_map::FreeMapSurvey,
     compaction: compact::CompactionState,
     /// The task under way. It tells, after an abort, which one failed.
@@ -174,7 +174,7 @@ impl HashTable<'_> {
                 }
             }
             MaintenanceTask::SweepReceipts => {
-                self.sweep_receipts(&mut maintenance.receipt_cursor, budget)?
+                self.sweep_receipts(&mut maintenance.receipt_cursors, budget)?
             }
             MaintenanceTask::Survey => self.rebuild_free_map(&mut maintenance.survey, budget)?,
             MaintenanceTask::ResizeIndex => self.resize_index(budget)?,
@@ -195,10 +195,13 @@ impl HashTable<'_> {
     /// Looks at one bucket of receipts, or at more while their table shrinks.
     fn sweep_receipts(
         &mut self,
-        cursor: &mut u32,
+        [cursor, reply_cursor]: &mut [u32; 2],
         budget: &mut StepBudget,
     ) -> Result<(), TxnAbort> {
         let mut receipts = ReceiptTable::open(&mut self.heap, self.now_ms * 1000)?;
+        if receipts.root.has_table() {
+            receipts.give_way(reply_cursor)?;
+        }
         while receipts.root.has_table() && !budget.is_spent() && receipts.sweep(cursor)? {
             budget.spend(StepBudget::CHANGE_COST);
         }

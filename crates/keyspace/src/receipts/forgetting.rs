@@ -1,26 +1,27 @@
 //! Which receipts are forgotten, and when: as they age, in a full table, and in a flush.
 
+use std::cmp::Reverse;
+
 use probes::{RarePath, Rule, follows_rule, reach};
 
 use super::table::{Bucket, PlacedSlot};
 use super::{RECEIPT_RETENTION_US, ReceiptTable};
 use crate::memory::TxnAbort;
+use crate::receipt_budget::{LaneReport, ReceiptBudget, ReceiptBytes};
 use crate::receipt_layout::{
     BUCKET_BYTES, ClientMarks, HashRange, ReceiptId, ReceiptRoot, SLOTS_PER_BUCKET, Slot,
     StoredReply,
 };
 use crate::used_numbers::UsedNumbers;
 
-/// The buckets may take one part in this many of the lane, and so may the long replies.
-const LANE_SHARE: u32 = 100;
-/// However small the lane, its buckets may take the first of these, which holds about 3,000 receipts. A flush reads
-/// them all, so they never take more than the second.
-const BUCKET_BUDGET_BYTES: [u32; 2] = [256 << 10, 4 << 20];
-const LEAST_REPLY_BUDGET_BYTES: u32 = 4 << 20;
-/// A long reply gives way to a new one once it is this old. Its repeat would have come by then.
+/// A flush reads all of a lane's buckets, so they never take more than this. That holds about 45,000 receipts.
+const MAX_BUCKET_BYTES: u64 = 4 << 20;
+/// A node that is short of room drops the long replies that are this old. Their repeats would have come by then.
 const REPLY_PATIENCE_US: u64 = 10_000_000;
-/// A request looks for such replies in at most this many buckets.
+/// One search for long replies to drop looks at this many buckets at most.
 const BUCKETS_SEARCHED_FOR_ROOM: u32 = 64;
+/// It drops at least one part in this many of what it finds, so that few requests have to search.
+const DROPPED_SHARE: u64 = 8;
 /// A request that raises the floor raises it this much further, so that few requests write the lane's first page.
 const FLOOR_STEP_US: u64 = 1_000_000;
 /// A client with so many slots in a full bucket loses one of them before any other client does.
@@ -102,9 +103,8 @@ impl ReceiptTable<'_, '_> {
         if !needless.is_empty() {
             return needless.into_iter().try_for_each(|it| self.free_slot(it)).map(|()| true);
         }
-        let [least, most] = BUCKET_BUDGET_BYTES.map(|bytes| probes::bound(bytes.into()) as u32);
-        let budget = (self.heap.header.record_bytes / LANE_SHARE).clamp(least, most);
-        if (self.root.buckets + 1) * BUCKET_BYTES <= budget && self.split(bucket)? {
+        let allowed = self.allowance().buckets.min(MAX_BUCKET_BYTES);
+        if u64::from((self.root.buckets + 1) * BUCKET_BYTES) <= allowed && self.split(bucket)? {
             reach(RarePath::ReceiptBucketSplit);
             return Ok(true);
         }
@@ -120,7 +120,7 @@ impl ReceiptTable<'_, '_> {
         let forgotten = victim.slot.id();
         if victim.slot.is_earlier() {
             self.force_mark(forgotten)?;
-        } else if forgotten.number <= id.number.min(self.now_us) {
+        } else if forgotten.number <= id.number.min(self.now_us.max(self.root.floors.fast)) {
             self.raise_floor(forgotten);
         } else {
             return Ok(false);
@@ -149,30 +149,73 @@ impl ReceiptTable<'_, '_> {
         Ok((useful, needless))
     }
 
-    /// Returns whether the budget allows one more long reply, if need be at the cost of old ones.
+    /// Tells the node what the lane takes, and returns what it may take.
+    pub(super) fn allowance(&mut self) -> ReceiptBytes {
+        let (slots, record_bytes) =
+            (self.heap.slots().into_inner(), self.heap.header.record_bytes.into());
+        let report = LaneReport { taken: self.root.taken(), record_bytes };
+        match self.heap.memory.receipt_budget() {
+            Some(budget) => budget.report(slots, report),
+            None => ReceiptBudget::default().report(slots, report),
+        }
+    }
+
+    /// Returns whether the lane may keep one more long reply, if need be in place of its oldest ones.
     pub(super) fn make_room_for_reply(
         &mut self,
         id: ReceiptId,
         size: u32,
     ) -> Result<bool, TxnAbort> {
-        let budget = LEAST_REPLY_BUDGET_BYTES.max(self.heap.header.record_bytes / LANE_SHARE);
-        let fits = |root: ReceiptRoot| root.reply_bytes == 0 || root.reply_bytes + size <= budget;
-        let stale_to = self.now_us.min(id.number).saturating_sub(REPLY_PATIENCE_US);
-        let mut hash = id.earlier_hash();
-        for _ in 0..self.root.buckets.min(BUCKETS_SEARCHED_FOR_ROOM) {
-            if fits(self.root) {
-                break;
-            }
-            let (bucket, next) = self.walk(hash)?;
-            for PlacedSlot { offset, slot } in self.free_needless_replies(bucket)? {
-                if has_long_reply(&slot) && slot.id().number < stale_to && !self.is_pinned(&slot) {
-                    self.free_reply(slot.reply());
-                    self.write_slot(offset, slot.with(StoredReply::Dropped))?;
-                }
-            }
-            hash = next.unwrap_or(0);
+        let (allowed, size) = (self.allowance().replies, u64::from(size));
+        let (taken, mut hash) = (self.root.taken().replies, id.earlier_hash());
+        if taken + size <= allowed || size > allowed {
+            return Ok(size <= allowed);
         }
-        Ok(fits(self.root))
+        let mut replies = self.find_long_replies(&mut hash)?;
+        replies.sort_by_key(|it| Reverse(saved_at_us(&it.slot)));
+        let found: u64 = replies.iter().map(|it| it.slot.reply().block_bytes()).sum();
+        // A lane that is far over its share comes down a step at a time, and still keeps its newest replies.
+        let goal =
+            (allowed - size).max(taken.saturating_sub(2 * size)).min(taken - found / DROPPED_SHARE);
+        while self.root.taken().replies > goal
+            && let Some(oldest) = replies.pop()
+        {
+            self.drop_reply(oldest)?;
+        }
+        Ok(self.root.taken().replies + size <= allowed.max(taken))
+    }
+
+    /// The slots with long replies that are still of use, in some buckets from that of `hash` on.
+    fn find_long_replies(&mut self, hash: &mut u32) -> Result<Vec<PlacedSlot>, TxnAbort> {
+        let mut replies = Vec::new();
+        for _ in 0..self.root.buckets.min(BUCKETS_SEARCHED_FOR_ROOM) {
+            let (bucket, next) = self.walk(*hash)?;
+            if self.slots(bucket)?.iter().any(has_long_reply) {
+                let useful = self.free_needless_replies(bucket)?;
+                replies.extend(useful.into_iter().filter(|it| has_long_reply(&it.slot)));
+            }
+            *hash = next.unwrap_or(0);
+        }
+        Ok(replies)
+    }
+
+    fn drop_reply(&mut self, PlacedSlot { offset, slot }: PlacedSlot) -> Result<(), TxnAbort> {
+        self.free_reply(slot.reply());
+        self.write_slot(offset, slot.with(StoredReply::Dropped))
+    }
+
+    /// Reports to the node, and drops some old long replies from `cursor` on if the node is short of room for them.
+    pub fn give_way(&mut self, cursor: &mut u32) -> Result<(), TxnAbort> {
+        self.allowance();
+        let budget = self.heap.memory.receipt_budget();
+        if self.root.reply_bytes == 0 || !budget.is_some_and(|it| it.is_short_of_room_for_replies())
+        {
+            return Ok(());
+        }
+        let (replies, stale_to) =
+            (self.find_long_replies(cursor)?, self.now_us.saturating_sub(REPLY_PATIENCE_US));
+        let mut stale = replies.into_iter().filter(|it| saved_at_us(&it.slot) < stale_to);
+        stale.try_for_each(|it| self.drop_reply(it))
     }
 
     /// Returns the slots of the bucket that are still of use. The other slots are left as they are unless they hold
@@ -236,4 +279,11 @@ impl ReceiptTable<'_, '_> {
 
 fn has_long_reply(slot: &Slot) -> bool {
     matches!(slot.reply(), StoredReply::Block { .. })
+}
+
+/// About when the receipt was saved.
+fn saved_at_us(slot: &Slot) -> u64 {
+    let pinned_at_us =
+        (u64::from(slot.pinned_until_s()) * 1_000_000).saturating_sub(RECEIPT_RETENTION_US);
+    slot.id().number.max(pinned_at_us)
 }

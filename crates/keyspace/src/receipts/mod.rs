@@ -174,8 +174,10 @@ impl ReceiptTable<'_, '_> {
                 let Some(offset) = self.take_slot(id.latest_hash(), id, update.marks)? else {
                     self.free_reply(reply);
                     self.forget_waiting(id)?;
+                    // A client that a floor has sent ahead of the clock must not be sent back.
+                    let tolerated = self.now_us.max(self.root.floors.fast) + TOLERATED_LEAD_US;
                     self.raise_floor(id);
-                    return Ok(id.number <= self.now_us + TOLERATED_LEAD_US);
+                    return Ok(id.number <= tolerated);
                 };
                 (offset, None)
             }
@@ -223,6 +225,7 @@ impl ReceiptTable<'_, '_> {
         }
         let has_room = self.make_room_for_reply(id, Self::reply_block_bytes(reply))?;
         let block = if has_room { self.add_reply_block(id, reply)? } else { None };
+        self.allowance();
         Ok(block.unwrap_or(StoredReply::Dropped))
     }
 

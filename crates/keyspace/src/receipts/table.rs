@@ -21,6 +21,7 @@ pub struct ReceiptTable<'a, 't> {
     pub heap: &'a mut Heap<'t>,
     pub root: ReceiptRoot,
     stored_root: ReceiptRoot,
+    /// The node's clock, or the lane's floor if that is later.
     pub now_us: u64,
 }
 
@@ -48,10 +49,10 @@ impl Bucket {
 
 impl<'a, 't> ReceiptTable<'a, 't> {
     #[inline]
-    pub fn open(heap: &'a mut Heap<'t>, now_us: u64) -> Result<Self, TxnAbort> {
+    pub fn open(heap: &'a mut Heap<'t>, clock_us: u64) -> Result<Self, TxnAbort> {
         let root = heap.receipt_root()?;
         // A former owner's clock may have left the floor in the future. Numbers must then go on from there.
-        let now_us = now_us.max(root.floors.common);
+        let now_us = clock_us.max(root.floors.common);
         Ok(Self { heap, root, stored_root: root, now_us })
     }
 

@@ -123,6 +123,10 @@ impl<'a> JobTable<'a> {
         self.table.store_queue()
     }
 
+    pub fn receipt_budget_mut(&mut self) -> &mut keyspace::ReceiptBudget {
+        self.table.receipt_budget_mut()
+    }
+
     pub fn compressor_mut(&mut self) -> &mut ValueCompressor {
         self.table.compressor_mut()
     }

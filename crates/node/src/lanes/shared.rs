@@ -50,6 +50,10 @@ impl LaneTable {
         &self.txn_buffers.compressor
     }
 
+    pub fn receipt_budget_mut(&mut self) -> &mut keyspace::ReceiptBudget {
+        &mut self.txn_buffers.receipt_budget
+    }
+
     pub fn compressor_mut(&mut self) -> &mut ValueCompressor {
         &mut self.txn_buffers.compressor
     }

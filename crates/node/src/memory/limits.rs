@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use capacity::LaneRoom;
 use cluster::{LANE_OVERHEAD_BYTES, lane_share};
+use keyspace::ReceiptBytes;
 use stripe::Geometry;
 
 use crate::{NodeSettings, SizeProfile};
@@ -48,6 +49,8 @@ pub struct NodeLimits {
     /// The pages that stand-ins keep while the node has no room for their lanes. It is enough for the longest
     /// request.
     pub stand_in_cache_bytes: u64,
+    /// What the receipts of tickets may take in all the data lanes together, however little data those have.
+    pub receipt_bytes: ReceiptBytes,
     /// What all lanes together may take, if memory is bounded.
     pub lane_bytes: Option<u64>,
     /// What is charged for each lane beyond the [`COVERED_LANES`].
@@ -95,6 +98,10 @@ impl NodeLimits {
             backup_object_bytes: share(4 << 20) / 4,
             backup_log_bytes: share(64 << 20),
             stand_in_cache_bytes: 2 * share(128 << 20) as u64,
+            receipt_bytes: ReceiptBytes {
+                buckets: share(2 * ReceiptBytes::LEAST.buckets) as u64 / 2,
+                replies: share(ReceiptBytes::LEAST.replies) as u64,
+            },
             lane_bytes: memory.map(lane_share),
             lane_overhead_bytes: LANE_OVERHEAD_BYTES,
             counts_state_files: true,
@@ -125,6 +132,7 @@ impl NodeLimits {
             backup_object_bytes: 512,
             backup_log_bytes: 8 << 10,
             stand_in_cache_bytes: 8 << 10,
+            receipt_bytes: ReceiptBytes::LEAST,
             lane_bytes: memory,
             lane_overhead_bytes: 0,
             counts_state_files: false,

@@ -186,7 +186,7 @@ fn a_repeat_is_not_answered_before_its_receipt_is_saved() {
 
 #[test]
 fn a_full_cluster_answers_a_repeat_and_saves_the_receipt_of_a_deletion() {
-    let mut world = cluster("3+2", 5, |it| (it.memory_bytes, it.clients) = (Some(48 << 10), 0));
+    let mut world = cluster("3+2", 5, |it| (it.memory_bytes, it.clients) = (Some(256 << 10), 0));
     let (key, ticket) = (world.key_at(0), world.ticket(1, 0));
     assert_eq!(world.count_once(&ticket, &key), ":1\r\n");
     let (other, value) = (world.key_at(1), "v".repeat(100));
