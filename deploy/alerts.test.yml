@@ -265,3 +265,15 @@ tests:
           - exp_labels: { severity: ticket, host: db7 }
             exp_annotations:
               summary: "Host db7 answers its peers slowly, and is on probation. `stripewell status` says why."
+
+  - interval: 1m
+    input_series:
+      - { series: 'stripewell_broken_links{instance="a", host="db7"}', values: 1 stale _x3 2x10 }
+    alert_rule_test:
+      - { alertname: StripewellBrokenLinks, eval_time: 6m }
+      - alertname: StripewellBrokenLinks
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: { severity: ticket, host: db7 }
+            exp_annotations:
+              summary: "Host db7 reaches some hosts only through others. `stripewell status` names them."

@@ -58,6 +58,13 @@ groups:
         annotations:
           summary: "Host {{ $labels.host }} answers its peers slowly, and is on probation. `stripewell status` says why."
 
+      - alert: StripewellBrokenLinks
+        expr: max by (cluster, host) (stripewell_broken_links) > 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Host {{ $labels.host }} reaches some hosts only through others. `stripewell status` names them."
+
       - alert: StripewellUnkeptLanes
         expr: stripewell_node_unkept_lanes > 0
         for: 1m

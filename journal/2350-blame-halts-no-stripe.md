@@ -29,4 +29,4 @@ The third is built, and is one condition in `plan/places.rs`.
 
 A halt has owners retract their unsaved writes, and refuse new ones at once. Without it, a write that needs a broken link waits until its owner gives it up, as it does with no controller.
 
-A stripe that has replaced two blamed holders, and then really loses a third, is still halted. Detours make that rare: beside them, a node is blamed only if no third node joins it to its peer.
+A stripe that has replaced two blamed holders, and then really loses a third, is still halted. [Detours](2351-a-detour-through-a-third-node.md) make that rare: beside them, a node is blamed only if no third node joins it to its peer.

@@ -5,6 +5,9 @@ use std::collections::VecDeque;
 
 use crate::slab::slab_key;
 
+/// The lowest two bits of a detour's id. Those of any other are its [`ConnKind`].
+const DETOUR_TAG: u64 = 3;
+
 /// Identifies a connection. No id is used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnId(pub u64);
@@ -82,6 +85,26 @@ impl ActionQueue {
         conn
     }
 
+    /// A new id for a peer's connection that has no socket, and of which the driver never hears.
+    pub fn next_detour_id(&mut self) -> ConnId {
+        ConnId(self.next_conn_id(ConnKind::Peer, 0).0 | DETOUR_TAG)
+    }
+
+    /// Has the driver send the output of a peer's connection. The transport sends a detour's by itself.
+    #[inline]
+    pub fn write_to_peer(&mut self, conn: ConnId) {
+        if !conn.is_detour() {
+            self.push(IoAction::Write(conn));
+        }
+    }
+
+    /// The same, to close it.
+    pub fn close_peer(&mut self, conn: ConnId) {
+        if !conn.is_detour() {
+            self.push(IoAction::Close(conn));
+        }
+    }
+
     pub fn push(&mut self, action: IoAction) {
         self.queue.push_back(action);
     }
@@ -109,6 +132,13 @@ impl From<ConnId> for usize {
 impl ConnId {
     /// Who is at the other end.
     pub fn kind(self) -> ConnKind {
-        [ConnKind::Client, ConnKind::Peer, ConnKind::Controller][(self.0 & 3).min(2) as usize]
+        [ConnKind::Client, ConnKind::Peer, ConnKind::Controller, ConnKind::Peer]
+            [(self.0 & 3) as usize]
+    }
+
+    /// Whether this connection to a peer goes through a third node.
+    #[inline]
+    pub(crate) fn is_detour(self) -> bool {
+        self.0 & 3 == DETOUR_TAG
     }
 }

@@ -31,6 +31,7 @@ pub fn is_aimed_at(seed: u64, rule: Rule) -> bool {
         Rule::RefuseLateWrites => stages(&[LateRequests]),
         Rule::AnswerInStream => stages(&[ReplacedParityAsks]),
         Rule::CheckPages | Rule::CheckEveryPage => scenario.storms.contains(&FaultPhase::Decay),
+        Rule::TakeDetour => scenario.fault_patterns.contains(&FaultPattern::PartialCut),
         Rule::RoomFirst => scenario.fault_patterns.contains(&FaultPattern::FullTmpfs),
         Rule::NeverSkip | Rule::UndoTornChange | Rule::FinishTornDelta => scenario.keeps_lanes,
         Rule::CountCommits => stages(&[TamperedRestart(Tampering::OverwriteLanesWithCopy)]),

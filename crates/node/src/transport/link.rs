@@ -3,7 +3,7 @@
 //!
 //! Opening a connection takes five round trips, which may be longer than any timeout here. So a dial is
 //! left to end by itself, and the link sends on its old connection until the new one is open. A dial
-//! then never lengthens a stall (`journal/240`).
+//! then never lengthens a stall (`journal/240`). The same goes for a link on a `detour`, which keeps dialling.
 
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use cluster::timeouts::{DIAL_TIMEOUT, HEARTBEAT_INTERVAL};
 use cluster::{MapVersion, MonoTime};
 use probes::{RarePath, reach};
 
+use super::relay_search::RelaySearch;
 use super::stream::ReceiveStream;
 use crate::ConnId;
 
@@ -33,6 +34,9 @@ const MIN_SUCCESSOR_BACKOFF: Duration = Duration::from_secs(2);
 /// Either end may dial. The one with the higher id waits this long, so that the other usually goes
 /// first.
 const DIAL_TIEBREAK_DELAY: Duration = Duration::from_millis(30);
+
+/// A path counts as broken once its link has been on detours for this long, which is time for a dial to succeed.
+const MIN_BREAK: Duration = MIN_RECONNECT_TIMEOUT.saturating_mul(2);
 
 pub struct PeerLink {
     pub inbound: ReceiveStream,
@@ -69,6 +73,16 @@ pub struct PeerLink {
     dialled_at: MonoTime,
     /// The earliest time for the next dial, after a connection has ended.
     redial_at: MonoTime,
+    /// When the link was first dialled, or last got a connection.
+    tried_since: Option<MonoTime>,
+    /// When the link took a detour, unless it has had a direct connection since.
+    broken_since: Option<MonoTime>,
+    /// How long the link stays on a detour before it dials. A path may let a handshake through, and little else.
+    return_backoff: Duration,
+    /// When the link last left a detour for a direct connection.
+    returned_at: Option<MonoTime>,
+    /// The search for a relay, while the peer is silent.
+    pub search: Option<RelaySearch>,
 }
 
 impl PeerLink {
@@ -93,7 +107,36 @@ impl PeerLink {
             adopted_at: now,
             dialled_at: now,
             redial_at: now + tiebreak_delay,
+            tried_since: None,
+            broken_since: None,
+            return_backoff: MIN_RECONNECT_TIMEOUT,
+            returned_at: None,
+            search: None,
         }
+    }
+
+    pub fn is_on_detour(&self) -> bool {
+        self.conn.is_some_and(ConnId::is_detour)
+    }
+
+    /// Whether the link has no connection, and its last was a detour.
+    pub fn has_lost_detour(&self) -> bool {
+        self.conn.is_none() && self.broken_since.is_some()
+    }
+
+    pub fn is_long_broken(&self, now: MonoTime) -> bool {
+        self.broken_since.is_some_and(|since| now - since >= MIN_BREAK)
+    }
+
+    /// Since when the peer has had the chance to answer, if it has had one.
+    pub fn tried_since(&self) -> Option<MonoTime> {
+        self.tried_since
+    }
+
+    /// Whether the link has no use and no connection, and has not just been dialled.
+    pub fn is_idle(&self, now: MonoTime) -> bool {
+        !self.is_in_use()
+            && (self.tried_since.is_none() || now - self.dialled_at >= MIN_RECONNECT_TIMEOUT)
     }
 
     pub fn is_in_use(&self) -> bool {
@@ -113,6 +156,7 @@ impl PeerLink {
     /// `conn` is being dialled. Returns any earlier dial, to be closed.
     pub fn handle_dial(&mut self, conn: ConnId, now: MonoTime) -> Option<ConnId> {
         self.dialled_at = now;
+        self.tried_since.get_or_insert(now);
         self.dial.replace(conn)
     }
 
@@ -133,9 +177,34 @@ impl PeerLink {
         self.reconnect_backoff =
             (self.backoff_at(waiting_since.unwrap_or(now)) * factor).min(MAX_RECONNECT_BACKOFF);
         self.adopted_at = now;
+        self.tried_since = Some(now);
+        self.search.iter_mut().for_each(RelaySearch::forget_relay);
+        self.note_path(conn, now);
         self.redial_backoff = Duration::ZERO;
         self.successor_backoff = MIN_SUCCESSOR_BACKOFF;
         std::mem::replace(&mut self.previous_conn, self.conn.replace(conn))
+    }
+
+    /// Notes whether the link's new connection takes it off its direct path, or back to it.
+    fn note_path(&mut self, conn: ConnId, now: MonoTime) {
+        match (self.broken_since, conn.is_detour()) {
+            (None, true) => {
+                self.broken_since = Some(now);
+                let is_relapse =
+                    self.returned_at.is_some_and(|at| now - at < MAX_RECONNECT_BACKOFF);
+                self.return_backoff = if is_relapse {
+                    (2 * self.return_backoff).min(MAX_RECONNECT_BACKOFF)
+                } else {
+                    MIN_RECONNECT_TIMEOUT
+                };
+            }
+            (Some(_), false) => {
+                reach(RarePath::DetourLeft);
+                self.broken_since = None;
+                self.returned_at = Some(now);
+            }
+            (None, false) | (Some(_), true) => {}
+        }
     }
 
     /// A frame has come on `conn`.
@@ -182,6 +251,10 @@ impl PeerLink {
         }
         if self.conn.is_none() {
             return (self.is_stripe_peer || waiting_since.is_some()).then_some(self.redial_at);
+        }
+        if let Some(since) = self.broken_since {
+            let due = (since + self.return_backoff).max(self.dialled_at + MIN_RECONNECT_TIMEOUT);
+            return Some(due + self.tiebreak_delay);
         }
         let timeout = (RECONNECT_TIMEOUT_PER_STALLED_LINK * stalled as u32)
             .clamp(MIN_RECONNECT_TIMEOUT, MAX_RECONNECT_TIMEOUT);

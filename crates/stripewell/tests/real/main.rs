@@ -3,6 +3,7 @@
 mod authentication;
 mod backup_load;
 mod backups;
+mod broken_links;
 mod caching;
 mod compression;
 mod control_plane;

@@ -63,6 +63,9 @@ impl World {
             return;
         }
         info!("{fault:?}");
+        if matches!(fault, Fault::Stall(..) | Fault::Reject(..)) && !self.scenario.has_relays {
+            probes::withhold_relays(true);
+        }
         let now = self.network.now;
         let ends = |span: Duration| (now + span).min(self.nemesis.all_clear());
         match fault {

@@ -1,6 +1,7 @@
 //! Fault injection: primitive faults, patterns and scripts of them, and the nemesis that schedules
 //! them.
 
+mod cuts;
 mod fault;
 mod nemesis;
 mod noise;
@@ -10,6 +11,7 @@ mod script;
 mod scripted;
 mod votes;
 
+pub use cuts::partial_cut;
 pub use fault::Fault;
 pub use nemesis::Nemesis;
 pub use pattern::FaultPattern;

@@ -79,6 +79,11 @@ impl Nemesis {
         self.all_clear
     }
 
+    /// Lets a fault outside any storm last until then.
+    pub fn postpone_all_clear(&mut self, until: TrueTime) {
+        self.all_clear = self.all_clear.max(until);
+    }
+
     pub fn deadline(&self) -> Option<TrueTime> {
         self.agenda.next_due()
     }

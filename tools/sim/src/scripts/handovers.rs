@@ -51,7 +51,7 @@ impl World {
         process.node.leave_cluster(process.clock.read(self.network.now).instant);
     }
 
-    fn count_of(&self, path: RarePath) -> u64 {
+    pub(super) fn count_of(&self, path: RarePath) -> u64 {
         self.reached[path as usize]
     }
 

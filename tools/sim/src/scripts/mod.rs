@@ -6,6 +6,7 @@
 mod blackouts;
 mod blocked_clients;
 mod brief_absences;
+mod broken_links;
 mod checkpoints;
 mod client_pause;
 mod closed_reads;

@@ -53,10 +53,15 @@ fn a_client_s_messages_go_to_no_other_node_while_its_first_may_still_deliver_som
     Ok(())
 }
 
+/// A cluster in which a cut link stays broken, as it does where no third node reaches both its ends.
+fn cluster_with_no_detours() -> Result<TestCluster> {
+    let env = vec![("STRIPEWELL_PLANT".to_owned(), "take-detour".to_owned())];
+    TestCluster::start(testkit::ClusterPlan { breakable_links: true, env, ..small_plan() })
+}
+
 /// Has a client publish while its node cannot reach the subscriber's, and again once `end` has ended that node.
 fn assert_nothing_passes_a_gap(end: fn(&mut TestCluster, ProcessId) -> Result<()>) -> Result<()> {
-    let mut cluster =
-        TestCluster::start(testkit::ClusterPlan { breakable_links: true, ..small_plan() })?;
+    let mut cluster = cluster_with_no_detours()?;
     let gateway = TestGateway::start(&cluster, "")?;
     let mut publisher = gateway.client()?;
     publisher.call(&["PUBLISH", "news", "0"])?.parse::<u64>()?;
@@ -257,8 +262,7 @@ fn a_script_s_message_waits_for_its_pipeline_s_writes_in_other_slots() -> Result
 
 #[test]
 fn no_transaction_s_message_arrives_behind_a_later_one_from_another_node() -> Result<()> {
-    let mut cluster =
-        TestCluster::start(testkit::ClusterPlan { breakable_links: true, ..small_plan() })?;
+    let mut cluster = cluster_with_no_detours()?;
     let gateway = TestGateway::start(&cluster, "")?;
     let (mut publisher, mut subscriber) =
         (gateway.client()?, RawClient::connect(cluster.address(0))?);

@@ -1,0 +1,281 @@
+//! Connections that go through a third node, for links whose direct path is broken (`journal/2351`).
+//!
+//! A *detour* is one more connection of a link. Its bytes travel as messages in two other streams: from one end
+//! to the *relay*, and from the relay to the other end. It begins with preambles and carries frames as a socket does,
+//! so a link resends, skips repeats and acknowledges from end to end, and nothing above the transport can tell.
+//! Both hops are links like any other, with their authentication and encryption.
+//!
+//! `relay_search` opens a detour when a link falls silent. The link keeps dialling its peer, and leaves the detour
+//! as soon as a dial succeeds.
+//!
+//! - **A relay keeps no state.** It passes a message on, or else answers that the connection has ended. So to lose a
+//!   relay is only to lose a connection.
+//! - **Both hops are direct.** Nothing is sent on a link that is itself on a detour, so detours form no loop.
+//! - **A detour has a window.** Each end has at most `NodeLimits::window_bytes` on their way. So a long frame never
+//!   piles up at the relay, and delays the relay's own messages by no more than that.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use cluster::{ClusterMap, MonoTime, NodeId};
+use probes::{RarePath, reach};
+
+use super::conn::PREAMBLE_TIMEOUT;
+use super::detour_message::{DetourId, DetourMessage, DetourSignal};
+use super::{Outbox, PeerMessage, Transport};
+use crate::io::ActionQueue;
+use crate::{CloseReason, ConnId};
+
+/// The detours that end at this node.
+#[derive(Default)]
+pub struct Detours {
+    /// The transport may have closed some of these connections since the last flush.
+    open: BTreeMap<DetourId, Detour>,
+    /// The bytes that have arrived, which are read once the relay's frames have been.
+    arrivals: VecDeque<(ConnId, Vec<u8>)>,
+}
+
+/// Invariant: `credited <= sent <= credited + window`, and `announced <= received`.
+struct Detour {
+    conn: ConnId,
+    peer: NodeId,
+    relay: NodeId,
+    sent: u64,
+    /// How much of `sent` the peer is known to have.
+    credited: u64,
+    received: u64,
+    /// How much of `received` the peer has been told of.
+    announced: u64,
+    /// When bytes last arrived, or else when the detour was opened.
+    active_at: MonoTime,
+}
+
+impl Detours {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    fn insert(&mut self, id: DetourId, conn: ConnId, peer: NodeId, relay: NodeId, now: MonoTime) {
+        assert!(conn.is_detour() && peer != relay);
+        let detour = Detour {
+            conn,
+            peer,
+            relay,
+            sent: 0,
+            credited: 0,
+            received: 0,
+            announced: 0,
+            active_at: now,
+        };
+        self.open.insert(id, detour);
+    }
+
+    /// The detour with this id, if it joins this node to `peer` through `relay`.
+    fn get_mut(&mut self, id: DetourId, peer: NodeId, relay: NodeId) -> Option<&mut Detour> {
+        self.open.get_mut(&id).filter(|it| (it.peer, it.relay) == (peer, relay))
+    }
+}
+
+impl Transport {
+    /// Takes a message that has come on the link to `sender`, as its relay or as its end.
+    pub fn handle_detour_message(
+        &mut self,
+        sender: NodeId,
+        message: DetourMessage<'_>,
+        map: &ClusterMap,
+        outbox: &mut Outbox,
+        actions: &mut ActionQueue,
+    ) {
+        let DetourMessage { from, to, signal } = message;
+        if to != self.local {
+            if from == sender && to != sender {
+                self.pass_on(message, map, outbox, actions);
+            }
+            return;
+        }
+        if from == self.local || from == sender {
+            return;
+        }
+        match signal {
+            DetourSignal::Seek => self.answer_search(from, sender, outbox),
+            DetourSignal::Found => self.handle_found_relay(from, sender, outbox),
+            DetourSignal::Data { id, offset, bytes } => {
+                if offset == 0 && id.opener == from && !self.detours.open.contains_key(&id) {
+                    let conn = actions.next_detour_id();
+                    self.detours.insert(id, conn, from, sender, self.now);
+                    self.handle_accept(conn);
+                }
+                // A relay that has dropped some bytes may pass later ones on, before their sender has heard of that.
+                match self.detours.get_mut(id, from, sender).filter(|it| it.received == offset) {
+                    Some(detour) => {
+                        detour.received += bytes.len() as u64;
+                        detour.active_at = self.now;
+                        let conn = detour.conn;
+                        self.detours.arrivals.push_back((conn, bytes.to_vec()));
+                    }
+                    None => {
+                        self.close_detour(id, from, sender, outbox, actions);
+                        self.send_through(sender, from, DetourSignal::Close(id), outbox);
+                    }
+                }
+            }
+            DetourSignal::Credit { id, received } => {
+                if let Some(detour) = self.detours.get_mut(id, from, sender) {
+                    detour.credited = received.clamp(detour.credited, detour.sent);
+                }
+            }
+            DetourSignal::Close(id) => self.close_detour(id, from, sender, outbox, actions),
+        }
+    }
+
+    /// The next bytes that a detour has brought, which are to be handled like those of a socket.
+    #[inline]
+    pub fn take_detoured_bytes(&mut self) -> Option<(ConnId, Vec<u8>)> {
+        self.detours.arrivals.pop_front()
+    }
+
+    /// Each peer whose direct path has been broken for a while, and the relay through which its link goes.
+    pub fn broken_links(&self) -> Vec<(NodeId, NodeId)> {
+        let is_in_use = |detour: &&Detour| {
+            let link = self.links.get(&detour.peer);
+            link.is_some_and(|it| it.conn == Some(detour.conn) && it.is_long_broken(self.now))
+        };
+        self.detours.open.values().filter(is_in_use).map(|it| (it.peer, it.relay)).collect()
+    }
+
+    pub(super) fn open_detour(
+        &mut self,
+        peer: NodeId,
+        relay: NodeId,
+        map: &ClusterMap,
+        outbox: &mut Outbox,
+        actions: &mut ActionQueue,
+    ) {
+        let [peer_name, relay_name] =
+            [peer, relay].map(|it| map.members.get(&it).map_or("", |it| &it.profile.peer_address));
+        tracing::info!("the peer at {peer_name} answers only through {relay_name}");
+        let conn = actions.next_detour_id();
+        let id = DetourId { opener: self.local, number: conn.0 };
+        self.detours.insert(id, conn, peer, relay, self.now);
+        self.greet(conn, peer, map, outbox, actions);
+    }
+
+    /// Does for every detour what the driver does for a socket: sends its output, or ends it.
+    pub(super) fn flush_detours(&mut self, outbox: &mut Outbox, actions: &mut ActionQueue) {
+        let mut open = std::mem::take(&mut self.detours.open);
+        open.retain(|&id, detour| {
+            if !self.has_direct_path(detour.relay, outbox) {
+                reach(RarePath::RelayLost);
+                self.handle_close(detour.conn, CloseReason::Broken, outbox, actions);
+            }
+            let is_open = self.conns.contains_key(&detour.conn);
+            if is_open {
+                self.flush_detour(id, detour, outbox);
+            } else {
+                self.send_through(detour.relay, detour.peer, DetourSignal::Close(id), outbox);
+            }
+            is_open
+        });
+        self.detours.open = open;
+    }
+
+    /// Closes the detours that never opened, and those that a direct connection has replaced.
+    pub(super) fn close_unused_detours(&mut self, outbox: &mut Outbox, actions: &mut ActionQueue) {
+        let is_unused = |detour: &&Detour| {
+            let link = self.links.get(&detour.peer).filter(|link| link.is_on_detour());
+            // If both ends have opened a detour at once, each may be sending on the other's.
+            let is_held =
+                link.is_some_and(|it| [it.conn, it.previous_conn].contains(&Some(detour.conn)));
+            !is_held && self.now - detour.active_at > PREAMBLE_TIMEOUT
+        };
+        let unused = self.detours.open.values().filter(is_unused).map(|detour| detour.conn);
+        for conn in Vec::from_iter(unused) {
+            self.handle_close(conn, CloseReason::Broken, outbox, actions);
+        }
+    }
+
+    /// Sends `peer` a signal through `relay`, unless the path to the relay is not direct.
+    pub(super) fn send_through(
+        &self,
+        relay: NodeId,
+        peer: NodeId,
+        signal: DetourSignal<'_>,
+        outbox: &mut Outbox,
+    ) {
+        if self.has_direct_path(relay, outbox) {
+            let message = DetourMessage { from: self.local, to: peer, signal };
+            outbox.send(relay, &PeerMessage::Detour(message));
+        }
+    }
+
+    fn flush_detour(&mut self, id: DetourId, detour: &mut Detour, outbox: &mut Outbox) {
+        let window_bytes = self.limits.window_bytes;
+        if detour.received - detour.announced >= window_bytes as u64 / 4 {
+            detour.announced = detour.received;
+            let credit = DetourSignal::Credit { id, received: detour.received };
+            self.send_through(detour.relay, detour.peer, credit, outbox);
+        }
+        loop {
+            let room = window_bytes - (detour.sent - detour.credited) as usize;
+            let output = self.output(detour.conn, outbox);
+            let bytes = output[..output.len().min(room).min(self.limits.frame_bytes)].to_vec();
+            if bytes.is_empty() {
+                return;
+            }
+            let data = DetourSignal::Data { id, offset: detour.sent, bytes: &bytes };
+            self.send_through(detour.relay, detour.peer, data, outbox);
+            detour.sent += bytes.len() as u64;
+            self.handle_written(detour.conn, bytes.len(), outbox);
+        }
+    }
+
+    /// Ends a detour of whose end the peer knows.
+    fn close_detour(
+        &mut self,
+        id: DetourId,
+        peer: NodeId,
+        relay: NodeId,
+        outbox: &mut Outbox,
+        actions: &mut ActionQueue,
+    ) {
+        if let Some(conn) = self.detours.get_mut(id, peer, relay).map(|detour| detour.conn) {
+            self.detours.open.remove(&id);
+            self.handle_close(conn, CloseReason::Broken, outbox, actions);
+        }
+    }
+
+    /// Acts as the relay of a message.
+    fn pass_on(
+        &mut self,
+        message: DetourMessage<'_>,
+        map: &ClusterMap,
+        outbox: &mut Outbox,
+        actions: &mut ActionQueue,
+    ) {
+        let DetourMessage { from, to, signal } = message;
+        let most_bytes = outbox.budget.backlog_bytes.max(2 * self.limits.window_bytes);
+        let has_room = match signal {
+            // A relay that is nearly full leaves new detours to others.
+            DetourSignal::Seek => outbox.relayed_bytes() <= most_bytes / 2,
+            DetourSignal::Data { .. } => outbox.relayed_bytes() <= most_bytes,
+            DetourSignal::Found | DetourSignal::Credit { .. } | DetourSignal::Close(_) => true,
+        };
+        if has_room && self.has_direct_path(to, outbox) {
+            return outbox.send_relayed(to, &PeerMessage::Detour(message));
+        }
+        match signal {
+            // The seeker will ask again.
+            DetourSignal::Seek => self.connect_in_pod(to, map, outbox, actions),
+            // A sender whose credit is lost would wait for ever, so that ends the detour too.
+            DetourSignal::Data { id, .. } | DetourSignal::Credit { id, .. } => {
+                reach(RarePath::RelayRefused);
+                if self.has_direct_path(from, outbox) {
+                    let signal = DetourSignal::Close(id);
+                    let refusal = DetourMessage { from: to, to: from, signal };
+                    outbox.send(from, &PeerMessage::Detour(refusal));
+                }
+            }
+            DetourSignal::Found | DetourSignal::Close(_) => {}
+        }
+    }
+}
