@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 
 use crate::slab::slab_key;
 
-/// The lowest two bits of a detour's id. Those of any other are its [`ConnKind`].
-const DETOUR_TAG: u64 = 3;
+/// The bit that marks a detour's id. The serial numbers of connections never reach it.
+const DETOUR_TAG: u64 = 1 << 63;
 
 /// Identifies a connection. No id is used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -132,13 +132,12 @@ impl From<ConnId> for usize {
 impl ConnId {
     /// Who is at the other end.
     pub fn kind(self) -> ConnKind {
-        [ConnKind::Client, ConnKind::Peer, ConnKind::Controller, ConnKind::Peer]
-            [(self.0 & 3) as usize]
+        [ConnKind::Client, ConnKind::Peer, ConnKind::Controller][(self.0 & 3).min(2) as usize]
     }
 
     /// Whether this connection to a peer goes through a third node.
     #[inline]
     pub(crate) fn is_detour(self) -> bool {
-        self.0 & 3 == DETOUR_TAG
+        self.0 & DETOUR_TAG != 0
     }
 }

@@ -36,6 +36,10 @@ fn troubled_cluster() -> String {
                 ..Default::default()
             }],
         }),
+        broken_links: vec![status::BrokenLink {
+            hosts: ["host1".into(), "host2".into()],
+            relays: vec!["host3".into()],
+        }],
         ..ClusterStatus::of_map(&map)
     };
     of_controller(&status, &StoreStats::default(), MonoTime(0))

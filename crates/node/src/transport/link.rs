@@ -55,6 +55,8 @@ pub struct PeerLink {
     pub previous_conn: Option<ConnId>,
     /// Our dial, until the peer's preamble has come on it.
     dial: Option<ConnId>,
+    /// Whether the link has been dialled for the sake of another's detour, and has had no connection since.
+    pub is_dial_optional: bool,
     /// Whether more of a long frame has come since the last tick.
     pub is_receiving_long_frame: bool,
     /// Since when the peer's frames have come on `previous_conn`, so that each direction has its own
@@ -97,6 +99,7 @@ impl PeerLink {
             conn: None,
             previous_conn: None,
             dial: None,
+            is_dial_optional: false,
             is_receiving_long_frame: false,
             crossed_since: None,
             tiebreak_delay,
@@ -178,6 +181,7 @@ impl PeerLink {
             (self.backoff_at(waiting_since.unwrap_or(now)) * factor).min(MAX_RECONNECT_BACKOFF);
         self.adopted_at = now;
         self.tried_since = Some(now);
+        self.is_dial_optional = false;
         self.search.iter_mut().for_each(RelaySearch::forget_relay);
         self.note_path(conn, now);
         self.redial_backoff = Duration::ZERO;

@@ -132,11 +132,13 @@ impl Transport {
     ) {
         if self.may_connect_in_pod(node, map) && self.ensure_link_to_member(node, map, outbox) {
             self.dial(node, map, outbox, actions);
+            self.links.get_mut(&node).expect("it has just been made").is_dial_optional = true;
         }
     }
 
     fn may_connect_in_pod(&self, node: NodeId, map: &ClusterMap) -> bool {
         let member = map.members.get(&node).filter(|it| it.state == MemberState::Up);
+        let member = member.filter(|it| it.profile.versions.newest >= DetourMessage::SINCE);
         member.is_some_and(|it| it.pod == map.members[&self.local].pod)
             && node != self.local
             && self.links.get(&node).is_none_or(|link| link.is_idle(self.now))
