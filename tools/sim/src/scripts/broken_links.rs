@@ -57,6 +57,10 @@ impl World {
         self.wait(ms + 1000);
         let calls = self.workload.keys.iter().flat_map(|key| &key.calls);
         let writes = calls.filter(|it| it.op != Op::Get && span.contains(&it.made));
+        // A client that has yet to hear of a death waits for the dead node, cut or no cut.
+        let is_running = |node| self.network.machine_state(node) == MachineState::Running;
+        let writes =
+            writes.filter(|it| self.network.acceptor(it.connection).is_some_and(is_running));
         let is_unrelated =
             |error: &str| ["MOVED ", "ASK ", "ERR "].iter().any(|it| error.starts_with(it));
         let are_good = Vec::from_iter(writes.filter_map(|call| match &call.outcome {

@@ -107,7 +107,11 @@ impl Trial {
                     self.network.hold(other, ActorId::Node(node));
                 }
             }
-            Fault::Hold(from, to) => self.network.hold(ActorId::Node(from), ActorId::Node(to)),
+            Fault::Hold(from, to) => {
+                // The histories are about what one node lacks, so no detour may bring that.
+                probes::withhold_relays(true);
+                self.network.hold(ActorId::Node(from), ActorId::Node(to));
+            }
             Fault::Restart(node) => {
                 self.stop(node);
                 self.start(node);
