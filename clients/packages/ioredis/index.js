@@ -4,6 +4,7 @@
 //
 // A call gets a ticket, and is sent again with it until it has an answer or 30 s have passed.
 
+const { setImmediate } = require("node:timers/promises");
 const ioredis = require("ioredis");
 const { isForLibrary, Sender } = require("./sender.js");
 const { CONNECT_TIMEOUT_MS, UncertainError } = require("./tickets.js");
@@ -33,7 +34,8 @@ function senderOf(client) {
 
 /** @type {(client: Redis | Cluster, quit: () => Promise<"OK">, callback?: ioredis.Callback<"OK">) => Promise<"OK">} */
 function quitWhenIdle(client, quit, callback) {
-  const result = senderOf(client).whenIdle().then(quit);
+  // An automatic pipeline leaves only at the end of this turn of the event loop.
+  const result = setImmediate().then(() => senderOf(client).whenIdle()).then(quit);
   if (callback) result.then((reply) => callback(null, reply), callback);
   return result;
 }

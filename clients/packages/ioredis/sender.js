@@ -230,7 +230,10 @@ class Sender {
     request.asked = undefined;
     request.replies = undefined;
     const connection = this.#servers.connectionTo(request.slot, asked);
-    if (!connection) return call.failed(new Error("No node is known for the slot"), false, this.#isOpen());
+    if (!connection) {
+      const message = this.#isOpen() ? "No node is known for the slot" : "Connection is closed.";
+      return call.failed(new Error(message), false, this.#isOpen());
+    }
 
     if (asked) startTries(connection, [new ioredis.Command("asking")], []);
     const own = commands[commands.length - 1];

@@ -1,12 +1,14 @@
 package goredis
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/redis/go-redis/v9"
@@ -190,7 +192,7 @@ func (it *entrance) runTransaction(ctx context.Context, cmds []redis.Cmder, call
 	if err := call.Failure(); err != nil {
 		setErrors(queued, err)
 	}
-	return firstError(queued)
+	return cmp.Or(transactionError(queued), firstError(queued))
 }
 
 // send makes a first try where the application made the call, and any later try through the client.
@@ -255,7 +257,9 @@ func (it *entrance) forward(ctx context.Context, cmds []redis.Cmder, current *tr
 		current.wasSent.Store(true)
 		// An EXEC has no error of its own, but go-redis repeats a transaction that was answered only after a refusal.
 		isRefused := isReply(own.Err()) && tickets.IsRefusal(own.Err()) || current.transaction != nil && !isBroken
-		if !isRefused {
+		// go-redis has stopped halfway through a lone command, at an argument that it cannot encode.
+		isUnfinished := it.isSingle && isBroken && strings.HasPrefix(err.Error(), "redis: can't marshal")
+		if !isRefused && !isUnfinished {
 			own.call.MayHaveRun()
 		}
 	}

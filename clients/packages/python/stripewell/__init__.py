@@ -36,7 +36,7 @@ class _Client:
     _sender: Sender
 
     def execute_command(self, *args: Any, **options: Any) -> Any:
-        if is_for_library(args, options):
+        if is_for_library(args):
             return super().execute_command(*args, **options)  # type: ignore[misc]
         return finish(self._sender.command(args, options))
 

@@ -16,6 +16,8 @@ from ._tickets import Call, reply_text, tag_of, text_of
 TIMEOUT_POSITIONS = {"BLMPOP": 1, "BZMPOP": 1} | dict.fromkeys(
     ["BLPOP", "BRPOP", "BRPOPLPUSH", "BLMOVE", "BZPOPMIN", "BZPOPMAX"], -1
 )
+# redis-py names a node for each piece of a command that it divides by slot. Here every key goes to its owner.
+NOT_FOR_CALLBACKS = ("target_nodes", "keys", NEVER_DECODE)
 
 
 async def read_reply(link: Link, blocks_for: float = 0, is_raw: bool = False) -> Any:
@@ -92,7 +94,7 @@ class Command(Request):
         callback = self.callbacks.get(self.args[0])
         if callback is None or isinstance(reply, Exception):
             return reply
-        options = {name: value for name, value in self.options.items() if name not in ("keys", NEVER_DECODE)}
+        options = {name: value for name, value in self.options.items() if name not in NOT_FOR_CALLBACKS}
         value = callback(reply, **options)
         return await value if inspect.isawaitable(value) else value
 

@@ -17,15 +17,12 @@ from redis.exceptions import (
 
 from ._requests import Command, Request, Transaction, read_reply
 from ._servers import Address, Gateway, Link, outcome
-from ._tickets import PATIENCE, Call, Issuer, State, UncertainError, end_overtaken, pause_after, tag_of, text_of
+from ._tickets import PATIENCE, Call, Issuer, State, end_overtaken, pause_after, tag_of, text_of
 
 Queued = tuple[Sequence[Any], Mapping[str, Any]]
 
 FAILURES = (redis.ConnectionError, redis.TimeoutError, OSError, SlotNotCoveredError)
 LASTING_FAILURES = (AuthenticationError, AuthorizationError, MaxConnectionsError)
-
-# A cluster's client takes these with keys of several slots. Each has so many words for a key.
-WORDS_PER_KEY = {"DEL": 1, "UNLINK": 1, "EXISTS": 1, "TOUCH": 1, "MGET": 1, "MSET": 2}
 
 
 @dataclass
@@ -54,10 +51,10 @@ class Watches:
             await link.release()
 
 
-def is_for_library(args: Sequence[Any], options: Mapping[str, Any]) -> bool:
+def is_for_library(args: Sequence[Any]) -> bool:
     """Whether a command has no ticket, and may be sent twice. A message has no ticket either, but may not."""
     words = (*text_of(args[0]).split(), *args[1:4])
-    return "target_nodes" in options or (tag_of(words) is None and not words[0].upper().endswith("PUBLISH"))
+    return tag_of(words) is None and not words[0].upper().endswith("PUBLISH")
 
 
 class Sender:
@@ -77,14 +74,16 @@ class Sender:
         """Returns the value or the error of each command."""
         results: list[Any] = []
         for needs_library, part in itertools.groupby(
-            queued, lambda it: self.servers.is_cluster and is_for_library(*it)
+            queued, lambda it: self.servers.is_cluster and is_for_library(it[0])
         ):
             if needs_library:
                 results += [await self._ask_library(*it) for it in part]
                 continue
-            commands = [await self._split(*it) for it in part]
-            await self._run([piece for pieces in commands for piece in pieces], watches)
-            results += [await merge(pieces) for pieces in commands]
+            commands = [Command(args, options, self.scripts) for args, options in part]
+            for command in commands:
+                command.slot = await self.servers.slot_of(command.args)
+            await self._run(commands, watches)
+            results += [await command.result() for command in commands]
         return results
 
     async def watch(self, args: Sequence[Any], watches: Watches) -> Any:
@@ -116,19 +115,6 @@ class Sender:
             return await outcome(self.servers.client.execute_command(*args, **options))
         except redis.RedisError as error:
             return error
-
-    async def _split(self, args: Sequence[Any], options: Mapping[str, Any]) -> list[Command]:
-        """Makes one command of each run of keys that share a slot. Each needs a ticket of its own."""
-        step = WORDS_PER_KEY.get(text_of(args[0]).upper())
-        pieces = [args]
-        if step and self.servers.is_cluster and len(args) > step + 1:
-            entries = [args[start : start + step] for start in range(1, len(args), step)]
-            runs = itertools.groupby(entries, lambda entry: self.servers.client.keyslot(entry[0]))
-            pieces = [(args[0], *itertools.chain.from_iterable(run)) for _, run in runs]
-        commands = [Command(piece, options, self.scripts) for piece in pieces]
-        for command in commands:
-            command.slot = await self.servers.slot_of(command.args)
-        return commands
 
     async def _run(self, requests: Sequence[Request], watches: Watches | None) -> None:
         await self._check_clock()
@@ -254,16 +240,3 @@ class Exchange:
         self.watches.link = self.link
         if earlier is not None:
             await earlier.abort()
-
-
-async def merge(pieces: Sequence[Command]) -> Any:
-    """The result of a command that was split by slot."""
-    results = [await piece.result() for piece in pieces]
-    errors = [result for result in results if isinstance(result, Exception)]
-    if len(results) == 1 or (pieces[0].name == "MSET" and not errors):
-        return results[0]
-    if errors and len(errors) < len(results):
-        return UncertainError(f"UNCERTAIN the command has run on only some of its keys: {errors[0]}")
-    if errors:
-        return next((error for error in errors if isinstance(error, UncertainError)), errors[0])
-    return list(itertools.chain.from_iterable(results)) if pieces[0].name == "MGET" else sum(results)

@@ -30,7 +30,7 @@ class _Client:
     _sender: Sender
 
     async def execute_command(self, *args: Any, **options: Any) -> Any:
-        if is_for_library(args, options):
+        if is_for_library(args):
             return await super().execute_command(*args, **options)  # type: ignore[misc]
         return await self._sender.command(args, options)
 

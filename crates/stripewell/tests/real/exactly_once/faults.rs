@@ -67,7 +67,7 @@ fn every_package_is_exact_through_a_few_faults() -> Result<()> {
 }
 
 #[test]
-#[ignore = "takes 20 minutes: run `cargo xtask exactly-once`"]
+#[ignore = "takes minutes: run `cargo xtask exactly-once`"]
 fn every_library_is_exact_through_many_faults() -> Result<()> {
     let setting = |name| Ok::<usize, anyhow::Error>(std::env::var(name).context(name)?.parse()?);
     let is_reshape = |number: usize| number % FAULTS_PER_RESHAPE == USUAL_FAULTS.len();

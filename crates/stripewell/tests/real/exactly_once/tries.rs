@@ -231,8 +231,8 @@ fn a_command_that_a_library_splits_by_slot_runs_once_in_each() -> Result<()> {
     for library in ["redis-py", "asyncio", "lettuce"] {
         let mut table = Table::set(library, Mode::Nodes, unix_seconds()?)?;
         table.direct.call(&["MSET", &one, "1", &other, "2"])?;
-        let (answer, _) = table.ask(&format!("0 delete {one} {other}"), &[LoseReply])?;
-        assert_eq!(answer, "ok 2", "{library}");
+        let (answer, tickets) = table.ask(&format!("0 delete {one} {other}"), &[LoseReply])?;
+        assert_eq!((answer.as_str(), tickets.len()), ("ok 2", 1), "{library}");
     }
     Ok(())
 }
