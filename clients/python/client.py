@@ -10,7 +10,10 @@ for line in sys.stdin:
     key, *value = line.split()
     try:
         if key == "--pipeline":
-            print(*map(repr, client.pipeline().set("key", *value).get("key").execute(raise_on_error=False)), flush=True)
+            pipeline = client.pipeline()
+            pipeline.set("key", *value)
+            pipeline.get("key")
+            print(*map(repr, pipeline.execute(raise_on_error=False)), flush=True)
             continue
         print("OK" if value and client.set(key, *value) else client.get(key), flush=True)
     except Exception as error:

@@ -35,7 +35,9 @@ function senderOf(client) {
 /** @type {(client: Redis | Cluster, quit: () => Promise<"OK">, callback?: ioredis.Callback<"OK">) => Promise<"OK">} */
 function quitWhenIdle(client, quit, callback) {
   // An automatic pipeline leaves only at the end of this turn of the event loop.
-  const result = setImmediate().then(() => senderOf(client).whenIdle()).then(quit);
+  const result = setImmediate()
+    .then(() => senderOf(client).whenIdle())
+    .then(quit);
   if (callback) result.then((reply) => callback(null, reply), callback);
   return result;
 }

@@ -27,8 +27,15 @@ const { startTries } = require("./tries.js");
  */
 
 /**
- * A pipeline, or a request by itself.
- * @typedef {{ requests: Request[], sequence: number, round: number, deadline: number }} Batch
+ * A stage of a pipeline, or a request by itself.
+ * @typedef {object} Batch
+ * @property {Request[]} requests
+ * @property {number} sequence
+ * @property {number} round
+ * @property {number} deadline
+ * @property {Set<Batch>} awaited The batches whose reads must end first, since a repeat would see this one's writes.
+ * @property {boolean} [isAwaited]
+ * @property {boolean} [hasEnded]
  */
 
 const CLOCK_LIFETIME_MS = 60_000;
@@ -42,6 +49,29 @@ const QUEUED = Buffer.from("QUEUED");
 function isForLibrary({ name }, pipeline) {
   if (/subscribe$|^monitor$|^quit$/i.test(name)) return true;
   return !pipeline && /^(hello|auth|client|select|info|cluster|readonly|readwrite)$/i.test(name);
+}
+
+/**
+ * A read that is sent again must not see a later write of its pipeline. So such a write goes in a later stage.
+ * @param {Request[]} requests
+ */
+function stagesOf(requests) {
+  /** @type {Request[][]} */
+  const stages = [[]];
+  /** @type {Map<string, { stage: number, isRead: boolean }>} */
+  const latest = new Map();
+  for (const request of requests) {
+    const { tag, isRead } = request.call;
+    let stage = stages.length - 1;
+    if (tag !== undefined) {
+      const before = latest.get(tag);
+      stage = (before?.stage ?? 0) + Number(Boolean(before?.isRead) && !isRead);
+      latest.set(tag, { stage, isRead });
+    }
+    stages[stage] ??= [];
+    stages[stage].push(request);
+  }
+  return stages;
 }
 
 class Sender {
@@ -62,6 +92,13 @@ class Sender {
   #backlogTags = new Set();
   /** @type {{ timer: NodeJS.Timeout, dueAt: number } | undefined} */
   #wakeUp;
+  #isAwaitingRead = false;
+  /**
+   * The batches that the application's running code has made, by the tags that they read. A write of any later code
+   * is concurrent with those reads, and need not wait for them.
+   * @type {Map<string | undefined, Batch[]>}
+   */
+  #recentReads = new Map();
   #sequence = 0;
   #unfinished = 0;
   /** @type {(() => void)[]} */
@@ -98,7 +135,7 @@ class Sender {
   #endPipeline() {
     const requests = this.#arriving?.requests;
     this.#arriving = undefined;
-    if (requests) this.#submit(requests);
+    for (const stage of requests ? stagesOf(requests) : []) this.#submit(stage);
   }
 
   /**
@@ -145,17 +182,43 @@ class Sender {
   #submit(requests) {
     const batch = this.#batchOf(requests);
     if (this.#clock !== "being read" && performance.now() >= this.#nextReading) this.#readClock();
-    if (this.#clock === "being read" || requests.some(({ call }) => this.#backlogTags.has(call.tag))) {
-      this.#hold(batch);
-    } else {
-      this.#try(batch);
+    for (const { call } of requests.filter(({ call }) => !call.isRead)) {
+      for (const reader of this.#recentReads.get(call.tag) ?? []) {
+        reader.isAwaited = true;
+        batch.awaited.add(reader);
+      }
+      this.#recentReads.delete(call.tag);
     }
+    for (const { call } of requests.filter(({ call }) => call.isRead)) {
+      if (this.#recentReads.size === 0) queueMicrotask(() => this.#forgetReads());
+      const readers = this.#recentReads.get(call.tag) ?? [];
+      readers.push(batch);
+      this.#recentReads.set(call.tag, readers);
+    }
+    this.#tryOrHold(batch);
+  }
+
+  #forgetReads() {
+    this.#endPipeline();
+    this.#recentReads.clear();
+  }
+
+  /** @param {Batch} batch */
+  #tryOrHold(batch) {
+    const awaitsRead = [...batch.awaited].some((reader) => !reader.hasEnded);
+    this.#isAwaitingRead ||= awaitsRead;
+    // A message must not overtake the write that it tells of.
+    const isBehind = batch.requests.some(({ call }) =>
+      call.tag === undefined ? this.#isAwaitingRead : this.#backlogTags.has(call.tag),
+    );
+    if (awaitsRead || isBehind || (this.#clock === "being read" && batch.round === 0)) this.#hold(batch);
+    else this.#try(batch);
   }
 
   /** @type {(requests: Request[]) => Batch} */
   #batchOf(requests) {
     this.#unfinished++;
-    return { requests, sequence: this.#sequence++, round: 0, deadline: Number.POSITIVE_INFINITY };
+    return { requests, sequence: this.#sequence++, round: 0, deadline: Number.POSITIVE_INFINITY, awaited: new Set() };
   }
 
   /** Only the first reading holds other requests up. */
@@ -189,10 +252,8 @@ class Sender {
     const backlog = this.#backlog.sort((one, other) => one.sequence - other.sequence);
     this.#backlog = [];
     this.#backlogTags.clear();
-    for (const batch of backlog) {
-      if (this.#clock === "being read" && batch.round === 0) this.#hold(batch);
-      else this.#try(batch);
-    }
+    this.#isAwaitingRead = false;
+    for (const batch of backlog) this.#tryOrHold(batch);
   }
 
   /** @param {Batch} batch */
@@ -211,6 +272,9 @@ class Sender {
       return;
     }
     for (const request of batch.requests) this.#finish(request);
+    batch.hasEnded = true;
+    batch.awaited.clear();
+    if (batch.isAwaited) this.#sendBacklog();
     if (--this.#unfinished === 0) for (const resolve of this.#idleWaiters.splice(0)) resolve();
   }
 

@@ -14,6 +14,15 @@ const KEYLESS = new RegExp(
     "|memory|once|ping|s?publish|pubsub|scan|script|select|slowlog|wait|.*subscribe)$",
 );
 const BLOCKING = /^(bl(pop|move|mpop)|brpop(lpush)?|bz(pop(min|max)|mpop)|xread(group)?)$/;
+// These leave no receipt, so a repeat reads again.
+const READS = new Set(
+  `bitcount bitfield_ro bitpos dump eval_ro evalsha_ro exists expiretime get getbit getrange hexists
+  hexpiretime hget hgetall hkeys hlen hmget hpexpiretime hpttl hrandfield hscan hstrlen httl hvals lcs
+  lindex llen lpos lrange mget object pexpiretime pfcount pttl scard sdiff sinter sintercard sismember
+  smembers smismember sort_ro srandmember sscan strlen substr sunion touch ttl type xinfo xlen xpending
+  xrange xread xrevrange zcard zcount zdiff zinter zintercard zlexcount zmscore zrandmember zrange
+  zrangebylex zrangebyscore zrank zrevrange zrevrangebylex zrevrangebyscore zrevrank zscan zscore zunion`.split(/\s+/),
+);
 const SCRIPT = /^(eval|evalsha|fcall)(_ro)?$/;
 
 // Each of these says that one try has not run, and nothing of an earlier try.
@@ -77,6 +86,7 @@ class Call {
     this.tag = tag;
     this.isByHash = name.startsWith("evalsha");
     this.mayBlock = BLOCKING.test(name);
+    this.isRead = READS.has(name);
     this.watches = watches;
   }
 
@@ -184,6 +194,10 @@ function endOvertaken(calls) {
 /** Gives out the tickets of one client. The local clock stands in only while TIME fails. */
 class Issuer {
   #series = new Series();
+  // A call that may block has a series to itself, so that it keeps no receipt from being freed. The next such call
+  // takes that series again, which frees the last one's receipt.
+  /** @type {Series[]} */
+  #spares = [];
   #offset = 0;
 
   constructor() {
@@ -198,8 +212,7 @@ class Issuer {
   /** @param {Call} call */
   begin(call) {
     if (call.tag === undefined) return;
-    // A call that may wait for long has a series of its own, so that it keeps no other call's receipt from being freed.
-    const series = call.mayBlock ? new Series() : this.#series;
+    const series = call.mayBlock ? (this.#spares.pop() ?? new Series()) : this.#series;
     series.last = Math.max(series.last + 1, this.#now());
     const [oldest] = series.waiting.add(series.last);
     call.series = series;
@@ -211,6 +224,7 @@ class Issuer {
   end(call) {
     if (!call.series) return;
     call.series.waiting.delete(call.number);
+    if (call.mayBlock) this.#spares.push(call.series);
     // A try may still be on its way, and must not undo a later write.
     if (call.mayHaveRun) call.series.fence = Math.max(call.series.fence, call.number);
   }
@@ -220,6 +234,7 @@ class Issuer {
     this.end(call);
     if (call.isAhead && (call.mayBlock || call.series === this.#series)) {
       this.#series = new Series();
+      this.#spares = [];
       this.setClock(call.hint);
     } else if (!call.isAhead && call.hint > this.#now()) {
       this.setClock(call.hint);

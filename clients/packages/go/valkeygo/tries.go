@@ -53,6 +53,7 @@ func (it *client) run(ctx context.Context, requests []*request, send sendFunc) (
 	for index, request := range requests {
 		calls[index] = request.call
 		calls[index].Index = index
+		request.results = make([]valkey.ValkeyResult, len(request.cmds))
 	}
 	it.issuer.Run(ctx, calls, func(pending []*tickets.Call) {
 		var wire []valkey.Completed

@@ -23,7 +23,7 @@ import (
 // ErrUncertain is in the error of a call that may or may not have run. Test for it with errors.Is.
 var ErrUncertain = tickets.ErrUncertain
 
-// NewClient is valkey.NewClient with tickets, for the nodes or for a gateway. It keeps any timeout that the option sets.
+// NewClient is valkey.NewClient with tickets, for the nodes or for a gateway. It keeps the option's timeouts.
 func NewClient(option valkey.ClientOption) (valkey.Client, error) {
 	if option.ConnLifetime != 0 {
 		return nil, errors.New("leave ConnLifetime unset, since with it valkey-go hides that it has sent a write twice")
@@ -178,7 +178,7 @@ func (it *session) finishTransaction(ctx context.Context, last []valkey.Complete
 	}
 	transaction := transactionOf(whole, it.watches)
 	it.watches = nil
-	results := it.client.run(ctx, []*request{transaction}, func(ctx context.Context, cmds []valkey.Completed) []valkey.ValkeyResult {
+	sendRest := func(ctx context.Context, cmds []valkey.Completed) []valkey.ValkeyResult {
 		skipped := alreadySent
 		alreadySent = 0
 		if skipped == 0 {
@@ -187,7 +187,8 @@ func (it *session) finishTransaction(ctx context.Context, last []valkey.Complete
 		results := append(make([]valkey.ValkeyResult, skipped), it.DedicatedClient.DoMulti(ctx, cmds[skipped:]...)...)
 		it.leaveIfFailed(results)
 		return results
-	})
+	}
+	results := it.client.run(ctx, []*request{transaction}, sendRest)
 	return results[len(results)-len(last):]
 }
 

@@ -35,6 +35,11 @@ async function play(caller, move, own, shared) {
   if (move === "buy") return [await Reflect.get(client, "purchase").call(client, own, `${own}:gold`)];
   if (move === "pop") return [(await client.blpop(own, 0))?.[1]];
   if (move === "pipeline") return valuesOf(await client.pipeline().incr(own).incr(own).exec());
+  if (move === "peek") {
+    // Half of the callers use a pipeline, and the others only leave the read unawaited.
+    if (Number(caller) % 2) return (await Promise.all([client.get(own), client.incr(own)])).map(Number);
+    return valuesOf(await client.pipeline().get(own).incr(own).exec())?.map(Number);
+  }
   if (move === "multi") return valuesOf(await client.multi().incr(own).incr(own).exec());
   const watcher = watchers.get(caller) ?? connect();
   watchers.set(caller, watcher);

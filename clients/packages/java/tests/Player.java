@@ -1,5 +1,5 @@
-import io.lettuce.core.LettuceFutures;
 import io.lettuce.core.RedisClient;
+import io.lettuce.core.RedisFuture;
 import io.lettuce.core.RedisNoScriptException;
 import io.lettuce.core.RedisURI;
 import io.lettuce.core.ScriptOutputType;
@@ -10,9 +10,9 @@ import io.lettuce.core.cluster.api.sync.RedisClusterCommands;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Scanner;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -56,7 +56,7 @@ public class Player {
   static String answer(Game game, String[] line) {
     try {
       var values = game.play(line[0], line[1], line[2], line[3]);
-      return values == null ? "conflict" : values.stream().map(it -> " " + it).collect(Collectors.joining("", "ok", ""));
+      return values == null ? "conflict" : "ok " + String.join(" ", values.stream().map(Object::toString).toList());
     } catch (UncertainException error) {
       return "uncertain " + error.getMessage();
     } catch (RuntimeException error) {
@@ -94,6 +94,13 @@ public class Player {
             var responses = List.of(pipeline.incr(own), pipeline.incr(own));
             pipeline.sync();
             return responses.stream().map(it -> it.get()).toList();
+          }
+        case "peek":
+          try (var pipeline = client.pipelined()) {
+            var seen = pipeline.get(own);
+            var count = pipeline.incr(own);
+            pipeline.sync();
+            return List.of(after(seen.get()) - 1, count.get());
           }
         case "multi":
           try (var transaction = client.multi()) {
@@ -149,12 +156,24 @@ public class Player {
           return List.of(sync.del(own, shared));
         case "pipeline":
           var futures = List.of(async.incr(own), async.incr(own));
-          return futures.stream().map(it -> LettuceFutures.awaitOrCancel(it, 1, TimeUnit.MINUTES)).toList();
+          return futures.stream().map(Player::await).toList();
+        case "peek":
+          var seen = async.get(own);
+          var count = async.incr(own);
+          return List.of(after(await(seen)) - 1, await(count));
         default:
           var connection = connections.computeIfAbsent(caller, it -> connect.get());
           return transact(connection.sync(), own, move.equals("watch") ? shared : null);
       }
     };
+  }
+
+  static <T> T await(RedisFuture<T> future) {
+    try {
+      return future.toCompletableFuture().join();
+    } catch (CompletionException failure) {
+      throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
+    }
   }
 
   static List<?> transact(RedisCommands<String, String> commands, String own, String watched) {

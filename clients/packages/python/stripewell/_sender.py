@@ -17,7 +17,7 @@ from redis.exceptions import (
 
 from ._requests import Command, Request, Transaction, read_reply
 from ._servers import Address, Gateway, Link, outcome
-from ._tickets import PATIENCE, Call, Issuer, State, end_overtaken, pause_after, tag_of, text_of
+from ._tickets import PATIENCE, Call, Issuer, State, end_overtaken, pause_after, stages_of, tag_of, text_of
 
 Queued = tuple[Sequence[Any], Mapping[str, Any]]
 
@@ -118,6 +118,13 @@ class Sender:
 
     async def _run(self, requests: Sequence[Request], watches: Watches | None) -> None:
         await self._check_clock()
+        for positions in stages_of([request.call for request in requests]):
+            stage = [requests[position] for position in positions]
+            await self._run_stage(stage, watches)
+            if any(request.call.is_pending for request in stage):
+                return
+
+    async def _run_stage(self, requests: Sequence[Request], watches: Watches | None) -> None:
         calls = [request.call for request in requests]
         for call in calls:
             self.issuer.begin(call)

@@ -27,6 +27,17 @@ KEYLESS = re.compile(
     "|memory|once|ping|s?publish|pubsub|scan|script|select|slowlog|wait|.*subscribe"
 )
 BLOCKING = re.compile("bl(pop|move|mpop)|brpop(lpush)?|bz(pop(min|max)|mpop)|xread(group)?")
+# These leave no receipt, so a repeat reads again.
+READS = frozenset(
+    """
+    bitcount bitfield_ro bitpos dump eval_ro evalsha_ro exists expiretime get getbit getrange hexists hexpiretime
+    hget hgetall hkeys hlen hmget hpexpiretime hpttl hrandfield hscan hstrlen httl hvals lcs lindex llen lpos lrange
+    mget object pexpiretime pfcount pttl scard sdiff sinter sintercard sismember smembers smismember sort_ro
+    srandmember sscan strlen substr sunion touch ttl type xinfo xlen xpending xrange xread xrevrange zcard zcount
+    zdiff zinter zintercard zlexcount zmscore zrandmember zrange zrangebylex zrangebyscore zrank zrevrange
+    zrevrangebylex zrevrangebyscore zrevrank zscan zscore zunion
+    """.split()  # noqa: SIM905
+)
 SCRIPT = re.compile("(eval|evalsha|fcall)(_ro)?")
 
 # Each of these says that one try has not run, and nothing of an earlier try.
@@ -92,6 +103,7 @@ class Call:
         self.tag = tag
         self.is_by_hash = name.startswith("evalsha")
         self.may_block = bool(BLOCKING.fullmatch(name))
+        self.is_read = name in READS
         self.watches = watches
         self.series: Series | None = None
         self.number = 0
@@ -170,7 +182,7 @@ class Call:
             return error
         if self.state is State.NEEDS_NEW_NUMBER:
             return redis.ResponseError("TRYAGAIN: nothing was changed, since the ticket's number was refused")
-        return self.cause
+        return self.cause or redis.ResponseError("TRYAGAIN: nothing was changed, since an earlier command has failed")
 
     def _settle(self, state: State) -> None:
         self.state = state
@@ -179,6 +191,26 @@ class Call:
     def _try_again_if(self, is_worth_it: bool) -> None:
         is_safe = self.tag is not None or not self.may_have_run
         self.state = State.NEEDS_TRY if is_worth_it and is_safe else State.GIVEN_UP
+
+
+def stages_of(calls: Sequence[Call]) -> list[list[int]]:
+    """Divides a pipeline, by the positions of its calls.
+
+    A read that is sent again must not see a later write of its pipeline. So such a write goes in a later stage.
+    """
+    stages: list[list[int]] = [[]]
+    latest: dict[str, int] = {}
+    is_reading: dict[str, bool] = {}
+    for position, call in enumerate(calls):
+        stage = len(stages) - 1
+        if call.tag is not None:
+            stage = latest.get(call.tag, 0) + (is_reading.get(call.tag, False) and not call.is_read)
+            latest[call.tag] = stage
+            is_reading[call.tag] = call.is_read
+        if stage == len(stages):
+            stages.append([])
+        stages[stage].append(position)
+    return stages
 
 
 def end_overtaken(calls: Sequence[Call]) -> None:
@@ -208,6 +240,9 @@ class Issuer:
     def start_afresh(self) -> None:
         self._lock = threading.Lock()
         self._series = Series()
+        # A call that may block has a series to itself, so that it keeps no receipt from being freed. The next such call
+        # takes that series again, which frees the last one's receipt.
+        self._spares: list[Series] = []
 
     def wants_clock(self) -> bool:
         """Until the first reading has ended, every caller makes one. Later ones fall to a single caller."""
@@ -227,8 +262,10 @@ class Issuer:
         if call.tag is None:
             return
         with self._lock:
-            # A call that may block has a series of its own, so that it keeps no receipt from being freed.
-            series = call.series = Series() if call.may_block else self._series
+            series = self._series
+            if call.may_block:
+                series = self._spares.pop() if self._spares else Series()
+            call.series = series
             call.number = series.last = max(series.last + 1, self._now())
             series.waiting[call.number] = None
             call.ticket = f"{series.client:x}.{call.number:x}.{next(iter(series.waiting)):x}.{series.fence:x}"
@@ -241,12 +278,15 @@ class Issuer:
             # A try may still be on its way, and must not undo a later write.
             if call.may_have_run:
                 call.series.fence = max(call.series.fence, call.number)
+            if call.may_block:
+                self._spares.append(call.series)
 
     def renumber(self, call: Call) -> None:
         self.end(call)
         with self._lock:
             if call.is_ahead and (call.may_block or call.series is self._series):
                 self._series = Series()
+                self._spares = []
                 self._set_clock(call.hint)
             elif not call.is_ahead and call.hint > self._now():
                 self._set_clock(call.hint)

@@ -40,6 +40,9 @@ async def play(move: str, own: str, shared: str) -> list[int]:
             return [await outcome(client.delete(own, shared))]
         case "pipeline" | "multi":
             return list(await outcome(client.pipeline(transaction=move == "multi").incr(own).incr(own).execute()))
+        case "peek":
+            seen, count = await outcome(client.pipeline(transaction=False).get(own).incr(own).execute())
+            return [int(seen or 0), count]
         case "fork":
             if os.fork() == 0:
                 client.incr(own)

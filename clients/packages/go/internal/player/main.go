@@ -88,6 +88,15 @@ func withGoRedis(mode string, addresses []string) playFunc {
 		case "pipeline":
 			_, err = client.Pipelined(ctx, twice)
 			return []int64{first.Val(), second.Val()}, err
+		case "peek":
+			pipe := client.Pipeline()
+			read := pipe.Get(ctx, own)
+			first = pipe.Incr(ctx, own)
+			_, _ = pipe.Exec(ctx) // Each command has its own error.
+			if seen, err = read.Int64(); err == nil || err == redis.Nil {
+				err = first.Err()
+			}
+			return []int64{seen, first.Val()}, err
 		case "multi":
 			_, err = client.TxPipelined(ctx, twice)
 			return []int64{first.Val(), second.Val()}, err
@@ -140,6 +149,13 @@ func withValkeyGo(mode string, addresses []string) playFunc {
 			return numbersOfReplies(popped[min(1, len(popped)):], err)
 		case "pipeline":
 			return numbersOf(client.DoMulti(ctx, count(), count())...)
+		case "peek":
+			results := client.DoMulti(ctx, client.B().Get().Key(own).Build(), count())
+			if valkey.IsValkeyNil(results[0].Error()) {
+				numbers, err = numbersOf(results[1])
+				return append([]int64{0}, numbers...), err
+			}
+			return numbersOf(results...)
 		case "multi":
 			return numbersOfReplies(transact(client, count()))
 		}

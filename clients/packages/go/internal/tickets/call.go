@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -13,6 +14,17 @@ var ErrUncertain = errors.New("UNCERTAIN the request may or may not have run")
 
 var (
 	errOvertaken = errors.New("TRYAGAIN: nothing was changed, and a later command of the pipeline has run")
+
+	errNotSent = errors.New("TRYAGAIN: nothing was changed, since an earlier command of the pipeline has failed")
+
+	// These leave no receipt, so a repeat reads again.
+	reads = strings.Fields(`
+		bitcount bitfield_ro bitpos dump eval_ro evalsha_ro exists expiretime get getbit getrange hexists
+		hexpiretime hget hgetall hkeys hlen hmget hpexpiretime hpttl hrandfield hscan hstrlen httl hvals lcs lindex
+		llen lpos lrange mget object pexpiretime pfcount pttl scard sdiff sinter sintercard sismember smembers
+		smismember sort_ro srandmember sscan strlen substr sunion touch ttl type xinfo xlen xpending xrange xread
+		xrevrange zcard zcount zdiff zinter zintercard zlexcount zmscore zrandmember zrange zrangebylex
+		zrangebyscore zrank zrevrange zrevrangebylex zrevrangebyscore zrevrank zscan zscore zunion`)
 
 	// These have no key, and so no receipt. Neither has a command with no argument.
 	keyless = regexp.MustCompile(`^(acl|auth|client|cluster|clusterscan|command|config|debug|echo|flushall|flushdb|` +
@@ -54,6 +66,7 @@ type Call struct {
 	tag      string
 	isByHash bool
 	mayBlock bool
+	isRead   bool
 	series   *series
 	ticket   string
 
@@ -84,6 +97,7 @@ func NewCall(words []string) *Call {
 		tag:       hashTag(key),
 		isByHash:  strings.HasPrefix(name, "evalsha"),
 		mayBlock:  blocking.MatchString(name),
+		isRead:    slices.Contains(reads, name),
 	}
 }
 
@@ -206,6 +220,8 @@ func (it *Call) Failure() error {
 		return fmt.Errorf("%w (a later try got %s)", ErrUncertain, it.cause.Error())
 	case it.mayHaveRun:
 		return fmt.Errorf("%w: %w", ErrUncertain, it.cause)
+	case it.cause == nil:
+		return errNotSent
 	case it.state == needsNewNumber:
 		return errors.New("TRYAGAIN: nothing was changed, since the ticket's number was refused")
 	}

@@ -27,6 +27,9 @@ type Issuer struct {
 
 	mutex  sync.Mutex
 	series *series
+	// A call that may block has a series to itself, so that it keeps no receipt from being freed. The next such call
+	// takes that series again, which frees the last one's receipt.
+	spares []*series
 	// The cluster's time was clusterMicros at the local instant anchor.
 	clusterMicros int64
 	anchor        time.Time
@@ -50,6 +53,39 @@ func NewIssuer(readClock func(context.Context) (time.Time, error)) *Issuer {
 // their order, and reports to each with Replied or Failed.
 func (it *Issuer) Run(ctx context.Context, calls []*Call, try func(pending []*Call)) {
 	it.checkClock(ctx)
+	for _, stage := range stagesOf(calls) {
+		if it.runStage(ctx, stage, try); slices.ContainsFunc(stage, (*Call).IsPending) {
+			return
+		}
+	}
+}
+
+// stagesOf divides a pipeline. A read that is sent again must not see a later write of its pipeline, so such a write
+// goes in a later stage.
+func stagesOf(calls []*Call) [][]*Call {
+	if len(calls) == 1 {
+		return [][]*Call{calls}
+	}
+	stages := [][]*Call{nil}
+	latest, isReading := map[string]int{}, map[string]bool{}
+	for _, call := range calls {
+		stage := len(stages) - 1
+		if call.HasTicket {
+			if isReading[call.tag] && !call.isRead {
+				latest[call.tag]++
+			}
+			isReading[call.tag] = call.isRead
+			stage = latest[call.tag]
+		}
+		if stage == len(stages) {
+			stages = append(stages, nil)
+		}
+		stages[stage] = append(stages[stage], call)
+	}
+	return stages
+}
+
+func (it *Issuer) runStage(ctx context.Context, calls []*Call, try func(pending []*Call)) {
 	for _, call := range calls {
 		it.begin(call)
 	}
@@ -148,9 +184,12 @@ func (it *Issuer) begin(call *Call) {
 	it.mutex.Lock()
 	defer it.mutex.Unlock()
 	own := it.series
-	// A call that may wait for long has a series of its own, so that it keeps no other call's receipt from being freed.
 	if call.mayBlock {
 		own = &series{client: rand.Uint64()}
+		if last := len(it.spares) - 1; last >= 0 {
+			own = it.spares[last]
+			it.spares = it.spares[:last]
+		}
 	}
 	own.last = max(own.last+1, it.now())
 	own.waiting = append(own.waiting, own.last)
@@ -173,6 +212,9 @@ func (it *Issuer) end(call *Call) {
 	if call.mayHaveRun {
 		own.fence = max(own.fence, call.Number)
 	}
+	if call.mayBlock {
+		it.spares = append(it.spares, own)
+	}
 }
 
 func (it *Issuer) renumber(call *Call) {
@@ -180,6 +222,7 @@ func (it *Issuer) renumber(call *Call) {
 	it.mutex.Lock()
 	if call.isAhead && (call.mayBlock || call.series == it.series) {
 		it.series = &series{client: rand.Uint64()}
+		it.spares = nil
 		it.setClock(int64(call.hint))
 	} else if !call.isAhead && call.hint > it.now() {
 		it.setClock(int64(call.hint))

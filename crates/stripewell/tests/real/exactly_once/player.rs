@@ -34,6 +34,8 @@ pub enum Move {
     Buy,
     /// Two increments.
     Pipeline,
+    /// A read and an increment in a pipeline. It gives the value that it read, too.
+    Peek,
     /// Two increments in a transaction.
     Multi,
     /// Also adds one to the shared key by reading it under a watch, and gives the value that it wrote.
@@ -41,7 +43,8 @@ pub enum Move {
 }
 
 impl Move {
-    pub const ALL: [Self; 5] = [Self::Count, Self::Buy, Self::Pipeline, Self::Multi, Self::Watch];
+    pub const ALL: [Self; 6] =
+        [Self::Count, Self::Buy, Self::Pipeline, Self::Peek, Self::Multi, Self::Watch];
 
     fn increments(self) -> i64 {
         if matches!(self, Self::Pipeline | Self::Multi) { 2 } else { 1 }
@@ -107,8 +110,8 @@ impl Ledger {
             _ => bail!("{played:?} cannot give `{answer}`"),
         };
         // The error of a pipeline is that of one command, and the other may have run.
-        let may_have_run =
-            fate == Fate::Uncertain || (fate, played) == (Fate::Refused, Move::Pipeline);
+        let is_pipeline = matches!(played, Move::Pipeline | Move::Peek);
+        let may_have_run = fate == Fate::Uncertain || (fate == Fate::Refused && is_pipeline);
         if fate == Fate::Done || may_have_run {
             let runs = i64::from(fate == Fate::Done);
             self.add(own, runs * played.increments(), played.increments());
@@ -145,6 +148,10 @@ impl Ledger {
             ensure!(!written.contains(&value), "two transactions have written {value} to {shared}");
             written.push(value);
         }
+        if played == Move::Peek {
+            let seen = numbers.remove(0);
+            ensure!(numbers == [seen + 1], "the read has seen the write that follows it");
+        }
         // In a fault, the two commands of a pipeline may swap places.
         if played == Move::Pipeline {
             numbers.sort_unstable();
@@ -179,6 +186,7 @@ fn the_ledger_catches_a_double_a_false_refusal_and_a_lost_watch() {
     assert!(judge(&[(Move::Count, "a", "uncertain"), (Move::Multi, "a", "ok 2 3")]));
     assert!(!judge(&[(Move::Count, "a", "ok 1"), (Move::Buy, "a", "ok 3")]));
     assert!(!judge(&[(Move::Count, "a", "error OOM"), (Move::Count, "a", "ok 2")]));
+    assert!(!judge(&[(Move::Peek, "a", "ok 1 1")]));
     assert!(!judge(&[(Move::Watch, "a", "conflict"), (Move::Count, "a", "ok 2")]));
     assert!(!judge(&[(Move::Watch, "a", "ok 1 1"), (Move::Watch, "b", "ok 1 1")]));
 }

@@ -5,15 +5,15 @@ use std::thread;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use testkit::TestCluster;
 use testkit::raw_client::RawClient;
+use testkit::{TEST_TIMEOUT, TestCluster};
 
 use super::player::{self, Fate, Ledger, Mode, Move};
 use super::proxies::Step::{Answer, FallSilent, LoseReply, LoseRequest, Pass};
 use super::proxies::{Proxies, Step};
 use crate::gateway::TestGateway;
 use crate::program::small_plan;
-use crate::stock_clients::StockClient;
+use crate::stock_clients::{StockClient, root};
 
 const OWN: &str = "{ada}count";
 const SHARED: &str = "{ada}shared";
@@ -96,7 +96,7 @@ impl Table {
             Ok(Ticket { client: fields[0], number: fields[1], fence: fields[3], command })
         };
         let tickets = seen.into_iter().map(parse).collect::<Result<_>>()?;
-        Ok((answer.strip_prefix("0 ").context("it names no caller")?.to_owned(), tickets))
+        Ok((answer.split_once(' ').context("it names no caller")?.1.to_owned(), tickets))
     }
 }
 
@@ -136,6 +136,10 @@ fn repeats_each_kind_of_request(table: &mut Table) -> Result<()> {
         ensure!(tickets.iter().all(|it| it.number == tickets[0].number), "{tickets:?}");
     }
     table.play(Move::Pipeline, &[LoseReply, Pass], &[Fate::Done])?;
+    for caller in [0, 1] {
+        let (answer, _) = table.ask(&Move::Peek.line(caller, OWN, SHARED), &[FallSilent])?;
+        ensure!(table.ledger.judge(Move::Peek, OWN, SHARED, &answer)? == Fate::Done, "{answer}");
+    }
     let refusals = [Answer("-UNCERTAIN x"), Answer("-NOREPLICAS x"), Answer("-OVERLOADED x")];
     let steps = [&[FallSilent], &refusals[..], &[Answer("-CLUSTERDOWN: x"), Pass]].concat();
     let tickets = table.play(Move::Count, &steps, &[Fate::Done])?;
@@ -210,7 +214,34 @@ fn waits_out_a_blocking_command(table: &mut Table) -> Result<()> {
     let (answer, tickets) = table.ask("0 pop queue queue", &[LoseReply, Pass])?;
     pushing.join().expect("it does not panic")?;
     ensure!(answer == "ok 7" && tickets.len() == 2, "it gave `{answer}` after {tickets:?}");
-    ensure!(table.direct.call(&["LPOP", "queue"])? == "8");
+    // A new id for each pop would leave each receipt in the lane for minutes.
+    let (answer, next) = table.ask("0 pop queue queue", &[Pass])?;
+    ensure!(answer == "ok 8" && next[0].client == tickets[0].client, "`{answer}`, {next:?}");
+    Ok(())
+}
+
+/// A package that took a read for a write would let a repeat of it see the later writes of its pipeline.
+#[test]
+fn each_package_knows_every_command_that_only_reads() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let mut node = cluster.target().connect(&cluster.address(0), TEST_TIMEOUT)?;
+    let table: Vec<Vec<redis::Value>> = redis::cmd("COMMAND").query(&mut node)?;
+    for source in [
+        "go/internal/tickets/call.go",
+        "python/stripewell/_tickets.py",
+        "ioredis/tickets.js",
+        "java/src/main/java/stripewell/Words.java",
+    ] {
+        let text = std::fs::read_to_string(root().join("clients/packages").join(source))?;
+        let words = Vec::from_iter(text.split(|it: char| !it.is_alphanumeric() && it != '_'));
+        for entry in &table {
+            let name: String = redis::from_redis_value_ref(&entry[0])?;
+            let flags: Vec<String> = redis::from_redis_value_ref(&entry[2])?;
+            let takes_arguments = entry[1] != redis::Value::Int(1);
+            let is_read = takes_arguments && flags.iter().any(|flag| flag == "readonly");
+            ensure!(!is_read || words.contains(&name.as_str()), "{source} lacks {name}");
+        }
+    }
     Ok(())
 }
 

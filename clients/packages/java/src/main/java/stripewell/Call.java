@@ -39,6 +39,7 @@ final class Call {
   /** The hash tag of its keys, or null if it has no ticket. Such a call is not sent again once it may have run. */
   final String tag;
 
+  final boolean isRead;
   final boolean mayBlock;
   private final boolean isByHash;
   private final List<Call> watches;
@@ -61,6 +62,7 @@ final class Call {
   Call(Words words) {
     tag = words.tag();
     isByHash = words.name().startsWith("evalsha");
+    isRead = words.isRead();
     mayBlock = words.blocksForMillis() > 0;
     watches = List.of();
   }
@@ -70,6 +72,7 @@ final class Call {
     var tags = queued.stream().map(Words::tag).filter(it -> it != null);
     tag = tags.findFirst().orElse(watches.isEmpty() ? null : watches.get(0).tag);
     isByHash = false;
+    isRead = false;
     mayBlock = false;
     this.watches = List.copyOf(watches);
   }
@@ -155,6 +158,9 @@ final class Call {
   RuntimeException failure(Function<String, RuntimeException> refusal) {
     if (mayHaveRun) {
       return new UncertainException(cause);
+    }
+    if (cause == null && isPending()) {
+      return refusal.apply("TRYAGAIN: nothing was changed, since an earlier command of the pipeline has failed");
     }
     return switch (state) {
       case NEEDS_NEW_NUMBER -> refusal.apply("TRYAGAIN: nothing was changed, since the ticket's number was refused");

@@ -2,6 +2,8 @@ package stripewell;
 
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.TreeSet;
 
 /** Gives out the tickets of one client. The local clock stands in only while TIME fails. */
@@ -19,6 +21,11 @@ final class Issuer {
   }
 
   private Series series = new Series();
+
+  // A call that may block has a series to itself, so that it keeps no receipt from being freed. The next such call
+  // takes that series again, which frees the last one's receipt.
+  private final ArrayDeque<Series> spares = new ArrayDeque<>();
+
   private long offset = System.currentTimeMillis() * 1000 - System.nanoTime() / 1000;
   private boolean hasTriedClock;
   private long nextReading;
@@ -52,6 +59,7 @@ final class Issuer {
       end(call);
       if (call.isAhead && (call.mayBlock || call.series == series)) {
         series = new Series();
+        spares.clear();
         setClock(call.hint);
       } else if (!call.isAhead && call.hint > now()) {
         setClock(call.hint);
@@ -60,8 +68,7 @@ final class Issuer {
     } else if (call.tag == null || call.series != null) {
       return;
     }
-    // A call that may wait for long has a series of its own, so that it keeps no other call's receipt from being freed.
-    var own = call.mayBlock ? new Series() : series;
+    var own = call.mayBlock ? Objects.requireNonNullElseGet(spares.poll(), Series::new) : series;
     own.last = Math.max(own.last + 1, now());
     own.waiting.add(own.last);
     call.series = own;
@@ -74,7 +81,9 @@ final class Issuer {
     if (call.series == null) {
       return;
     }
-    call.series.waiting.remove(call.number);
+    if (call.series.waiting.remove(call.number) && call.mayBlock) {
+      spares.push(call.series);
+    }
     // A try may still be on its way, and must not undo a later write.
     if (call.mayHaveRun) {
       call.series.fence = Math.max(call.series.fence, call.number);

@@ -2,6 +2,7 @@ package stripewell;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.TreeMap;
@@ -66,6 +67,36 @@ final class JedisSender implements CommandExecutor {
   /** With a pin, the connection that answers stays borrowed there. */
   void run(List<JedisRequest> requests, Pin pin) {
     checkClock();
+    for (var stage : stagesOf(requests)) {
+      runStage(stage, pin);
+      if (stage.stream().anyMatch(request -> request.call.isPending())) {
+        return;
+      }
+    }
+  }
+
+  /** A read that is sent again must not see a later write of its pipeline. So such a write goes in a later stage. */
+  private static List<List<JedisRequest>> stagesOf(List<JedisRequest> requests) {
+    var stages = new ArrayList<List<JedisRequest>>(List.of(new ArrayList<>()));
+    var latest = new HashMap<String, Integer>();
+    var isReading = new HashMap<String, Boolean>();
+    for (var request : requests) {
+      var tag = request.call.tag;
+      var stage = stages.size() - 1;
+      if (tag != null) {
+        var followsRead = isReading.getOrDefault(tag, false) && !request.call.isRead;
+        stage = latest.merge(tag, followsRead ? 1 : 0, Integer::sum);
+        isReading.put(tag, request.call.isRead);
+      }
+      if (stage == stages.size()) {
+        stages.add(new ArrayList<>());
+      }
+      stages.get(stage).add(request);
+    }
+    return stages;
+  }
+
+  private void runStage(List<JedisRequest> requests, Pin pin) {
     var calls = requests.stream().map(request -> request.call).toList();
     try {
       for (var pending = requests; !pending.isEmpty(); ) {

@@ -21,8 +21,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
@@ -45,10 +47,20 @@ final class LettuceSender {
     long sequence;
     boolean hasBeenTried;
 
+    /** The reads that must end before this is sent, since one that was sent again would see this write. */
+    List<Request> awaited = List.of();
+
+    Reader reader;
+    volatile boolean isAwaited;
+    volatile boolean hasEnded;
+
     RedisCommand<?, ?, ?> last() {
       return commands.get(commands.size() - 1);
     }
   }
+
+  /** The reads of other threads are concurrent with a write, so it need not wait for them. */
+  private record Reader(Thread thread, String tag) {}
 
   private final RedisChannelHandler<?, ?> connection;
   private final Routes routes;
@@ -61,6 +73,8 @@ final class LettuceSender {
   private final TreeMap<Long, Request> backlog = new TreeMap<>();
 
   private final Set<String> backlogTags = new HashSet<>();
+  private final Map<Reader, Set<Request>> openReads = new ConcurrentHashMap<>();
+  private boolean isAwaitingRead;
   private long sequence;
   private boolean isAwaitingClock;
   private boolean isWakeUpSet;
@@ -154,10 +168,45 @@ final class LettuceSender {
     if (request.last() instanceof CompleteableCommand<?> awaited) {
       awaited.onComplete((value, error) -> routes.issuer.abandon(request.call));
     }
-    if (isAwaitingClock || backlogTags.contains(request.call.tag)) {
+    request.reader = new Reader(Thread.currentThread(), request.call.tag);
+    openReads.compute(request.reader, (reader, reads) -> noteIn(reads, request));
+    if (mustWait(request)) {
       hold(request);
     } else {
       tryOnce(request);
+    }
+  }
+
+  /** A write takes the open reads over, and later writes wait behind it. */
+  private static Set<Request> noteIn(Set<Request> reads, Request request) {
+    if (!request.call.isRead) {
+      request.awaited = reads == null ? List.of() : List.copyOf(reads);
+      request.awaited.forEach(read -> read.isAwaited = true);
+      return null;
+    }
+    var all = reads == null ? new HashSet<Request>() : reads;
+    all.add(request);
+    return all;
+  }
+
+  private boolean mustWait(Request request) {
+    if (request.awaited.stream().anyMatch(read -> !read.hasEnded)) {
+      isAwaitingRead = true;
+      return true;
+    }
+    // A message must not overtake the write that it tells of.
+    var isBehind = request.call.tag == null ? isAwaitingRead : backlogTags.contains(request.call.tag);
+    return isBehind || (isAwaitingClock && !request.hasBeenTried);
+  }
+
+  private void end(Request request) {
+    routes.issuer.end(request.call);
+    request.hasEnded = true;
+    if (request.call.isRead) {
+      openReads.computeIfPresent(request.reader, (reader, all) -> all.remove(request) && all.isEmpty() ? null : all);
+    }
+    if (request.isAwaited) {
+      resources().eventExecutorGroup().execute(this::sendBacklog);
     }
   }
 
@@ -190,11 +239,12 @@ final class LettuceSender {
     var requests = List.copyOf(backlog.values());
     backlog.clear();
     backlogTags.clear();
+    isAwaitingRead = false;
     isWakeUpSet = false;
     for (var request : requests) {
       if (request.last().isDone()) {
-        routes.issuer.end(request.call);
-      } else if (isAwaitingClock && !request.hasBeenTried) {
+        end(request);
+      } else if (mustWait(request)) {
         hold(request);
       } else {
         tryOnce(request);
@@ -252,7 +302,7 @@ final class LettuceSender {
     if (request.last().getType() == CommandType.WATCH) {
       // A WATCH that was sent again could land after a read that it should guard. So it counts as made and then lost:
       // the EXEC names it, is discarded, and the application begins again.
-      routes.issuer.end(request.call);
+      end(request);
       answerOk(request.last());
     } else {
       holdFor(request, pause);
@@ -271,7 +321,7 @@ final class LettuceSender {
   }
 
   private void finish(Request request, LettuceReply reply) {
-    routes.issuer.end(request.call);
+    end(request);
     var failure = request.call.failure(RedisCommandExecutionException::new);
     if (failure == null) {
       try {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** The words of a command, and what they say of its keys and its wait. */
@@ -15,12 +16,29 @@ record Words(List<byte[]> all) {
               + "|latency|memory|once|ping|s?publish|pubsub|scan|script|select|slowlog|wait|.*subscribe");
   private static final Pattern SCRIPT = Pattern.compile("(eval|evalsha|fcall)(_ro)?");
 
+  // These leave no receipt, so a repeat reads again.
+  private static final Set<String> READS =
+      Set.of(
+          """
+          bitcount bitfield_ro bitpos dump eval_ro evalsha_ro exists expiretime get getbit getrange hexists
+          hexpiretime hget hgetall hkeys hlen hmget hpexpiretime hpttl hrandfield hscan hstrlen httl hvals lcs
+          lindex llen lpos lrange mget object pexpiretime pfcount pttl scard sdiff sinter sintercard sismember
+          smembers smismember sort_ro srandmember sscan strlen substr sunion touch ttl type xinfo xlen xpending
+          xrange xread xrevrange zcard zcount zdiff zinter zintercard zlexcount zmscore zrandmember zrange
+          zrangebylex zrangebyscore zrank zrevrange zrevrangebylex zrevrangebyscore zrevrank zscan zscore zunion
+          """
+              .split("\\s+"));
+
   static byte[] bytesOf(String text) {
     return text.getBytes(ISO_8859_1);
   }
 
   String name() {
     return text(0).toLowerCase(Locale.ROOT);
+  }
+
+  boolean isRead() {
+    return READS.contains(name());
   }
 
   /** The hash tag of the first key, or null if the command can have no receipt. */
