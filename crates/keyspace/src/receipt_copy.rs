@@ -124,7 +124,15 @@ impl Keyspace<'_> {
                         ClientMarks { kept_from, is_forced, fence }
                     });
                 // A full table has raised its floor for the receipt, which is all that can be done for it.
-                table.update(ReceiptUpdate { id, marks, receipt, pinned_until_s }).map(drop)
+                table
+                    .update(ReceiptUpdate {
+                        id,
+                        marks,
+                        receipt,
+                        pinned_until_s,
+                        frees_memory: false,
+                    })
+                    .map(drop)
             }
         })
     }

@@ -22,14 +22,16 @@ impl Keyspace<'_> {
         shut_out_to: u64,
         now_us: u64,
     ) -> Result<TicketStatus, TxnAbort> {
-        let status = ReceiptTable::open(&mut self.open()?.heap, now_us)?.status(id, shut_out_to)?;
+        let mut heap = self.open()?.heap;
+        let status = ReceiptTable::open(&mut heap, now_us)?.status(id, shut_out_to)?;
+        self.raw_bytes_at_ticket = heap.header.raw_bytes;
         if status != TicketStatus::Fresh && probes::follows_rule(probes::Rule::RepeatWaits) {
             self.depend_on_all();
         }
         Ok(status)
     }
 
-    /// Remembers a request whose status is fresh or waiting. The receipt of a blocking command `is_pinned`: it lasts
+    /// Remembers a request whose status is fresh or waiting. The receipt of one that has waited long `is_pinned`: it lasts
     /// from now, and not from its number.
     ///
     /// Returns false if the table is full and the number is ahead of the clock. The transaction must then be rolled back.
@@ -45,13 +47,16 @@ impl Keyspace<'_> {
         assert!(oldest <= id.number && fence < id.number, "a ticket is above its own marks");
         assert!(is_pinned || receipt != Receipt::Waiting, "only a pinned receipt waits");
         let until_s = ((now_us + RECEIPT_RETENTION_US) / 1_000_000) as u32;
-        let update = ReceiptUpdate {
-            id,
-            marks: ClientMarks { kept_from: oldest, is_forced: false, fence },
-            receipt: Some(receipt),
-            pinned_until_s: if is_pinned { until_s } else { 0 },
-        };
-        self.change_receipts(now_us, |table| table.update(update))
+        let raw_bytes_before = self.raw_bytes_at_ticket;
+        self.change_receipts(now_us, |table| {
+            table.update(ReceiptUpdate {
+                id,
+                marks: ClientMarks { kept_from: oldest, is_forced: false, fence },
+                receipt: Some(receipt),
+                pinned_until_s: if is_pinned { until_s } else { 0 },
+                frees_memory: table.heap.header.raw_bytes < raw_bytes_before,
+            })
+        })
     }
 
     /// How high the numbers of the lane's tickets have gone. This reads all its receipts.

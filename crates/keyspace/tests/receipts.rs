@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use stripewell_keyspace::{
     ChangeLog, FreeMap, KeyChange, KeyCopy, KeyEntry, Keyspace, LaneTicket, MaintenanceBacklog,
     MaintenanceState, PlainMemory, RECEIPT_RETENTION_US, Receipt, ReceiptBudget, ReceiptBytes,
-    ReceiptId, Superblock, TicketStatus, TxnMemory, UsedNumbers, ValueKind,
+    ReceiptId, Superblock, TicketStatus, TxnAbort, TxnMemory, UsedNumbers, ValueKind,
 };
 
 const SEED: u64 = 7;
@@ -75,7 +75,7 @@ impl Lane {
     fn save(&mut self, ticket: LaneTicket, receipt: Receipt<'_>, is_pinned: bool) -> bool {
         let (superblock, now_us) = (Superblock::new(0..=99, SEED), self.now_us);
         let mut keys = Keyspace::new(&mut self.memory, superblock, now_us / 1000);
-        let is_taken = keys.save_receipt(ticket, receipt, is_pinned, now_us).unwrap();
+        let is_taken = keys.save_receipt(ticket, receipt, is_pinned, now_us) == Ok(true);
         if is_taken {
             self.memory.commit()
         } else {
@@ -413,6 +413,39 @@ fn a_full_table_takes_the_number_that_a_flush_has_sent_a_client_to() {
             panic!("every class has had a fast client")
         };
         lane.write(lone(client, floor + 1), b"+OK\r\n");
+    }
+}
+
+#[test]
+fn a_lane_with_no_memory_for_a_table_runs_only_a_write_that_makes_room() {
+    let mut lane = Lane::new();
+    let entry = KeyEntry { kind: ValueKind::String, expires_at_ms: None, value: b"value" };
+    lane.run(|keys| ["one", "two"].map(|key| keys.put(key, entry).unwrap()));
+    lane.memory.limit = Some(lane.memory.length());
+    for (number, removes, outcome) in [(1, false, Err(TxnAbort::Full)), (2, true, Ok(true))] {
+        let ticket = lone(1, START_US - 9 + number);
+        lane.run(|keys| {
+            assert_eq!(keys.ticket_status(ticket.id, 0, START_US), Ok(TicketStatus::Fresh));
+            assert!(!removes || keys.remove("one") == Ok(true));
+            assert_eq!(
+                keys.save_receipt(ticket, Receipt::Reply(b":1\r\n"), false, START_US),
+                outcome
+            );
+        });
+        assert_eq!(lane.status(ticket) == TicketStatus::Fresh, !removes);
+    }
+}
+
+#[test]
+fn old_pinned_receipts_give_way_to_new_ones_in_a_full_table() {
+    let mut lane = Lane::with_small_budget();
+    for client in 0..20_000 {
+        lane.now_us += 1000;
+        let is_pinned = client % 2 == 0;
+        assert!(lane.save(lone(client, lane.now_us), Receipt::Reply(b":1\r\n"), is_pinned));
+        if client >= 100 {
+            assert_eq!(lane.status(lone(client - 100, lane.now_us - 100_000)), answered(b":1\r\n"));
+        }
     }
 }
 

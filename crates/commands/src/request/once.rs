@@ -208,7 +208,7 @@ impl Redemption {
             }
             receipt => receipt,
         };
-        let is_pinned = self.is_blocking || noted_at_us.is_some();
+        let is_pinned = receipt == Receipt::Waiting || noted_at_us.is_some();
         let now_us = txn.now_us.max(self.shut_out_to);
         // [save-receipts]
         if follows_rule(Rule::SaveReceipts)

@@ -114,7 +114,8 @@ impl ReceiptTable<'_, '_> {
             slot.is_earlier() && own.count() >= HOARDED_SLOTS
         };
         let by_worth = |it: &&PlacedSlot| {
-            (self.is_pinned(&it.slot), !is_hoarded(&it.slot), it.slot.id().number)
+            let still_waits = it.slot.reply() == StoredReply::Waiting && self.is_pinned(&it.slot);
+            (still_waits, !is_hoarded(&it.slot), saved_at_us(&it.slot))
         };
         let victim = *slots.iter().min_by_key(by_worth).expect("the bucket is full");
         let forgotten = victim.slot.id();

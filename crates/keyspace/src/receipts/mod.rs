@@ -87,6 +87,8 @@ pub struct ReceiptUpdate<'a> {
     pub receipt: Option<Receipt<'a>>,
     /// Until this Unix time in seconds the receipt outlasts the floors, or 0.
     pub pinned_until_s: u32,
+    /// Whether the request must run even in a lane that has no memory for a table, since it makes room.
+    pub frees_memory: bool,
 }
 
 impl ReceiptId {
@@ -164,6 +166,9 @@ impl ReceiptTable<'_, '_> {
         // A copy must hear that the request no longer waits, even if its receipt gets no slot.
         self.log_change(id);
         if !self.root.has_table() && !self.create()? {
+            if !update.frees_memory {
+                return Err(TxnAbort::Full);
+            }
             self.raise_floor(id);
             return Ok(true);
         }
