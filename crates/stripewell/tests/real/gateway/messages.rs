@@ -3,7 +3,6 @@
 use testkit::{LinkMode, ProcessId};
 
 use super::*;
-use crate::fixture::await_repair;
 
 /// The only node of which `is_it` holds.
 fn find_node(
@@ -41,15 +40,18 @@ fn a_client_s_messages_go_to_no_other_node_while_its_first_may_still_deliver_som
     ensure!(publisher.call(&["PUBLISH", "news", "1"])?.starts_with("-UNCERTAIN"));
     ensure!(publisher.call(&["PUBLISH", "news", "2"])?.starts_with("-CLUSTERDOWN"));
     assert_eq!(read_until_closed(publisher.stream)?, b"");
+    Ok(())
+}
 
-    // A node that has stopped with all its messages delivered lets its publishers move on.
-    cluster.kill(ProcessId::Node(first));
-    await_repair(&cluster, first)?;
+#[test]
+fn a_gateway_s_publisher_moves_on_from_a_node_that_has_delivered_all_its_messages() -> Result<()> {
+    let mut cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
     let mut publisher = gateway.client()?;
-    assert_eq!(publisher.call(&["PUBLISH", "news", "3"])?, "0");
-    let second = find_node(&cluster, &["INFO", "commandstats"], has_published)?;
-    cluster.terminate(ProcessId::Node(second))?;
-    assert_eq!(publisher.call(&["PUBLISH", "news", "4"])?, "0");
+    assert_eq!(publisher.call(&["PUBLISH", "news", "0"])?, "0");
+    let first = find_node(&cluster, &["INFO", "commandstats"], |it| it.contains("cmdstat_publish"))?;
+    cluster.terminate(ProcessId::Node(first))?;
+    assert_eq!(publisher.call(&["PUBLISH", "news", "1"])?, "0");
     Ok(())
 }
 
