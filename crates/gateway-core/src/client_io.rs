@@ -59,7 +59,7 @@ pub struct ClientIo {
     status: Rc<ClientStatus>,
     hangup: Hangup,
     /// When to look at the path to the client.
-    next_look: Sleep,
+    next_look: Option<Sleep>,
     has_input_ended: bool,
     has_left_in_calm: bool,
     /// Whether a request or a reply has been held up, and the client had hung up by the end of that wait.
@@ -93,7 +93,7 @@ impl ClientIo {
         let path = socket.take_path().expect("an open connection of a client has a path");
         Self {
             socket,
-            next_look: nodes.clock.sleep(path.first_look_in()),
+            next_look: Some(nodes.clock.sleep(path.first_look_in())),
             path,
             clock: nodes.clock.clone(),
             input_bytes: 0,
@@ -284,10 +284,22 @@ impl ClientIo {
     }
 
     fn watch_path(&mut self, context: &mut Context<'_>) {
-        while Pin::new(&mut self.next_look).poll(context).is_ready() {
-            let (report, now) = (self.path.look(), self.clock.now());
-            self.hangup.handle_broken_path(now + report.suspect_for.unwrap_or_default());
-            self.next_look = self.clock.sleep(report.next_look_in.max(ACKNOWLEDGEMENT_INTERVAL));
+        while self.next_look.as_mut().is_some_and(|it| Pin::new(it).poll(context).is_ready()) {
+            let report = self.path.look();
+            match report.suspect_for {
+                Some(span) => self.hangup.handle_broken_path(self.clock.now() + span),
+                None if report.is_sound => self.hangup.handle_sound_path(),
+                None => {}
+            }
+            self.next_look =
+                Some(self.clock.sleep(report.next_look_in.max(ACKNOWLEDGEMENT_INTERVAL)));
+        }
+    }
+
+    /// The client has sent a ticket. Its own tickets shut its late writes out, so its path need not be watched.
+    pub fn handle_ticket(&mut self) {
+        if self.next_look.take().is_some() {
+            self.path.end_looks();
         }
     }
 
@@ -353,7 +365,12 @@ impl ClientIo {
         let now = self.clock.now();
         let follows_pause = self.pauses.aftermath(now).is_some();
         if self.status.presence.get() == Presence::Present {
-            let follows_delay = follows_pause || self.path.has_repeated_input();
+            if self.hangup.is_path_in_doubt(now) && self.path.has_closed_unasked() {
+                self.hangup.handle_unasked_close();
+            }
+            // The counts of packets mean something only from one look to the next.
+            let follows_delay =
+                follows_pause || (self.next_look.is_some() && self.path.has_repeated_input());
             let presence =
                 self.hangup.judge(now, follows_delay, self.status.awaits_long_request.get());
             self.status.presence.set(presence);

@@ -26,6 +26,12 @@ pub trait ClientPath {
     /// Whether the only input since the last look is one packet, which the client has had to send again and again.
     fn has_repeated_input(&self) -> bool;
 
+    /// Whether the client's close has come in a way that shows the path to work.
+    fn has_closed_unasked(&self) -> bool;
+
+    /// There will be no further look, so the path need not be tested any more.
+    fn end_looks(&mut self);
+
     /// Acknowledges the input at once, and returns the connection's shortest round trip.
     fn acknowledge(&self) -> Duration;
 
@@ -42,6 +48,8 @@ pub struct PathReport {
     pub next_look_in: Duration,
     /// If the path is broken, for how long a request that it has held up may still arrive.
     pub suspect_for: Option<Duration>,
+    /// Whether it has been seen to work since it was last broken, if it ever was.
+    pub is_sound: bool,
 }
 
 /// A client's connection, as any task or thread may see it. The connection stays open for as long as this lives.

@@ -78,6 +78,17 @@ impl Hangup {
         self.broken_until = self.broken_until.max(until);
     }
 
+    /// The path has been seen to work, so no input can be one that it has held up.
+    pub fn handle_sound_path(&mut self) {
+        self.broken_until = MonoTime(0);
+    }
+
+    /// The same, for the input that has arrived already too.
+    pub fn handle_unasked_close(&mut self) {
+        self.handle_sound_path();
+        self.is_suspect = false;
+    }
+
     /// Whether the path has lately been seen to be broken.
     pub fn is_path_in_doubt(&self, now: MonoTime) -> bool {
         now < self.broken_until

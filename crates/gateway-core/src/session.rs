@@ -307,6 +307,7 @@ impl Session {
             && !self.subscriber.as_ref().is_some_and(Subscriber::is_restricted);
         let (input, mut used) = (io.input(), 0);
         let has_tickets = self.nodes.ticket_clock.is_set();
+        let mut has_met_ticket = false;
         let mut read_slots = ReadSlots::default();
         let next = loop {
             let is_first = wave.parts.is_empty();
@@ -336,6 +337,7 @@ impl Session {
                 Some(None) => (Err(INVALID_TICKET.to_owned()), None),
                 ticket => (commands::route(args), ticket.flatten()),
             };
+            has_met_ticket |= ticket.is_some();
             let is_forwarded = |route: &Route| caller.is_some() && is_plain && !runs_alone(route);
             if !is_first
                 && !route.as_ref().is_ok_and(|it| {
@@ -383,6 +385,9 @@ impl Session {
         };
         drop(input);
         io.consume(used);
+        if has_met_ticket {
+            io.handle_ticket();
+        }
         self.account.set(Holding::Replies, used);
         next
     }

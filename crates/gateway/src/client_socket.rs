@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use auth::ClientStream;
 use gateway_core::{ClientPath, ClientSocket, PathReport, PeerState};
-use runtime::client_path::{self, FIRST_LOOK_DELAY, PacketCounts};
+use runtime::client_path::{self, FIRST_LOOK_DELAY, PacketCounts, PathStage};
 use runtime::send_queue::unacknowledged_bytes;
 use runtime::tcp_info::{shortest_round_trip, tcp_info};
 use socket2::SockRef;
@@ -19,13 +19,13 @@ const TCP_CLOSE_WAIT: u8 = 8;
 
 pub struct KernelPath {
     stream: Rc<RefCell<Box<dyn ClientStream>>>,
-    /// There are none before the first look.
-    packets: Option<PacketCounts>,
+    stage: PathStage,
+    packets: PacketCounts,
 }
 
 impl KernelPath {
     pub fn new(stream: Rc<RefCell<Box<dyn ClientStream>>>) -> Self {
-        Self { stream, packets: None }
+        Self { stream, stage: PathStage::New, packets: PacketCounts::default() }
     }
 
     fn with_socket<T>(&self, work: impl FnOnce(BorrowedFd<'_>) -> T) -> T {
@@ -39,17 +39,38 @@ impl ClientPath for KernelPath {
     }
 
     fn look(&mut self) -> PathReport {
-        let Ok(report) = self.with_socket(|it| client_path::look(it, self.packets.is_none()))
+        let Ok(report) = self.with_socket(|it| client_path::look(it, self.stage == PathStage::New))
         else {
-            return PathReport { next_look_in: FIRST_LOOK_DELAY, suspect_for: None };
+            return PathReport {
+                next_look_in: FIRST_LOOK_DELAY,
+                suspect_for: None,
+                is_sound: false,
+            };
         };
-        self.packets = Some(report.packets);
-        PathReport { next_look_in: report.next_look_in, suspect_for: report.suspect_for }
+        self.stage = self.stage.after(&report, self.packets);
+        self.packets = report.packets;
+        PathReport {
+            next_look_in: report.next_look_in,
+            suspect_for: report.suspect_for,
+            is_sound: !self.stage.is_in_doubt(),
+        }
     }
 
     fn has_repeated_input(&self) -> bool {
-        let packets = self.packets.unwrap_or_default();
+        let packets = self.packets;
         self.with_socket(|it| tcp_info(&it).is_ok_and(|info| packets.has_repeated_input(it, &info)))
+    }
+
+    fn has_closed_unasked(&self) -> bool {
+        self.with_socket(|it| {
+            tcp_info(&it).is_ok_and(|info| self.packets.has_closed_unasked(&info))
+        })
+    }
+
+    fn end_looks(&mut self) {
+        if self.stage != PathStage::New {
+            _ = self.with_socket(|it| client_path::relax_keepalives(it, auth::KEEPALIVE_TIME));
+        }
     }
 
     fn acknowledge(&self) -> Duration {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use cluster::MonoTime;
 use mio::Token;
 use node::MIN_PATIENCE;
-use runtime::client_path::{self, FIRST_LOOK_DELAY, PacketCounts};
+use runtime::client_path::{self, FIRST_LOOK_DELAY, PacketCounts, PathStage};
 
 /// The next look at one client's connection.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -16,18 +16,6 @@ pub struct Look {
     due_at: MonoTime,
     pub token: Token,
     stage: PathStage,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum PathStage {
-    /// There has been no look yet.
-    New,
-    Sound,
-    /// The path has been broken, and no input has come since. An answered keepalive proves nothing: the client's kernel
-    /// sends a lost request again only on its own timer.
-    Suspect,
-    /// Input has come since, and some reply has yet to be acknowledged.
-    Mending,
 }
 
 /// What a look has found that the node must know.
@@ -69,13 +57,10 @@ impl PathWatch {
         now: MonoTime,
     ) -> Option<PathNews> {
         let report = client_path::look(socket, look.stage == PathStage::New).ok()?;
-        let has_input = report.packets.has_input_since(*packets);
-        let (stage, news) = match (look.stage, report.suspect_for) {
-            (_, Some(span)) => (PathStage::Suspect, Some(PathNews::BrokenUntil(now + span))),
-            (PathStage::New | PathStage::Sound, None) => (PathStage::Sound, None),
-            (PathStage::Suspect, None) if !has_input => (PathStage::Suspect, None),
-            _ if report.is_all_acknowledged => (PathStage::Sound, Some(PathNews::Mended)),
-            _ => (PathStage::Mending, None),
+        let stage = look.stage.after(&report, *packets);
+        let news = match report.suspect_for {
+            Some(span) => Some(PathNews::BrokenUntil(now + span)),
+            None => (look.stage.is_in_doubt() && !stage.is_in_doubt()).then_some(PathNews::Mended),
         };
         self.looks.push(Reverse(Look { due_at: now + report.next_look_in, stage, ..look }));
         *packets = report.packets;

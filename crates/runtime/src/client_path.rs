@@ -91,6 +91,38 @@ pub struct PathReport {
     pub packets: PacketCounts,
 }
 
+/// What the looks at a path have shown so far.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum PathStage {
+    /// There has been no look yet.
+    New,
+    /// Nothing is amiss.
+    Sound,
+    /// The path has been broken, and no input has come since. An answered keepalive proves nothing: the client's kernel
+    /// sends a lost request again only on its own timer.
+    Suspect,
+    /// Input has come since, and some reply has yet to be acknowledged.
+    Mending,
+}
+
+impl PathStage {
+    /// The stage after a look. `earlier` are the counts of the look before.
+    pub fn after(self, report: &PathReport, earlier: PacketCounts) -> Self {
+        match self {
+            _ if report.suspect_for.is_some() => Self::Suspect,
+            Self::New | Self::Sound => Self::Sound,
+            Self::Suspect if !report.packets.has_input_since(earlier) => Self::Suspect,
+            _ if report.is_all_acknowledged => Self::Sound,
+            _ => Self::Mending,
+        }
+    }
+
+    /// Whether the path has been broken, and has not been seen to work since.
+    pub fn is_in_doubt(self) -> bool {
+        matches!(self, Self::Suspect | Self::Mending)
+    }
+}
+
 /// Looks at the path to a client. The first look starts its keepalives.
 pub fn look(socket: BorrowedFd<'_>, is_first: bool) -> io::Result<PathReport> {
     if is_first {
@@ -120,6 +152,13 @@ pub fn look(socket: BorrowedFd<'_>, is_first: bool) -> io::Result<PathReport> {
         is_all_acknowledged,
         packets: PacketCounts::of(socket, &info),
     })
+}
+
+/// Undoes the first [`look`]. Keepalives then begin only after `idle_time`.
+pub fn relax_keepalives(socket: BorrowedFd<'_>, idle_time: Duration) -> io::Result<()> {
+    let socket = SockRef::from(&socket);
+    socket.set_tcp_user_timeout(None)?;
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(idle_time).with_interval(idle_time / 8))
 }
 
 fn start_keepalives(socket: BorrowedFd<'_>) -> io::Result<()> {

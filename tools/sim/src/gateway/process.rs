@@ -155,12 +155,18 @@ impl ClientPath for UnseenPath {
     }
 
     fn look(&mut self) -> PathReport {
-        PathReport { next_look_in: self.first_look_in(), suspect_for: None }
+        PathReport { next_look_in: self.first_look_in(), suspect_for: None, is_sound: true }
     }
 
     fn has_repeated_input(&self) -> bool {
         false
     }
+
+    fn has_closed_unasked(&self) -> bool {
+        false
+    }
+
+    fn end_looks(&mut self) {}
 
     fn acknowledge(&self) -> Duration {
         Duration::ZERO

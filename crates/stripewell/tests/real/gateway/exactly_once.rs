@@ -128,7 +128,10 @@ fn a_gateway_begins_to_use_tickets_once_the_cluster_s_version_is_raised() -> Res
     }
     check_tickets("gateway_tickets:0")?;
     play_round(&mut gateway.client()?, "before", 0)?;
-    cluster.run(&["set", "cluster-version", "4"])?;
+    // The map may still list a node's former process.
+    wait_for("the version to be raised", TEST_TIMEOUT, || {
+        cluster.run(&["set", "cluster-version", "4"])
+    })?;
     wait_for("the gateway to use tickets", TEST_TIMEOUT, || check_tickets("gateway_tickets:1"))?;
     assert_exact_while_links_break(&cluster, &gateway)
 }

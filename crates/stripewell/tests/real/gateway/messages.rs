@@ -49,7 +49,8 @@ fn a_gateway_s_publisher_moves_on_from_a_node_that_has_delivered_all_its_message
     let gateway = TestGateway::start(&cluster, "")?;
     let mut publisher = gateway.client()?;
     assert_eq!(publisher.call(&["PUBLISH", "news", "0"])?, "0");
-    let first = find_node(&cluster, &["INFO", "commandstats"], |it| it.contains("cmdstat_publish"))?;
+    let first =
+        find_node(&cluster, &["INFO", "commandstats"], |it| it.contains("cmdstat_publish"))?;
     cluster.terminate(ProcessId::Node(first))?;
     assert_eq!(publisher.call(&["PUBLISH", "news", "1"])?, "0");
     Ok(())
