@@ -18,7 +18,10 @@
 //!   otherwise run in a second, behind them (journal/2253).
 //! - `TICKETS` asks for the node's time in microseconds. The reply is null if the cluster's version has no tickets.
 //! - `SETTLE` gives a ticket's receipt in a slot. If there is none it saves [`UNRUN`], so that no try can run later.
-//! - `DELIVERED` asks whether every message that the node has answered has reached its subscribers (journal/2250).
+//! - `SHARE` says that the next request with some ticket is one slot's share of a divided request. It gets a receipt of
+//!   its own, and yet obeys and raises its client's `oldest` and `fence`.
+//! - `OWED` asks which nodes have yet to get a message that this one has answered. `GAP` has such nodes close their
+//!   subscribers, before they get any later message of this one (journal/2250).
 //! - `STAMP` gives the [`PublisherStamp`] of the messages that the next request publishes.
 //! - Every user may read the map, and send the gateway's own pings.
 
@@ -104,6 +107,8 @@ pub struct PublisherStamp {
 pub struct GatewayLink {
     pub id: GatewayLinkId,
     pub stamp: Option<PublisherStamp>,
+    /// The client and the number of the last `SHARE`.
+    pub share: Option<(u64, u64)>,
     /// Whether it carries the requests of several clients.
     pub is_shared: bool,
     /// If `MARK` has been sent since the last `WATCH` or `EXEC`, a time by which its client had connected.

@@ -15,11 +15,12 @@ use probes::{Rule, follows_rule};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::budget::{Account, Holding};
-use crate::deliveries::AnsweredMessage;
+use crate::deliveries::AnsweredMessages;
 use crate::frames;
 use crate::hangup::{ClientStatus, Presence};
 use crate::link::{Link, LinkFailure, LinkUse, PendingReplies, Replies};
 use crate::nodes::{Address, LinkPool, Nodes};
+use crate::pacing::{Pace, choose_parts};
 use crate::part::{
     Lesson, NextTry, Part, PartKind, Publishing, Skipping, plan_next_try, refuse_messages,
     refuse_writes,
@@ -63,22 +64,11 @@ pub struct Caller {
     /// or cut off may still deliver some. So this changes only once that node has stopped (journal/1308).
     publishing_node: Option<Address>,
     stray_messages: StrayMessages,
-    last_message: Option<AnsweredMessage>,
+    messages: AnsweredMessages,
     own_link: Option<(Address, Rc<Link>)>,
     /// It is not the link of watches, whose receipts must not wait behind a blocked command.
     blocking_link: Option<(Address, Rc<Link>)>,
     must_close: bool,
-}
-
-/// How the parts of one slot are sent.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Pace {
-    /// Together. Their node skips those behind one that it refuses.
-    Batched,
-    /// Since a node that refuses each in turn would otherwise skip all the rest each time.
-    OneInEachSlot,
-    /// Together, and none is skipped. No try may follow.
-    Unordered,
 }
 
 /// The parts that one try sends over one link.
@@ -110,7 +100,7 @@ impl Caller {
             publishing_node,
             own_link,
             stray_messages: StrayMessages::default(),
-            last_message: None,
+            messages: AnsweredMessages::default(),
             blocking_link: None,
             must_close: false,
         }
@@ -179,9 +169,15 @@ impl Caller {
         }
         self.stamp(&mut parts);
         let shipment = Shipment { node: node.clone(), needs_own_link: false, indexes: vec![0] };
+        let Ok(preface) = self.preface_of_messages(&parts, &shipment, link).await else {
+            // Otherwise its client would begin again from its `WATCH` for ever.
+            self.must_close |= self.messages.may_be_lost();
+            let [part] = parts;
+            return part;
+        };
         self.tickets.begin_call();
         self.give_tickets(&mut parts, &shipment);
-        let pending = self.send(link, &parts, &shipment.indexes, false, &mut 0);
+        let pending = self.send(link, &parts, &shipment.indexes, preface, false, &mut 0);
         let replies = self.await_replies(pending, std::iter::empty(), WRITE_PATIENCE).await;
         self.handle_replies(&mut parts, &shipment, link, replies);
         let [part] = parts;
@@ -227,7 +223,7 @@ impl Caller {
             if self.has_given_up() {
                 refuse_writes(parts);
             }
-            if self.last_message.as_ref().is_some_and(AnsweredMessage::may_be_lost) {
+            if self.messages.may_be_lost() {
                 self.must_close |= refuse_messages(parts);
             }
             let began = self.nodes.clock.now();
@@ -235,21 +231,19 @@ impl Caller {
                 *request = limit.shorten(request, began);
             }
             is_retry = true;
-            self.try_once(
-                parts,
-                via,
-                if retry == Retry::Unordered { Pace::Unordered } else { pace },
-            )
-            .await;
+            if retry == Retry::Unordered {
+                pace = Pace::Unordered;
+            }
+            let indexes = choose_parts(parts, pace, self.nodes.ticket_clock.is_set());
+            let has_held_back = indexes.len() < parts.iter().filter(|part| part.is_open()).count();
+            self.try_once(parts, indexes, via, pace != Pace::Unordered).await;
             if !parts.iter().any(Part::is_open) || self.account.is_evicted() {
                 return;
             }
             let scripts = &self.nodes.gateway.scripts;
             let skipping = plan_next_try(parts, |part| scripts.has_body_for(&part.request));
-            if skipping == Skipping::BehindRefusal {
-                pace = Pace::OneInEachSlot;
-            }
-            let has_skipped = skipping != Skipping::None || pace == Pace::OneInEachSlot;
+            pace = pace.after(skipping);
+            let has_skipped = has_held_back || skipping != Skipping::None;
             let is_stopping = self.nodes.stop.began().is_some();
             let has_hung_up = self.has_hung_up();
             let report = TryReport {
@@ -262,25 +256,24 @@ impl Caller {
             retry = schedule.next(parts, &report);
         }
         // On a new connection the client's messages can go to another node.
-        self.must_close |= (self.publishing_node.is_some() || self.undelivered_message().is_some())
-            && parts.iter().any(|part| part.is_message && part.is_open());
+        let is_bound = |part: &Part| {
+            (part.is_message && self.publishing_node.is_some())
+                || (part.has_message && !self.messages.are_delivered())
+        };
+        self.must_close |= parts.iter().any(|part| part.is_open() && is_bound(part));
     }
 
-    fn undelivered_message(&self) -> Option<&AnsweredMessage> {
-        self.last_message.as_ref().filter(|message| !message.is_delivered())
-    }
-
-    /// Why no message may go over `link`, if one could then pass an earlier one that has yet to be delivered.
-    async fn bar_to_messages(&self, node: &Address, link: &Link) -> Option<LinkFailure> {
-        let earlier = &self.undelivered_message()?.at;
-        if earlier.node == *node && link.process().is_none() {
-            let failure = link.ask(&["HELLO"]).await.failure;
-            if failure.is_some() {
-                return failure.map(LinkFailure::of_next_request);
-            }
+    /// The request that must go before the messages of a shipment, if any must. It fails if they may not go now.
+    async fn preface_of_messages(
+        &self,
+        parts: &[Part],
+        Shipment { node, indexes, .. }: &Shipment,
+        link: &Link,
+    ) -> Result<Option<Bytes>, LinkFailure> {
+        if self.messages.are_delivered() || !indexes.iter().any(|&index| parts[index].has_message) {
+            return Ok(None);
         }
-        let is_same = earlier.node == *node && link.process().as_ref() == Some(&earlier.process);
-        (!is_same).then_some(LinkFailure::NotSent)
+        Box::pin(self.messages.preface((node, link), &self.nodes, &self.pool)).await
     }
 
     /// Gives each part that can publish its place among the client's messages.
@@ -312,21 +305,28 @@ impl Caller {
         }
     }
 
-    async fn try_once(&mut self, parts: &mut [Part], via: Via, pace: Pace) {
+    async fn try_once(
+        &mut self,
+        parts: &mut [Part],
+        indexes: Vec<usize>,
+        via: Via,
+        keeps_order: bool,
+    ) {
         let mut body_bytes = 0;
         let mut sent = Vec::new();
-        for shipment in self.plan_shipments(parts, pace) {
+        for shipment in self.plan_shipments(parts, indexes) {
             let link = self.link_for(&shipment, via);
-            if shipment.indexes.iter().any(|&index| parts[index].is_message)
-                && let failure @ Some(_) = self.bar_to_messages(&shipment.node, &link).await
-            {
-                let replies = Replies { replies: Vec::new(), failure };
-                self.handle_replies(parts, &shipment, &link, replies);
-                continue;
-            }
+            let preface = match self.preface_of_messages(parts, &shipment, &link).await {
+                Ok(preface) => preface,
+                Err(failure) => {
+                    let replies = Replies { replies: Vec::new(), failure: Some(failure) };
+                    self.handle_replies(parts, &shipment, &link, replies);
+                    continue;
+                }
+            };
             self.give_tickets(parts, &shipment);
-            let keeps_order = pace != Pace::Unordered;
-            let pending = self.send(&link, parts, &shipment.indexes, keeps_order, &mut body_bytes);
+            let pending =
+                self.send(&link, parts, &shipment.indexes, preface, keeps_order, &mut body_bytes);
             sent.push((shipment, link, pending));
         }
         self.account.set(Holding::ScriptBodies, body_bytes);
@@ -406,7 +406,7 @@ impl Caller {
         self.await_replies(pending, std::iter::empty(), patience).await
     }
 
-    fn plan_shipments(&mut self, parts: &[Part], pace: Pace) -> Vec<Shipment> {
+    fn plan_shipments(&mut self, parts: &[Part], indexes: Vec<usize>) -> Vec<Shipment> {
         // The parts of a slot must go over one link, even if they were not all sent to the same place.
         let (mut detours, mut unshared_slots) = (FxHashMap::default(), FxHashSet::default());
         for part in parts.iter().filter(|part| part.is_open()) {
@@ -416,11 +416,7 @@ impl Caller {
             unshared_slots.extend(part.needs_own_link.then_some(part.slot));
         }
         let mut shipments = Vec::<Shipment>::new();
-        let mut slots = FxHashSet::default();
-        for (index, part) in parts.iter().enumerate().filter(|(_, part)| part.is_open()) {
-            if pace == Pace::OneInEachSlot && !slots.insert(part.slot) {
-                continue;
-            }
+        for (index, part) in indexes.into_iter().map(|index| (index, &parts[index])) {
             let node = (detours.get(&part.slot).cloned())
                 .or_else(|| self.nodes.owner(part.slot?))
                 .or_else(|| self.publishing_node.clone().filter(|_| part.is_message))
@@ -457,6 +453,7 @@ impl Caller {
         link: &Link,
         parts: &[Part],
         indexes: &[usize],
+        preface: Option<Bytes>,
         keeps_order: bool,
         body_bytes: &mut usize,
     ) -> PendingReplies {
@@ -469,7 +466,7 @@ impl Caller {
         };
         let is_batch =
             parts[indexes[0]].kind == PartKind::Poll || (keeps_order && has_write && shares_slot());
-        let mut headers = Vec::new();
+        let mut headers = Vec::from_iter(preface);
         if own_parts().any(|part| part.is_message) {
             headers.extend(self.stray_messages.preface());
         }
@@ -517,10 +514,14 @@ impl Caller {
             if part.is_message && part.next == NextTry::None {
                 self.publishing_node = Some(node.clone());
                 self.stray_messages.handle_reply(&part.reply, link.id(), link.is_closed());
-                if let Some(process) = link.process().filter(|_| !frames::is_error(&part.reply)) {
-                    let deliveries = self.nodes.deliveries_of(node, process);
-                    self.last_message = Some(deliveries.add(&self.nodes, &self.pool));
-                }
+            }
+            let is_answered = part.next == NextTry::None && !frames::is_error(&part.reply);
+            if part.has_message
+                && is_answered
+                && let Some(process) = link.process()
+            {
+                let deliveries = self.nodes.deliveries_of(node, process);
+                self.messages.add(deliveries, &self.nodes, &self.pool);
             }
             match lesson {
                 None => {}

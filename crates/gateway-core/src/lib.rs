@@ -12,7 +12,7 @@
 //!    forwarding. `split` divides a command whose keys are in several slots, and `watch_reports` speaks to the
 //!    nodes for clients that watch. `cluster_view` is what a cluster client is told.
 //! 3. `caller` sends requests to their nodes. `tickets` lets a write be sent again, `part` decides which are, and
-//!    `retries` when.
+//!    `pacing` and `retries` when.
 //!    `resends` finds the writes that a client's library sends again. `stray_messages` and `deliveries` keep its
 //!    messages in order.
 //! 4. `nodes` has the map and the pools of `link`s, and `scripts` the bodies of scripts. `shared` joins the threads.
@@ -34,6 +34,7 @@ mod frames;
 mod hangup;
 mod link;
 mod nodes;
+mod pacing;
 mod part;
 mod process;
 mod random;

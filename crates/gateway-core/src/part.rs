@@ -43,6 +43,8 @@ const NO_SCRIPT: &str = "NOSCRIPT No matching script. Please use EVAL.";
 pub const MAX_WORDS: usize = 1 << 20;
 /// The most that a ticket of the gateway's adds to a request.
 const TICKET_BYTES: usize = 128;
+const HELD_BACK: &[u8] =
+    b"-TRYAGAIN an earlier request for this slot has had no answer; nothing was changed\r\n";
 const ASKING: &[u8] = b"*1\r\n$6\r\nASKING\r\n";
 
 /// One request for one node. A transaction is one part, with many replies.
@@ -57,6 +59,8 @@ pub struct Part {
     pub is_harmless_twice: bool,
     /// Whether it publishes with no key, and so must go where its client's earlier messages went.
     pub is_message: bool,
+    /// Whether it is known to publish, with or without a key.
+    pub has_message: bool,
     /// Whether it must not go over a shared link, as when a node has found it too long for one.
     pub needs_own_link: bool,
     /// When its client has connected, if it is a `WATCH` that must leave a mark in its lane, or a transaction that
@@ -170,6 +174,7 @@ impl Part {
             is_repeatable,
             is_harmless_twice: is_repeatable,
             is_message: false,
+            has_message: false,
             needs_own_link: false,
             marked_since: None,
             may_have_lost_watch: false,
@@ -202,10 +207,11 @@ impl Part {
         let has_message = publishing == Publishing::Likely
             && (kind == PartKind::Plain || calls_publish(args, scripts));
         let is_repeatable = route.is_repeatable || (is_reading_script(route) && !has_message);
-        let fits = request.len() + TICKET_BYTES <= MAX_REQUEST_BYTES && args.len() + 2 <= MAX_WORDS;
+        let fits = has_room_for_ticket(&request, args.len());
         Self {
             kind,
             publishing,
+            has_message,
             is_message: route.name == "publish",
             takes_ticket: !is_repeatable
                 && !has_message
@@ -230,6 +236,7 @@ impl Part {
                 .iter()
                 .map(|command| command.publishing)
                 .fold(Publishing::Never, Ord::max),
+            has_message: commands.iter().any(|command| command.has_message),
             is_message: slot.is_none() && commands.iter().any(|command| command.is_message),
             ..Self::new(slot, request.into(), is_repeatable)
         }
@@ -237,6 +244,14 @@ impl Part {
 
     pub fn is_open(&self) -> bool {
         !matches!(self.next, NextTry::None | NextTry::GivenUp)
+    }
+
+    /// The next try goes without it, since an earlier part of its slot must be answered first.
+    pub fn hold_back(&mut self) {
+        if self.reply.is_empty() || self.next == NextTry::Later {
+            self.reply = Bytes::from_static(HELD_BACK);
+            self.next = NextTry::AtOwner;
+        }
     }
 
     pub fn is_asking(&self) -> bool {
@@ -261,6 +276,7 @@ impl Part {
     fn preface_count(&self) -> usize {
         usize::from(self.stamp.is_some())
             + usize::from(self.marked_since.is_some())
+            + usize::from(self.ticket.as_ref().is_some_and(|it| it.is_share))
             + usize::from(self.is_asking())
     }
 
@@ -271,6 +287,9 @@ impl Part {
         }
         if let Some(since) = self.marked_since {
             requests.extend(frames::gateway_request("MARK", &[(now - since).as_millis() as i64]));
+        }
+        if let Some(ticket) = self.ticket.as_ref().filter(|it| it.is_share) {
+            requests.extend(ticket.share_request());
         }
         if self.is_asking() {
             requests.extend(ASKING);
@@ -410,6 +429,11 @@ impl Part {
     }
 }
 
+/// Whether a node would still take a request with so many `words`, if it had a ticket.
+pub fn has_room_for_ticket(request: &[u8], words: usize) -> bool {
+    request.len() + TICKET_BYTES <= MAX_REQUEST_BYTES && words + 2 <= MAX_WORDS
+}
+
 fn is_reading_script(route: &Route) -> bool {
     matches!(route.name, "eval_ro" | "evalsha_ro")
 }
@@ -435,7 +459,7 @@ pub fn refuse_writes(parts: &mut [Part]) {
 
 /// Ends the tries of the messages that have not been published. Returns whether there were any.
 pub fn refuse_messages(parts: &mut [Part]) -> bool {
-    let messages = parts.iter_mut().filter(|part| part.is_open() && part.is_message);
+    let messages = parts.iter_mut().filter(|part| part.is_open() && part.has_message);
     messages.map(|part| part.end(AFTER_GAP, NextTry::GivenUp)).count() > 0
 }
 

@@ -7,9 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cluster::HashSlot;
 use commands::{INVALID_TICKET, MAX_REQUEST_BYTES, NOTHING_POPPED, Route, refused_exec_error};
-use probes::{Rule, follows_rule};
 use resp::{OwnedArgs, ParseLimits, ParseProgress, ParsedRequest, RequestArgs, RequestParser};
 use tokio::sync::oneshot;
 
@@ -20,6 +18,7 @@ use crate::client_path::ClientOrigin;
 use crate::connection::{self, Connection};
 use crate::hangup::ClientStatus;
 use crate::nodes::Nodes;
+use crate::pacing::SlotLoads;
 use crate::part::{MAX_WORDS, Part, Publishing};
 use crate::socket::Socket;
 use crate::split::{Joining, share_ticket, split};
@@ -308,7 +307,7 @@ impl Session {
         let (input, mut used) = (io.input(), 0);
         let has_tickets = self.nodes.ticket_clock.is_set();
         let mut has_met_ticket = false;
-        let mut read_slots = ReadSlots::default();
+        let mut loads = SlotLoads::new();
         let next = loop {
             let is_first = wave.parts.is_empty();
             if !is_first && (wave.requests.len() >= wave.most_requests || used >= WAVE_BYTES) {
@@ -375,13 +374,11 @@ impl Session {
             let joining = split(&route, args, request, &self.nodes.gateway, &mut wave.parts);
             let parts = &mut wave.parts[part_count..];
             share_ticket(ticket.as_ref(), parts);
-            if has_tickets && !read_slots.admit(parts) {
-                wave.parts.truncate(part_count);
-                used -= length;
-                self.pipeline_requests -= 1;
+            let is_full = has_tickets && !loads.add(parts);
+            wave.requests.push((joining, wave.parts.len() - part_count));
+            if is_full {
                 break NextStep::RunWave;
             }
-            wave.requests.push((joining, wave.parts.len() - part_count));
         };
         drop(input);
         io.consume(used);
@@ -541,34 +538,6 @@ impl Session {
                 }
             }
         }
-    }
-}
-
-/// The slots that a wave reads.
-struct ReadSlots([u64; HashSlot::COUNT as usize / 64]);
-
-impl Default for ReadSlots {
-    fn default() -> Self {
-        Self([0; _])
-    }
-}
-
-impl ReadSlots {
-    /// Notes the `parts` of one request, unless it must wait for the next wave. A read has no receipt. If its reply
-    /// were lost with that of a later write in its slot, a second try could see that write. [gateway-reads-first]
-    fn admit(&mut self, parts: &[Part]) -> bool {
-        for (part, HashSlot(slot)) in parts.iter().filter_map(|part| Some((part, part.slot?))) {
-            let (word, bit) = (&mut self.0[usize::from(slot / 64)], 1 << (slot % 64));
-            if part.is_repeatable {
-                *word |= bit;
-            } else if part.takes_ticket
-                && (*word & bit != 0)
-                && follows_rule(Rule::GatewayReadsFirst)
-            {
-                return false;
-            }
-        }
-        true
     }
 }
 

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 
 use crate::Gateway;
 use crate::frames::{self, error_in};
-use crate::part::Part;
+use crate::part::{Part, has_room_for_ticket};
 use crate::tickets::PartTicket;
 
 /// Which requests on several slots a gateway divides.
@@ -102,10 +102,13 @@ pub fn split(
         commands[index].1.extend(args.slice(first..first + words_per_key).iter());
         order.push(index);
     }
-    parts.extend(commands.iter().map(|(slot, words)| Part {
-        is_harmless_twice,
-        takes_ticket: !route.is_repeatable,
-        ..Part::new(Some(*slot), frames::request(words), route.is_repeatable)
+    parts.extend(commands.iter().map(|(slot, words)| {
+        let request = frames::request(words);
+        Part {
+            is_harmless_twice,
+            takes_ticket: !route.is_repeatable && has_room_for_ticket(&request, words.len()),
+            ..Part::new(Some(*slot), request, route.is_repeatable)
+        }
     }));
     if let Joining::Values(_) = joining { Joining::Values(order) } else { joining }
 }
@@ -114,8 +117,7 @@ pub fn split(
 pub fn share_ticket(ticket: Option<&PartTicket>, parts: &mut [Part]) {
     let (Some(ticket), is_divided) = (ticket, parts.len() > 1) else { return };
     for part in parts.iter_mut().filter(|part| !part.is_repeatable) {
-        let slot = part.slot.filter(|_| is_divided);
-        part.ticket = Some(slot.map_or_else(|| ticket.clone(), |slot| ticket.for_share(slot)));
+        part.ticket.insert(ticket.clone()).is_share = is_divided;
     }
 }
 

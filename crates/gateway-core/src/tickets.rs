@@ -8,10 +8,12 @@ use std::cell::{Cell, RefCell};
 use std::io::Write;
 use std::time::Duration;
 
-use cluster::{HashSlot, MonoTime};
+use bytes::Bytes;
+use cluster::MonoTime;
 use commands::Ticket;
 use rustc_hash::FxHashMap;
 
+use crate::frames;
 use crate::nodes::Address;
 
 /// An offset that is this close to the nodes' is kept, since its successor would be a new client in every lane.
@@ -21,8 +23,6 @@ const CORRECTION_LIFETIME: Duration = Duration::from_secs(60);
 /// How often a gateway that writes asks for the time, and how often while the cluster has no tickets.
 const CLOCK_INTERVAL: Duration = Duration::from_secs(60);
 const UPGRADE_INTERVAL: Duration = Duration::from_secs(1);
-/// Spreads the shares of a client's ticket over the clients' numbers.
-const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// The ticket of one part.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,6 +34,8 @@ pub struct PartTicket {
     watches: Vec<u64>,
     /// Whether the gateway's client has made it, and so may itself have sent it before, or send it again.
     pub is_clients: bool,
+    /// Whether other shares of a divided request have it too. Two may be in one lane, and need a receipt each.
+    pub is_share: bool,
 }
 
 impl PartTicket {
@@ -47,13 +49,13 @@ impl PartTicket {
             fence,
             watches: ticket.watches().collect(),
             is_clients: true,
+            is_share: false,
         })
     }
 
-    /// The ticket of a divided request's share in `slot`. Two shares may be in one lane, and need a receipt each.
-    pub fn for_share(&self, slot: HashSlot) -> Self {
-        let client = self.client ^ (u64::from(slot.0) + 1).wrapping_mul(GOLDEN_RATIO);
-        Self { client, ..self.clone() }
+    /// The request that tells a node that this ticket's next request is a share.
+    pub fn share_request(&self) -> Bytes {
+        frames::gateway_request("SHARE", &[self.client.cast_signed(), self.number.cast_signed()])
     }
 
     pub fn names_watch(&self) -> bool {
@@ -112,6 +114,7 @@ impl TicketIssuer {
             fence: 0,
             watches: Vec::new(),
             is_clients: false,
+            is_share: false,
         }
     }
 }

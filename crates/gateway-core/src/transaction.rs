@@ -459,7 +459,8 @@ impl Watch {
             caller.nodes.clock.sleep(WATCH_UNMARK_DELAY).await;
             transaction = caller.call_over(&link, transaction).await;
         }
-        if !frames::is_error(&transaction.reply) {
+        // A transaction that was never sent has left its watch on the link.
+        if !transaction.is_open() && !frames::is_error(&transaction.reply) {
             caller.restore_own_link(link);
         }
         if transaction.is_open() {

@@ -59,6 +59,14 @@ impl Keyspace<'_> {
         })
     }
 
+    /// The same for a ticket's `oldest` and `fence` alone.
+    pub fn save_marks(&mut self, ticket: LaneTicket, now_us: u64) -> Result<bool, TxnAbort> {
+        let LaneTicket { id, oldest, fence } = ticket;
+        let marks = ClientMarks { kept_from: oldest, is_forced: false, fence };
+        let update = ReceiptUpdate { id, marks, receipt: None, pinned_until_s: 0 };
+        self.change_receipts(now_us, |table| table.update(update))
+    }
+
     /// How high the numbers of the lane's tickets have gone. This reads all its receipts.
     pub fn used_ticket_numbers(&mut self) -> Result<UsedNumbers, TxnAbort> {
         ReceiptTable::open(&mut self.open()?.heap, 0)?.used_numbers()

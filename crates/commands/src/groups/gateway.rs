@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use cluster::{HashSlot, MonoTime};
+use cluster::{HashSlot, MonoTime, NodeId};
 use resp::RequestArgs;
 
 use super::COMMAND_TABLE;
-use crate::acl::DenialContext;
+use crate::acl::{AclUser, DenialContext};
 use crate::arg::ArgExt;
 use crate::failure::{CommandFailure, CommandResult, SYNTAX, fail};
 use crate::gateway_link::{GatewayLink, GatewayLinkId, PublisherStamp, Refusal, UNRUN};
@@ -24,6 +24,8 @@ const COSTLY_SHARE: u64 = 10;
 const COSTLY_CREDIT: Duration = Duration::from_millis(100);
 /// The command is back on shared links this long after the last of a crowd, at the latest.
 const MAX_COSTLY_DEBT: Duration = Duration::from_secs(3);
+/// No cluster has so many nodes.
+const MAX_GAP_WORDS: usize = 1 << 14;
 
 pub fn gateway(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     let (client, now) = (context.client, context.host.now());
@@ -75,9 +77,27 @@ pub fn gateway(context: &mut RequestContext, args: RequestArgs) -> CommandResult
             let command = shared.table.resolve(request)?;
             authorize(&shared.access, command, request, DenialContext::TopLevel, meter, *now_us)?;
         }
-        (Some(_), 3) if verb.is_keyword("delivered") => {
-            context.reply.integer((!context.host.owes_messages()).into());
+        (Some(link), 5) if verb.is_keyword("share") => {
+            link.share =
+                Some((args[3].integer()?.cast_unsigned(), args[4].integer()?.cast_unsigned()));
+        }
+        (Some(_), 3) if verb.is_keyword("owed") => {
+            let nodes = context.host.owed_nodes();
+            context.reply.array(nodes.len());
+            nodes.into_iter().for_each(|node| context.reply.integer(node.0.cast_signed()));
             return Ok(());
+        }
+        (Some(_), 4..MAX_GAP_WORDS) if verb.is_keyword("gap") => {
+            let may_publish = |user: &AclUser| {
+                let commands = [&b"publish"[..], b"spublish"].map(|name| COMMAND_TABLE.find(name));
+                commands.into_iter().flatten().any(|command| user.rights.may_run(command.id))
+            };
+            if !session.user.as_deref().is_some_and(may_publish) {
+                return fail("NOPERM only a user who may publish can have subscribers closed");
+            }
+            for node in args.skip(3).iter() {
+                context.host.tell_of_gap(NodeId(node.integer()?.cast_unsigned()));
+            }
         }
         (Some(_), 3) if verb.is_keyword("tickets") => {
             match context.host.map().is_some_and(|it| it.settings.cluster_version >= TICKET_VERSION)

@@ -21,6 +21,9 @@ const WAITING_NOTE_INTERVAL_US: u64 = RECEIPT_RETENTION_US / 8;
 /// A receipt changes at most this many bytes besides its reply's, if its table has to grow.
 const TABLE_CHANGE_BYTES: usize = 96 << 10;
 
+/// Spreads the shares of a divided request over the clients' numbers.
+const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
+
 /// The errors that say nothing of a request's earlier tries, and leave no receipt.
 const REFUSALS: &[&str] = &[
     "MOVED ",
@@ -60,6 +63,8 @@ type Work<'w> = &'w mut dyn FnMut(&mut CommandTxn<'_, '_>) -> CommandResult<bool
 #[derive(Clone, Copy)]
 struct Redemption {
     ticket: LaneTicket,
+    /// If the request is one share of a divided one, the ticket of the whole. That has marks, and no receipt.
+    whole: Option<LaneTicket>,
     is_blocking: bool,
     shut_out_to: u64,
     /// Where the request's reply begins.
@@ -128,11 +133,26 @@ impl RequestContext<'_> {
             self.mark_ticket_settled();
             return fail(TICKETS_NEED_UPGRADE);
         }
-        let user = self.shared.sessions[&self.client].user_name();
-        let id = ReceiptId::new(user, ticket.client, ticket.number, map.seed);
-        let ticket = LaneTicket { id, oldest: ticket.oldest, fence: ticket.fence };
-        let redemption =
-            Redemption { ticket, is_blocking, shut_out_to: map.settings.ticket_floor_us, start };
+        let session = &self.shared.sessions[&self.client];
+        let ticket_of = |client| LaneTicket {
+            id: ReceiptId::new(session.user_name(), client, ticket.number, map.seed),
+            oldest: ticket.oldest,
+            fence: ticket.fence,
+        };
+        let share = session.gateway_link.as_ref().and_then(|link| link.share);
+        let (ticket, whole) = if share == Some((ticket.client, ticket.number)) {
+            let spread = (u64::from(slot.0) + 1).wrapping_mul(GOLDEN_RATIO);
+            (ticket_of(ticket.client ^ spread), Some(ticket_of(ticket.client)))
+        } else {
+            (ticket_of(ticket.client), None)
+        };
+        let redemption = Redemption {
+            ticket,
+            whole,
+            is_blocking,
+            shut_out_to: map.settings.ticket_floor_us,
+            start,
+        };
         // A repeat must see the receipt of a first try that has yet to be saved, and wait for it.
         self.host.forbid_look_back();
         let mut is_settled = false;
@@ -168,6 +188,13 @@ impl Redemption {
                     return self.answer_without_running(txn, status);
                 }
             };
+        if let Some(whole) = self.whole {
+            let status = txn.keys.drafts().ticket_status(whole.id, self.shut_out_to, txn.now_us)?;
+            if status != TicketStatus::Fresh {
+                *is_settled = true;
+                return self.answer_without_running(txn, status);
+            }
+        }
         let outcome = work(txn);
         let mut error = Vec::new();
         let receipt = match &outcome {
@@ -210,6 +237,11 @@ impl Redemption {
         };
         let is_pinned = receipt == Receipt::Waiting || noted_at_us.is_some();
         let now_us = txn.now_us.max(self.shut_out_to);
+        if let Some(whole) = self.whole
+            && !space.save_marks(whole, now_us)?
+        {
+            return exceed(ahead_error(now_us));
+        }
         // [save-receipts]
         if follows_rule(Rule::SaveReceipts)
             && !space.save_receipt(self.ticket, receipt, is_pinned, now_us)?

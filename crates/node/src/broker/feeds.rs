@@ -75,11 +75,11 @@ impl Feeds {
         self.bytes[0]
     }
 
-    /// Whether a message that is waited for no longer has yet to be delivered, or has been dropped.
-    pub fn has_backlog(&self) -> bool {
+    /// The peers for which a message that is waited for no longer has yet to be delivered, or has been dropped.
+    pub fn backlogged_peers(&self) -> Vec<NodeId> {
         let is_behind =
             |feed: &Feed| feed.has_gap || feed.undelivered.iter().any(|it| it.batch.is_none());
-        self.feeds.values().any(is_behind)
+        self.feeds.iter().filter(|(_, feed)| is_behind(feed)).map(|(&peer, _)| peer).collect()
     }
 
     /// Sends a message, unless its peer is too far behind. Returns whether `batch` should wait for it.

@@ -130,14 +130,36 @@ pub struct Broker {
     /// How many of each peer's messages have been delivered since it was last told.
     unacknowledged: BTreeMap<NodeId, u64>,
     has_gap: bool,
+    untold_gaps: BTreeSet<NodeId>,
+    told_while_away: BTreeSet<NodeId>,
     has_gap_in_events: bool,
     has_steps_left: bool,
 }
 
 impl Broker {
-    /// Whether a message that has been answered has yet to reach a subscriber's node.
-    pub fn owes_messages(&self) -> bool {
-        self.feeds.has_backlog()
+    /// The nodes that have yet to get a message which has been answered.
+    pub fn owed_nodes(&self) -> Vec<NodeId> {
+        self.feeds.backlogged_peers()
+    }
+
+    /// A gateway's client is about to publish here, though another node still owes `node` an earlier message of it.
+    pub fn tell_of_gap(&mut self, node: NodeId) {
+        self.untold_gaps.insert(node);
+    }
+
+    fn send_gaps(&mut self, peers: &mut Peers<'_>) {
+        // A link keeps all that it is given, so a node that is away is told only once.
+        self.told_while_away
+            .retain(|&node| peers.state_of(node).is_some() && !peers.is_responsive(node));
+        for node in std::mem::take(&mut self.untold_gaps) {
+            if node == peers.local {
+                self.has_gap = true;
+            } else if peers.state_of(node).is_some()
+                && (peers.is_responsive(node) || self.told_while_away.insert(node))
+            {
+                peers.send(node, PubSubMessage::Gap);
+            }
+        }
     }
 
     /// Whether [`Self::run`] has nothing to do, and nothing waits for it.
@@ -147,6 +169,7 @@ impl Broker {
             && self.inbox.is_empty()
             && !self.directory.is_calling()
             && !self.has_gap
+            && self.untold_gaps.is_empty()
             && !self.has_gap_in_events
             && self.held_barriers.is_empty()
             && self.in_doubt.is_empty()
@@ -202,6 +225,7 @@ impl Broker {
         backlog_bytes: usize,
         peers: &mut Peers<'_>,
     ) {
+        self.send_gaps(peers);
         subscriptions.sweep();
         self.interests.resync(peers);
         for change in std::iter::from_fn(|| subscriptions.poll_change()).take(CHANGES_PER_TURN) {

@@ -265,8 +265,14 @@ impl CommandHost for RequestAttempt<'_, '_, '_> {
         }
     }
 
-    fn owes_messages(&self) -> bool {
-        self.messaging.broker.owes_messages()
+    fn owed_nodes(&self) -> Vec<NodeId> {
+        self.messaging.broker.owed_nodes()
+    }
+
+    fn tell_of_gap(&mut self, node: NodeId) {
+        if self.node.map.is_some_and(|map| map.members.contains_key(&node)) {
+            self.messaging.broker.tell_of_gap(node);
+        }
     }
 
     fn publish_refusal(&self) -> Option<&'static str> {

@@ -206,6 +206,35 @@ fn a_client_s_own_ticket_passes_through_any_gateway_under_its_user() -> Result<(
 }
 
 #[test]
+fn a_client_s_late_write_undoes_no_later_one_though_a_gateway_divides_either() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let (mut client, late) = (gateway.client()?, unix_us()?);
+    let later = late + 10;
+    let cases = [("SET a new", "MSET a old b old"), ("MSET a new b new", "SET a old")];
+    for (name, (first, second)) in cases.into_iter().enumerate() {
+        let requests = format!(
+            "ONCE {name}.{later:x}.{later:x}.0 {first}, ONCE {name}.{late:x}.{late:x}.0 {second}, GET a"
+        );
+        let replies = pipeline(&mut client, &requests)?;
+        ensure!(replies[1].contains("SUPERSEDED") && replies[2].contains("new"), "{replies:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_ticket_makes_no_request_too_long_for_a_link_that_others_share() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let value = "v".repeat(commands::MAX_REQUEST_BYTES - 50);
+    for request in [&["SET", "a", &value][..], &["MSET", "a", &value, "b", ""]] {
+        let reply = gateway.client()?.call(request)?;
+        ensure!(!reply.contains("Protocol") && !reply.contains("lost its connection"), "{reply}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_gateway_passes_no_refusal_on_while_an_earlier_try_may_have_run() -> Result<()> {
     static TICKETS: Mutex<Vec<String>> = Mutex::new(Vec::new());
     // This node hangs up on each ticket's first try, and is full at the second. The key tells what became of the first.

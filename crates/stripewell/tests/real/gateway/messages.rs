@@ -1,5 +1,6 @@
 //! Messages through a gateway keep their order, and a subscriber that could miss some is closed.
 
+use testkit::known_bug::{Outcome, expect_failure};
 use testkit::{LinkMode, ProcessId};
 
 use super::*;
@@ -82,8 +83,9 @@ fn assert_nothing_passes_a_gap(end: fn(&mut TestCluster, ProcessId) -> Result<()
     })?;
     end(&mut cluster, ProcessId::Node(taker))?;
     let reply = publisher.call(&["PUBLISH", &channel, "later"])?;
-    ensure!(reply.starts_with("-CLUSTERDOWN"), "{reply}");
-    assert_eq!(read_until_closed(publisher.stream)?, b"");
+    // If the gateway knew whom the node owed, and not yet of its end, it has had the subscriber closed first.
+    let closed = if reply.starts_with("-CLUSTERDOWN") { publisher } else { subscriber };
+    assert_eq!(read_until_closed(closed.stream)?, b"", "{reply}");
     Ok(())
 }
 
@@ -106,7 +108,7 @@ fn a_gateway_takes_no_new_process_for_the_one_that_owes_a_client_s_messages() ->
         let (is_first, mut reply) = (HAS_RESTARTED.get().is_none(), "");
         loop {
             let request = String::from_utf8(link.exchange(reply.as_bytes())?)?;
-            if is_first && request.contains("DELIVERED") {
+            if is_first && request.contains("OWED") {
                 HAS_RESTARTED.get_or_init(|| ());
                 return Ok(());
             }
@@ -265,6 +267,23 @@ fn a_script_s_message_waits_for_its_pipeline_s_writes_in_other_slots() -> Result
 
 #[test]
 fn no_transaction_s_message_arrives_behind_a_later_one_from_another_node() -> Result<()> {
+    let delivered = publish_past_a_cut("PUBLISH")?;
+    ensure!(delivered.is_empty(), "it has got {delivered}");
+    Ok(())
+}
+
+#[test]
+fn known_bug_a_message_that_a_gateway_cannot_foresee_passes_one_that_is_held_up() -> Result<()> {
+    let delivered = publish_past_a_cut("EVAL \"redis.call('pub'..'lish',unpack(ARGV))\" 0")?;
+    ensure!(!delivered.contains("earlier"), "it has got {delivered}");
+    expect_failure(|| {
+        Ok(if delivered.is_empty() { Outcome::Held } else { Outcome::Shown(delivered) })
+    })
+}
+
+/// Has one connection publish by this `command` in transactions at two nodes, of which the first cannot reach the
+/// subscriber's. Returns all that the subscriber gets before it is closed.
+fn publish_past_a_cut(command: &str) -> Result<String> {
     let mut cluster = cluster_with_no_detours()?;
     let gateway = TestGateway::start(&cluster, "")?;
     let (mut publisher, mut subscriber) =
@@ -276,8 +295,10 @@ fn no_transaction_s_message_arrives_behind_a_later_one_from_another_node() -> Re
     let channel = &keys[1];
     subscriber.call(&["SUBSCRIBE", channel])?;
     let mut publish = |key: &str, text: &str| -> Result<()> {
-        let replies =
-            pipeline(&mut publisher, &format!("MULTI, GET {key}, PUBLISH {channel} {text}, EXEC"))?;
+        let replies = pipeline(
+            &mut publisher,
+            &format!("MULTI, GET {key}, {command} {channel} {text}, EXEC"),
+        )?;
         ensure!(replies[3].contains("-> *2"), "{replies:?}");
         Ok(())
     };
@@ -285,11 +306,8 @@ fn no_transaction_s_message_arrives_behind_a_later_one_from_another_node() -> Re
     cluster.network().set(ProcessId::Node(1), ProcessId::Node(0), LinkMode::Cut);
     publish(&keys[0], "earlier")?;
     publish(&keys[1], "later")?;
-    ensure!(subscriber.exchange(b"")?.ends_with(b"later\r\n"));
     cluster.network().heal();
-    let next = subscriber.exchange(b"");
-    ensure!(next.is_err(), "it has got {}", next?.escape_ascii());
-    read_until_closed(subscriber.stream).map(drop)
+    Ok(String::from_utf8(read_until_closed(subscriber.stream)?)?)
 }
 
 #[test]

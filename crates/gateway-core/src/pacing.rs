@@ -1,0 +1,128 @@
+//! Which of a call's parts go in one try, and how much of one slot a wave may have.
+
+use cluster::HashSlot;
+use probes::{Rule, follows_rule};
+use rustc_hash::FxHashMap;
+
+use crate::part::{Part, Skipping};
+
+/// Each turn from reading a slot to writing it takes a further try. A long call would look held up.
+const MAX_TURNS_PER_SLOT: u8 = 8;
+/// A lane has room for only so many receipts, and those of a whole wave must last until it has been answered.
+const MAX_WRITES_PER_SLOT: u8 = 128;
+/// Slots that share a counter only end a wave sooner.
+const COUNTERS: usize = 512;
+
+/// How the parts of one slot are sent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Pace {
+    /// Together. Their node skips those behind one that it refuses.
+    Batched,
+    /// Since a node that refuses each in turn would otherwise skip all the rest each time.
+    OneInEachSlot,
+    /// Together, and none is skipped. No try may follow.
+    Unordered,
+}
+
+impl Pace {
+    pub fn after(self, skipping: Skipping) -> Self {
+        if skipping == Skipping::BehindRefusal { Self::OneInEachSlot } else { self }
+    }
+}
+
+/// What one try has of a slot so far.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SlotUse {
+    Writes,
+    Read,
+    /// A part has been held back, so all the later ones are too.
+    Closed,
+}
+
+/// The indexes of the parts that the next try sends. The other open ones are held back.
+///
+/// A read has no receipt. If its reply were lost with that of a later write in its slot, its second try could see that
+/// write. So a write that may be sent again waits for the earlier reads of its slot. [gateway-reads-first]
+pub fn choose_parts(parts: &mut [Part], pace: Pace, has_tickets: bool) -> Vec<usize> {
+    let waits_for_reads =
+        |part: &Part| has_tickets && part.takes_ticket && follows_rule(Rule::GatewayReadsFirst);
+    let may_hold = pace == Pace::OneInEachSlot
+        || parts.iter().skip_while(|part| !part.is_repeatable).any(waits_for_reads);
+    let (mut uses, mut chosen) = (FxHashMap::default(), Vec::with_capacity(parts.len()));
+    for (index, part) in parts.iter_mut().enumerate().filter(|(_, part)| part.is_open()) {
+        if may_hold {
+            let earlier = uses.get(&part.slot).copied();
+            let is_held = match earlier {
+                None => false,
+                Some(_) if pace == Pace::OneInEachSlot => true,
+                Some(SlotUse::Writes) => false,
+                Some(SlotUse::Read) => waits_for_reads(part),
+                Some(SlotUse::Closed) => pace != Pace::Unordered || !part.is_repeatable,
+            };
+            let own = if part.is_repeatable { SlotUse::Read } else { SlotUse::Writes };
+            let so_far = earlier.filter(|it| *it != SlotUse::Writes).unwrap_or(own);
+            uses.insert(part.slot, if is_held { SlotUse::Closed } else { so_far });
+            if is_held {
+                part.hold_back();
+                continue;
+            }
+        }
+        chosen.push(index);
+    }
+    chosen
+}
+
+/// How much of each slot a wave has.
+pub struct SlotLoads([SlotLoad; COUNTERS]);
+
+#[derive(Clone, Copy, Default)]
+struct SlotLoad {
+    writes: u8,
+    turns: u8,
+    is_reading: bool,
+}
+
+impl SlotLoads {
+    pub fn new() -> Self {
+        Self([SlotLoad::default(); COUNTERS])
+    }
+
+    /// Notes the `parts` of one request, and returns whether the wave has room for another.
+    pub fn add(&mut self, parts: &[Part]) -> bool {
+        let mut has_room = true;
+        for (part, HashSlot(slot)) in parts.iter().filter_map(|part| Some((part, part.slot?))) {
+            let load = &mut self.0[usize::from(slot) % COUNTERS];
+            if part.takes_ticket {
+                load.writes = load.writes.saturating_add(1);
+                load.turns = load.turns.saturating_add(load.is_reading.into());
+            }
+            load.is_reading = part.is_repeatable;
+            has_room &= load.writes < MAX_WRITES_PER_SLOT && load.turns < MAX_TURNS_PER_SLOT;
+        }
+        has_room
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+    use crate::part::NextTry;
+
+    #[test]
+    fn a_write_waits_only_for_the_earlier_reads_of_its_own_slot() {
+        let part = |slot, is_read: bool| Part {
+            takes_ticket: !is_read,
+            ..Part::new(Some(HashSlot(slot)), Bytes::new(), is_read)
+        };
+        let pairs = (0..3).flat_map(|slot| [part(slot, true), part(slot, false)]);
+        let mut parts = Vec::from_iter(pairs.chain([part(0, true), part(9, false), part(9, true)]));
+        assert_eq!(choose_parts(&mut parts, Pace::Batched, false).len(), parts.len());
+        for expected in [&[0, 2, 4, 7, 8][..], &[1, 3, 5, 6]] {
+            let chosen = choose_parts(&mut parts, Pace::Batched, true);
+            assert_eq!(chosen, expected);
+            chosen.into_iter().for_each(|index| parts[index].next = NextTry::None);
+        }
+    }
+}
