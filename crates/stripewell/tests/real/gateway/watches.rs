@@ -281,7 +281,7 @@ fn limit_a_transaction_that_only_publishes_runs_without_its_lost_watch() -> Resu
 
 /// A client that returns through another load balancer sends these very bytes, and its transaction must not run.
 #[test]
-fn known_bug_a_dead_client_s_watch_refuses_the_first_transaction_of_another() -> Result<()> {
+fn limit_a_dead_client_s_watch_refuses_the_first_transaction_of_another() -> Result<()> {
     expect_failure(|| {
         let cluster = TestCluster::start(small_plan())?;
         let gateway = TestGateway::start(&cluster, "")?;
