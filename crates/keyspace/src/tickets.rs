@@ -59,11 +59,13 @@ impl Keyspace<'_> {
         })
     }
 
-    /// The same for a ticket's `oldest` and `fence` alone.
+    /// The same for a ticket's `oldest` and `fence` alone. It follows the saving of a receipt, which has decided
+    /// whether a full lane refuses the request.
     pub fn save_marks(&mut self, ticket: LaneTicket, now_us: u64) -> Result<bool, TxnAbort> {
         let LaneTicket { id, oldest, fence } = ticket;
         let marks = ClientMarks { kept_from: oldest, is_forced: false, fence };
-        let update = ReceiptUpdate { id, marks, receipt: None, pinned_until_s: 0 };
+        let update =
+            ReceiptUpdate { id, marks, receipt: None, pinned_until_s: 0, frees_memory: true };
         self.change_receipts(now_us, |table| table.update(update))
     }
 

@@ -237,14 +237,14 @@ impl Redemption {
         };
         let is_pinned = receipt == Receipt::Waiting || noted_at_us.is_some();
         let now_us = txn.now_us.max(self.shut_out_to);
-        if let Some(whole) = self.whole
-            && !space.save_marks(whole, now_us)?
-        {
-            return exceed(ahead_error(now_us));
-        }
         // [save-receipts]
         if follows_rule(Rule::SaveReceipts)
             && !space.save_receipt(self.ticket, receipt, is_pinned, now_us)?
+        {
+            return exceed(ahead_error(now_us));
+        }
+        if let Some(whole) = self.whole
+            && !space.save_marks(whole, now_us)?
         {
             return exceed(ahead_error(now_us));
         }
