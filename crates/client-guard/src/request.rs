@@ -26,7 +26,12 @@ impl Fingerprint {
 
     /// The fingerprint of a request that consists of `parts`.
     pub fn of<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> Self {
-        Self(parts.into_iter().fold(0, XxHash3_64::oneshot_with_seed))
+        Self(0).followed_by(parts)
+    }
+
+    /// The fingerprint of a request that goes on with more `parts`.
+    pub fn followed_by<'a>(self, parts: impl IntoIterator<Item = &'a [u8]>) -> Self {
+        Self(parts.into_iter().fold(self.0, XxHash3_64::oneshot_with_seed))
     }
 }
 

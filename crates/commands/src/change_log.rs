@@ -30,6 +30,7 @@ pub struct ChangeLogs {
     /// The part of each slot that has had a log. It is empty while there is none.
     parts: Vec<Option<PartId>>,
     held_bytes: usize,
+    begun_count: u64,
 }
 
 pub struct ChangeLog {
@@ -77,6 +78,7 @@ impl ChangeLogs {
     /// Begins an empty log for the part that has `slots`, in place of any other. Its batches are numbered
     /// from `random`, so that no confirmation meant for another log can match one.
     pub fn begin(&mut self, slots: &[HashSlot], basis: &[u8], generation: u64, random: u64) {
+        self.begun_count += 1;
         let part = slots[0];
         self.remove(part);
         self.parts.resize(HashSlot::COUNT.into(), None);
@@ -125,7 +127,12 @@ impl ChangeLogs {
 
     /// Drops every log, as when keys have gone without being named.
     pub fn clear(&mut self) {
-        *self = Self::default();
+        *self = Self { begun_count: self.begun_count, ..Self::default() };
+    }
+
+    /// How many logs have ever been begun.
+    pub fn begun_count(&self) -> u64 {
+        self.begun_count
     }
 
     pub fn held_bytes(&self) -> usize {

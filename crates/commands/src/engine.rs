@@ -18,6 +18,7 @@ use crate::random::SplitMix64;
 use crate::request::{ClientId, ClientSession, SharedState};
 use crate::settings::CommandSettings;
 use crate::tracking::InvalidationTracker;
+use crate::unusual::Unusual;
 
 const RELEASED_BYTES_PER_CALL: usize = 1 << 20;
 
@@ -112,7 +113,7 @@ impl CommandEngine {
         session.watches.marks().handle_close(session.latest_us);
         self.shared.lost_watches.handle_close(client, session.latest_us);
         let observers = &mut self.shared.observers;
-        observers.long.locks.release(client, &mut observers.watches);
+        observers.long.release(client, &mut observers.watches);
         observers.long.locks.drop_claims(client);
         observers.long.forget_request(client);
         observers.long.suspended.remove(&client);
@@ -162,6 +163,23 @@ impl CommandEngine {
         {
             released_bytes += watches.held_bytes();
             self.shared.end_watches(watches);
+        }
+    }
+
+    /// Whether [`Self::wind_down_scripts`] has anything to do.
+    #[inline]
+    pub fn has_abandoned_scripts(&self) -> bool {
+        !self.shared.observers.long.remains.is_empty()
+    }
+
+    /// Clears up after the long scripts that have ended or been given up, for a slice at most. Call it in every turn.
+    #[inline]
+    pub fn wind_down_scripts(&mut self) {
+        if self.shared.unusual.contains(Unusual::LONG_SCRIPT) {
+            let long = &self.shared.observers.long;
+            long.remains.wind_down();
+            let is_over = long.script_link().is_none() && long.remains.is_empty();
+            self.shared.unusual.set(Unusual::LONG_SCRIPT, !is_over);
         }
     }
 

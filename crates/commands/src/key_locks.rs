@@ -55,7 +55,7 @@ struct LockHolder {
 
 /// A request was not let write or lock the key with this hash.
 #[derive(Clone, Copy)]
-pub struct LockRefusal(u64);
+pub struct LockRefusal(pub u64);
 
 struct Claimant {
     ticket: Ticket,
@@ -146,6 +146,12 @@ impl KeyLocks {
         if self.claims.insert((key, claimant.ticket), client).is_none() {
             claimant.keys.push(key);
         }
+    }
+
+    /// Whether the key with this hash is locked or claimed.
+    pub fn is_wanted(&self, key: u64) -> bool {
+        self.by_key.contains_key(&key)
+            || self.claims.range((key, 0)..=(key, Ticket::MAX)).next().is_some()
     }
 
     /// The earliest claimant whose turn may have come.

@@ -9,15 +9,15 @@
 //! 1. `screening`, `route`, `unblocking`, `late_write`, `dry_run`, `lone_read`, `dispatch`,
 //!    `dropped_request`, `engine`, `acl_file`, `lookahead` and `manual`: the entry
 //!    points.
-//! 2. `groups`: the commands themselves, and the table of them all.
+//! 2. `long_script` runs a script on a fork of its lane, and `groups` has the commands themselves, and the table of them all.
 //! 3. `script_runner` compiles and runs a script within a transaction, and `long_request` runs a command in slices.
 //! 4. `request`: what a command is, and what it is given to work on.
-//! 5. `acl`, `entry_reply`, `list_search`,
-//!    `typed_keyspace`, `observers`, `long_plan`, `key_locks`, `tracking`, `change_log`, `pubsub`, `statistics`,
+//! 5. `entry_reply`, `list_search`,
+//!    `typed_keyspace`, `observers`, `long_plan`, `fork_outcome`, `runaways`, `acl`, `key_locks`, `tracking`, `change_log`, `pubsub`, `statistics`,
 //!    `script_cache`, `script_source`,
 //!    `sweep_guard`, `scan_progress`, `cluster_cursor`, `blocked`, `relayed_reads`, `watch`, `lost_watches`, `slowlog`, `cost`, `topology`, `glob`,
-//!    `hot_keys`, `slot_traffic`, `score` and `long_double`: state and algorithms that know of no command.
-//! 6. `meter`: the time and memory of the running request.
+//!    `hot_keys`, `slot_traffic`, `score`, `scratch_bytes` and `long_double`: state and algorithms that know of no command.
+//! 6. `meter`, `fork_link` and `coroutine`: the time and memory of the running request, and how it is suspended.
 //! 7. `unsupported`, `arg`, `failure`, `host`, `settings`, `category`, `client_id`, `gateway_link`, `ticket`, `slot` and
 //!    `random`: the basic types.
 
@@ -29,6 +29,7 @@ mod category;
 mod change_log;
 mod client_id;
 mod cluster_cursor;
+mod coroutine;
 mod cost;
 mod dispatch;
 mod dropped_request;
@@ -36,6 +37,8 @@ mod dry_run;
 mod engine;
 mod entry_reply;
 mod failure;
+mod fork_link;
+mod fork_outcome;
 mod gateway_link;
 mod glob;
 mod groups;
@@ -48,6 +51,7 @@ mod lone_read;
 mod long_double;
 mod long_plan;
 mod long_request;
+mod long_script;
 mod lookahead;
 mod lost_watches;
 mod manual;
@@ -58,8 +62,10 @@ mod random;
 mod relayed_reads;
 mod request;
 mod route;
+mod runaways;
 mod scan_progress;
 mod score;
+mod scratch_bytes;
 mod screening;
 mod script_cache;
 mod script_runner;

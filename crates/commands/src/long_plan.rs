@@ -1,14 +1,21 @@
 //! What a command asks for when it has too much to do in one turn. `long_request` carries it out.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::rc::{Rc, Weak};
 
 use cluster::HashSlot;
 use keyspace::{Direction, DraftKey, Member, STRING_CHUNK_BYTES, Value, ValueKind};
+use probes::{Rule, follows_rule};
 use rdb::{PayloadWriter, SuspendedReader};
 
 use crate::client_id::ClientId;
+use crate::fork_link::ForkLink;
+use crate::fork_outcome::ForkOutcome;
 use crate::key_locks::KeyLocks;
+use crate::runaways::Runaways;
+use crate::watch::WatchTable;
 
 /// About what it takes in one turn to read a member and reply with it, and to store one.
 pub const READ_MEMBER_NS: usize = 100;
@@ -36,9 +43,94 @@ pub struct LongRequestState {
     pub restarts: BTreeMap<ClientId, u8>,
     /// The clients whose requests are between two slices.
     pub suspended: BTreeSet<ClientId>,
+    script: Option<RunningScript>,
+    /// The slots that a long script has locked, or for which requests still wait, each with the hash of its lock.
+    contested_slots: Vec<(HashSlot, u64)>,
+    pub runaways: Runaways,
+    pub remains: Remains,
+}
+
+/// The long script that has the node's turn.
+pub struct RunningScript {
+    pub client: ClientId,
+    pub link: Weak<ForkLink>,
+}
+
+impl RunningScript {
+    /// The name under which a slot is locked, or with `None` the node's turn. It is longer than any key.
+    pub fn lock_name(slot: Option<HashSlot>) -> Vec<u8> {
+        let mut name = slot.map_or(u16::MAX, |slot| slot.0).to_le_bytes().to_vec();
+        name.resize(keyspace::MAX_KEY_BYTES + 2, 0);
+        name
+    }
+}
+
+/// The coroutines of long scripts that have been given up, and have yet to free their memory.
+#[derive(Clone, Default)]
+pub struct Remains(Rc<RefCell<Vec<WindDown>>>);
+
+/// Runs a slice of one, and returns whether it has ended.
+type WindDown = Box<dyn FnMut() -> bool>;
+
+impl Remains {
+    pub fn add(&self, wind_down: impl FnMut() -> bool + 'static) {
+        self.0.borrow_mut().push(Box::new(wind_down));
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.0.borrow().is_empty()
+    }
+
+    /// Runs a slice of one of them.
+    pub fn wind_down(&self) {
+        self.0.borrow_mut().pop_if(|wind_down| wind_down());
+    }
 }
 
 impl LongRequestState {
+    pub fn set_script(&mut self, script: RunningScript) {
+        self.script = Some(script);
+    }
+
+    /// The link to the running long script, if there is one.
+    pub fn script_link(&self) -> Option<Rc<ForkLink>> {
+        self.script.as_ref()?.link.upgrade()
+    }
+
+    /// Makes requests ask for `slot`'s lock, and returns the lock's hash.
+    pub fn contest_slot(&mut self, slot: HashSlot, watches: &WatchTable) -> u64 {
+        let lock = watches.hash_of(&RunningScript::lock_name(Some(slot)));
+        self.contested_slots.retain(|&(_, other)| other != lock && self.locks.is_wanted(other));
+        self.contested_slots.push((slot, lock));
+        lock
+    }
+
+    #[inline]
+    pub fn has_contested_slots(&self) -> bool {
+        !self.contested_slots.is_empty()
+    }
+
+    /// The hash of `slot`'s lock, if anybody has that or waits for it.
+    #[cold]
+    pub fn lock_of(&mut self, slot: HashSlot) -> Option<u64> {
+        self.contested_slots.retain(|&(_, lock)| self.locks.is_wanted(lock));
+        self.contested_slots.iter().find(|it| it.0 == slot).map(|it| it.1)
+    }
+
+    /// Whether no other request's long script has `slot`.
+    #[cold]
+    pub fn admit_to_slot(&mut self, slot: HashSlot) -> bool {
+        let lock = self.lock_of(slot).filter(|_| follows_rule(Rule::ForkLocksSlot));
+        lock.is_none_or(|lock| self.locks.admit_write(lock))
+    }
+
+    /// Ends all the locks of a client's request.
+    pub fn release(&mut self, client: ClientId, watches: &mut WatchTable) {
+        self.locks.release(client, watches);
+        self.script.take_if(|script| script.client == client);
+    }
+
     /// Forgets the waits and restarts of a request that is answered, blocked or abandoned.
     #[inline]
     pub fn forget_request(&mut self, client: ClientId) {
@@ -66,6 +158,8 @@ pub enum Finding {
     Ranks(Vec<usize>),
     /// The names that [`MemberOutput::Sample`] has drawn.
     Sample(Vec<Vec<u8>>),
+    /// What its script or its queue has come to, on a fork.
+    Forked(Rc<ForkOutcome>),
 }
 
 pub struct StagedString {

@@ -3,7 +3,7 @@
 //! A node has one thread, so a long request keeps the node from answering its peers, which then
 //! suspect that it has died. Every request therefore runs against one [`RequestMeter`], which an
 //! `EXEC` shares with all the commands and scripts in it. A request that passes a limit is rolled
-//! back.
+//! back. A script or a transaction then runs again on a fork, with a meter that suspends it instead.
 //!
 //! The meter is charged where all commands must pass: when a command starts and ends
 //! (`MeteredHandler`), at each access to a key (`TypedKeyspace`), and before a commit
@@ -14,6 +14,7 @@
 //! so a `GET` reads none, and a charge that is too high costs no more than an early reading.
 
 use std::cell::Cell;
+use std::rc::Rc;
 
 use cluster::WorkClocks;
 use cluster::timeouts::MAX_REQUEST_CPU_TIME;
@@ -22,6 +23,7 @@ use probes::{RarePath, reach};
 use resp::ReplyWriter;
 
 use crate::failure::{CommandFailure, CommandResult};
+use crate::fork_link::{ForkLink, Holder, TOO_LARGE_IN_FORK};
 use crate::settings::{CommandSettings, RequestLimits};
 
 const MAX_CPU_TIME_US: u64 = MAX_REQUEST_CPU_TIME.as_micros() as u64;
@@ -93,6 +95,10 @@ pub struct RequestMeter {
     trial: Cell<Trial>,
     /// Whether the request may yield with a plan to go on in slices.
     may_slice: Cell<bool>,
+    /// Whether the request has passed a limit that a fork does not have.
+    has_outgrown_turn: Cell<bool>,
+    /// Set in the meter of a long script's coroutine.
+    fork: Option<Rc<ForkLink>>,
     /// Both clocks, at most [`CPU_READING_LIFETIME_US`] before the request first read the
     /// stopwatch.
     baseline: Cell<Option<MeterReading>>,
@@ -100,12 +106,13 @@ pub struct RequestMeter {
     latest: Cell<MeterReading>,
 }
 
-/// Whether the attempt is limited to [`TRIAL_US`].
+/// Whether the attempt is limited to [`TRIAL_US`], or has no limit of time at all.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Trial {
     None,
     Running,
     Failed,
+    Waived,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -116,8 +123,14 @@ struct MeterReading {
 
 impl RequestMeter {
     pub fn new(settings: &CommandSettings, clocks: WorkClocks) -> Self {
+        Self::with(settings.limits, clocks, None)
+    }
+
+    fn with(limits: RequestLimits, clocks: WorkClocks, fork: Option<Rc<ForkLink>>) -> Self {
         Self {
-            limits: settings.limits,
+            limits,
+            fork,
+            has_outgrown_turn: Cell::new(false),
             stopwatch_us: clocks.stopwatch_us,
             cpu_time_us: clocks.cpu_time_us,
             unchecked_work_ns: Cell::new(0),
@@ -136,6 +149,51 @@ impl RequestMeter {
         }
     }
 
+    pub fn new_fork_link(&self) -> ForkLink {
+        ForkLink::new(self.stopwatch_us, self.limits.fork_bytes())
+    }
+
+    /// The meter for the coroutine at the other end of `link`.
+    pub fn for_fork(&self, link: Rc<ForkLink>) -> Self {
+        let limits = RequestLimits { bytes: self.limits.fork_bytes(), ..self.limits };
+        let clocks = WorkClocks { stopwatch_us: self.stopwatch_us, cpu_time_us: self.cpu_time_us };
+        Self::with(limits, clocks, Some(link))
+    }
+
+    /// The link to the request, if this runs in a long script's coroutine.
+    #[inline]
+    pub fn fork(&self) -> Option<&ForkLink> {
+        self.fork.as_deref()
+    }
+
+    /// The failure of a request that has passed a limit of one turn.
+    #[cold]
+    pub fn outgrow(&self, error: &'static str) -> CommandFailure {
+        self.has_outgrown_turn.set(true);
+        CommandFailure::LimitExceeded(self.fork().map_or(error, |_| TOO_LARGE_IN_FORK).into())
+    }
+
+    /// Whether the request's last failure was of that kind.
+    pub fn has_outgrown_turn(&self) -> bool {
+        self.has_outgrown_turn.get()
+    }
+
+    /// Lifts the limit of time from an attempt that bounds its own work.
+    pub fn waive_time(&self) {
+        self.trial.set(Trial::Waived);
+    }
+
+    /// Runs `work`, which is not bounded. If the limit of time has been lifted, it applies again meanwhile.
+    pub fn timing<T>(&self, work: impl FnOnce() -> T) -> T {
+        if self.trial.get() != Trial::Waived {
+            return work();
+        }
+        self.trial.set(Trial::None);
+        let outcome = work();
+        self.trial.set(Trial::Waived);
+        outcome
+    }
+
     /// Begins an attempt at a request that has already been retried `retries` times.
     #[inline]
     pub fn start(&self, retries: u8) {
@@ -143,6 +201,7 @@ impl RequestMeter {
         self.deserves_retry.set(false);
         self.trial.set(Trial::None);
         self.may_slice.set(false);
+        self.has_outgrown_turn.set(false);
         self.unchecked_work_ns.set(self.limits.unchecked_work_ns);
         self.begin_transaction();
         self.commands.set(0);
@@ -292,8 +351,8 @@ impl RequestMeter {
     #[inline]
     pub fn reserve_for_commit(&self, size: TransactionSize) -> CommandResult {
         self.check_size(size.changed_bytes)?;
-        if size.changed_bytes > MAX_CHANGED_BYTES {
-            return Err(CommandFailure::LimitExceeded(TOO_MANY_CHANGES.into()));
+        if size.changed_bytes > MAX_CHANGED_BYTES && self.fork.is_none() {
+            return Err(self.outgrow(TOO_MANY_CHANGES));
         }
         if size.changed_bytes >= LARGE_WRITE_BYTES {
             self.deserves_retry.set(true);
@@ -314,21 +373,13 @@ impl RequestMeter {
     /// Fails if something that the request holds has grown to this size.
     #[inline]
     pub fn check_size(&self, bytes: usize) -> CommandResult {
-        if bytes > self.limits.bytes {
-            Err(CommandFailure::LimitExceeded(TOO_LARGE.into()))
-        } else {
-            Ok(())
-        }
+        if bytes > self.limits.bytes { Err(self.outgrow(TOO_LARGE)) } else { Ok(()) }
     }
 
     /// Fails if the reply has passed the limit, and so may have been cut short.
     #[inline]
     pub fn check_reply(&self, reply: &ReplyWriter<'_>) -> CommandResult {
-        if reply.has_overflowed() {
-            Err(CommandFailure::LimitExceeded(TOO_LARGE.into()))
-        } else {
-            Ok(())
-        }
+        if reply.has_overflowed() { Err(self.outgrow(TOO_LARGE)) } else { Ok(()) }
     }
 
     /// Counts one more member of a reply that a loop is writing.
@@ -344,6 +395,10 @@ impl RequestMeter {
     /// never runs faster than the stopwatch, so it is read only when the stopwatch is over the limit.
     pub fn check_time(&self) -> CommandResult {
         self.unchecked_work_ns.set(self.limits.unchecked_work_ns);
+        if let Some(fork) = self.fork() {
+            fork.set_held_bytes(Holder::Command, self.bytes.get());
+            return fork.check();
+        }
         let now_us = self.read_stopwatch();
         let baseline = self.baseline.get().expect("the stopwatch has been read");
         let used_us =
@@ -352,7 +407,7 @@ impl RequestMeter {
         let at_most_us = used_us(latest) + now_us.saturating_sub(latest.stopwatch_us);
         let reserved_us = self.reserved_us.get() + self.cleanup_us.get();
         let elapsed_us = now_us.saturating_sub(self.started_us.get().unwrap_or(now_us));
-        if self.trial.get() != Trial::None
+        if matches!(self.trial.get(), Trial::Running | Trial::Failed)
             && elapsed_us + reserved_us > TRIAL_US
             && used_us(self.read_cpu_time(now_us)) + reserved_us > TRIAL_US
         {
@@ -360,12 +415,21 @@ impl RequestMeter {
             return Err(CommandFailure::Yield);
         }
         let Some(limit_us) = MAX_CPU_TIME_US.checked_sub(reserved_us) else {
-            return Err(self.out_of_time());
+            return self.run_out_of_time();
         };
         if at_most_us > limit_us && used_us(self.read_cpu_time(now_us)) > limit_us {
-            return Err(self.out_of_time());
+            return self.run_out_of_time();
         }
         Ok(())
+    }
+
+    /// Lets a long script be suspended in the middle of work that cannot fail, such as a sort. Call it after every
+    /// few microseconds.
+    #[inline]
+    pub fn rest(&self) {
+        if let Some(fork) = self.fork() {
+            keyspace::ForkSource::rest(fork);
+        }
     }
 
     /// Whether the request has done so little that it never read a clock.
@@ -410,14 +474,17 @@ impl RequestMeter {
     }
 
     #[cold]
-    fn out_of_time(&self) -> CommandFailure {
+    fn run_out_of_time(&self) -> CommandResult {
+        if self.trial.get() == Trial::Waived {
+            return Ok(());
+        }
         if self.deserves_retry.get() && self.retries.get() < MAX_RETRIES {
             reach(RarePath::RequestRetried);
             self.retries.update(|retries| retries + 1);
-            return CommandFailure::Yield;
+            return Err(CommandFailure::Yield);
         }
         reach(RarePath::RequestOutOfTime);
-        CommandFailure::LimitExceeded(OUT_OF_TIME.into())
+        Err(self.outgrow(OUT_OF_TIME))
     }
 
     /// The stopwatch, for timing a request without starting its clock.
@@ -468,6 +535,20 @@ impl WorkMeter for RequestMeter {
     #[inline]
     fn charge_memory(&self, bytes: usize) -> CommandResult {
         self.charge_memory(bytes)
+    }
+
+    fn is_patient(&self) -> bool {
+        self.fork.is_some()
+    }
+
+    #[inline]
+    fn in_piece<T>(&self, piece: impl FnOnce() -> T) -> T {
+        let bytes = self.bytes.get();
+        let outcome = piece();
+        if self.is_patient() {
+            self.bytes.set(bytes);
+        }
+        outcome
     }
 
     #[cold]

@@ -22,6 +22,19 @@ pub struct TxnObservers {
 }
 
 impl TxnObservers {
+    /// Observers for a long script's coroutine. They only take notes, for these to act on if the script commits.
+    pub fn for_fork(&self) -> Self {
+        Self {
+            watches: WatchTable::new(0),
+            blocked: BlockedClients::default(),
+            tracker: self.tracker.for_fork(),
+            pubsub: self.pubsub.for_fork(),
+            stats: RequestStats::new(self.stats.commands.len()),
+            changes: ChangeLogs::default(),
+            long: LongRequestState::default(),
+        }
+    }
+
     /// The running transaction wrote `key`. It must be rolled back if a long request has locked that.
     #[inline]
     pub fn record_write(&mut self, key: &[u8]) -> CommandResult {

@@ -28,7 +28,7 @@ pub struct ScanProgress {
     /// The reply so far, without its header.
     pub found: Vec<u8>,
     /// A request that runs in slices, whose type only a higher layer knows, and the memory that it holds.
-    pub long_request: Option<Box<dyn Any + Send>>,
+    pub long_request: Option<Box<dyn Any>>,
     pub long_request_bytes: usize,
     /// Whether the client may have gone, so that a read is no longer worth its time.
     pub may_be_unwanted: bool,

@@ -1,6 +1,7 @@
 //! The compiled scripts that a node keeps, with least-recently-used eviction.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use lua::{CompiledScript, Library};
 
@@ -15,17 +16,21 @@ const TURNED_OFF: &str = "ERR scripts are turned off on this node, by --no-scrip
 
 /// The cache is all that scripting holds between requests. The least recently used scripts make way
 /// for new ones, so the cache is never a reason to close a client.
+#[derive(Clone)]
 pub struct ScriptCache {
     is_enabled: bool,
     cache: BTreeMap<ScriptDigest, CachedScript>,
     cached_bytes: usize,
     uses: u64,
+    /// What `uses` was when this was copied for a fork.
+    inherited_uses: u64,
     /// Made when first needed, so that a node without scripts pays nothing.
-    library: Option<Library>,
+    library: Option<Rc<Library>>,
 }
 
+#[derive(Clone)]
 pub struct CachedScript {
-    pub script: CompiledScript,
+    pub script: Rc<CompiledScript>,
     /// The access that the script's `#!lua` line declares, if it has one.
     pub access: Option<ScriptAccess>,
     bytes: usize,
@@ -39,11 +44,34 @@ fn max_cached_bytes(meter: &RequestMeter) -> usize {
 
 impl ScriptCache {
     pub fn new(is_enabled: bool) -> Self {
-        Self { is_enabled, cache: BTreeMap::new(), cached_bytes: 0, uses: 0, library: None }
+        Self {
+            is_enabled,
+            cache: BTreeMap::new(),
+            cached_bytes: 0,
+            uses: 0,
+            inherited_uses: 0,
+            library: None,
+        }
     }
 
     pub fn has(&self, digest: ScriptDigest) -> bool {
         self.cache.contains_key(&digest)
+    }
+
+    /// A copy for a long script's coroutine.
+    pub fn for_fork(&self) -> Self {
+        Self { inherited_uses: self.uses, ..self.clone() }
+    }
+
+    /// Adds the scripts that a `fork` has loaded or run, as far as there is room.
+    pub fn add_newly_used(&mut self, fork: &Self, meter: &RequestMeter) {
+        for (&digest, cached) in
+            fork.cache.iter().filter(|(_, it)| it.last_use > fork.inherited_uses)
+        {
+            if !self.has(digest) {
+                _ = self.insert(digest, cached.script.clone(), cached.access, meter);
+            }
+        }
     }
 
     pub fn flush(&mut self) {
@@ -54,7 +82,7 @@ impl ScriptCache {
     pub fn insert(
         &mut self,
         digest: ScriptDigest,
-        script: CompiledScript,
+        script: Rc<CompiledScript>,
         access: Option<ScriptAccess>,
         meter: &RequestMeter,
     ) -> CommandResult {

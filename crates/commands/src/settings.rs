@@ -38,6 +38,10 @@ pub struct RequestLimits {
     pub(crate) bytes: usize,
     /// The most memory that a request which runs in slices may hold, with its reply.
     pub(crate) long_bytes: usize,
+    /// What a script's values may take within a turn.
+    pub(crate) script_bytes: usize,
+    /// The CPU time after which a long script may be taken to have no end.
+    pub(crate) long_script_us: u64,
     /// A command that is expected to take longer than this runs in slices, if it can.
     pub(crate) unsliced_work_ns: usize,
     /// How many members such a command handles in one step.
@@ -53,6 +57,8 @@ impl RequestLimits {
     pub const MAX: Self = Self {
         bytes: 64 << 20,
         long_bytes: 400 << 20,
+        script_bytes: 32 << 20,
+        long_script_us: 2_000_000,
         unsliced_work_ns: 3_000_000,
         step_members: 1024,
         unchecked_work_ns: 32_000,
@@ -61,12 +67,23 @@ impl RequestLimits {
 
     /// For the simulator, whose requests are small and must read the clock at every charge.
     pub const MINIATURE: Self = Self {
+        script_bytes: 256 << 10,
         unsliced_work_ns: 20_000,
         step_members: 32,
         unchecked_work_ns: 0,
         tracking_bytes: 1200,
         ..Self::MAX
     };
+
+    /// The same limits, but a long script is stopped sooner. It is for tests, whose clocks may be their own.
+    pub const fn with_long_script_us(self, long_script_us: u64) -> Self {
+        Self { long_script_us, ..self }
+    }
+
+    /// What a long script may hold in all.
+    pub(crate) fn fork_bytes(self) -> usize {
+        self.long_bytes + self.script_bytes
+    }
 
     /// The longest reply of a command on one string. It can hold any string that the node has room to take.
     #[inline]
@@ -101,6 +118,7 @@ impl RequestLimits {
         let tracking_bytes = ((memory_bytes / 64) as usize).min(Self::MAX.tracking_bytes);
         // The node closes its largest clients once they all hold a sixteenth.
         let long_bytes = ((memory_bytes / 20) as usize).min(Self::MAX.long_bytes);
-        Self { bytes, long_bytes, tracking_bytes, ..Self::MAX }
+        let script_bytes = (4 * bytes).min(Self::MAX.script_bytes);
+        Self { bytes, long_bytes, script_bytes, tracking_bytes, ..Self::MAX }
     }
 }

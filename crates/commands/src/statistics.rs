@@ -86,6 +86,15 @@ impl RequestStats {
         }
     }
 
+    /// Adds the calls and the look-ups of a long script.
+    pub fn add_calls(&mut self, script: &Self) {
+        self.lookups.keys += script.lookups.keys;
+        self.lookups.misses += script.lookups.misses;
+        for (own, added) in self.commands.iter_mut().zip(&script.commands) {
+            own.calls += added.calls;
+        }
+    }
+
     /// The running transaction has run a command for `EXEC` or for a script.
     pub fn record_nested_call(&mut self, command: CommandId) {
         self.uncommitted_calls.push(command);

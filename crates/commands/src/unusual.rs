@@ -18,6 +18,8 @@ bitflags::bitflags! {
         const PAUSED = 1 << 1;
         /// The node announces events of keys, among them misses.
         const KEY_EVENTS = 1 << 2;
+        /// A long script may have locked a slot, or have left memory to free.
+        const LONG_SCRIPT = 1 << 9;
 
         /// The connection has not logged in, or its user lacks some right.
         const RESTRICTED = 1 << 3;

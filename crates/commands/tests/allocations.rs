@@ -89,6 +89,15 @@ fn the_reply_to_a_script_stops_growing_once_the_script_could_not_hold_it() {
     let request = b"eval \"redis.call('hset', 'k', 'f', ('a'):rep(1e4)) \
                     redis.pcall('hrandfield', 'k', -2^31, 'withvalues')\" 1 k\r\n";
     while clients.step(client, request, &mut host, &mut reply) == StepResult::Waiting {}
-    assert!(reply.starts_with(b"-ERR the script needed"), "{}", reply.escape_ascii());
+    assert!(reply.capacity() <= 32 << 20);
+    // Its fork has a buffer of its own, which may take half of what a long script may hold, and double.
+    let run =
+        || while clients.step(client, request, &mut host, &mut reply) == StepResult::Yielded {};
+    assert!(allocation_counter::measure(run).bytes_max <= 2 * (432 << 20));
+    assert!(
+        reply.starts_with(b"-ERR the script or transaction needed"),
+        "{}",
+        reply.escape_ascii()
+    );
     assert!(reply.capacity() <= 32 << 20);
 }

@@ -76,6 +76,19 @@ impl KeyCopy {
         matches!(self.step, CopyStep::Trim(_))
     }
 
+    /// How many keys, members or elements it stores, and how many it removes one by one.
+    pub(crate) fn stored_and_removed_items(&self) -> (usize, usize) {
+        match &self.step {
+            CopyStep::Remove
+            | CopyStep::LostWatches { .. }
+            | CopyStep::Trim(_)
+            | CopyStep::Receipt(_) => (0, 1),
+            CopyStep::Piece { value, .. } => (1 + value.member_count(), 0),
+            CopyStep::Members { present, absent, .. } => (present.member_count(), absent.len()),
+            CopyStep::Sequence(patch) => (patch.items().count(), patch.removal_items()),
+        }
+    }
+
     /// About how much there is to send.
     pub fn size_bytes(&self) -> usize {
         const ITEM_BYTES: usize = 8;

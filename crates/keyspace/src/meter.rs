@@ -41,6 +41,16 @@ pub trait WorkMeter {
         self.charge(bytes)
     }
 
+    /// Whether the operation may take as long as it likes, and so should rather save memory than time.
+    fn is_patient(&self) -> bool {
+        false
+    }
+
+    /// Runs one piece of an operation, whose memory is freed before the next.
+    fn in_piece<T>(&self, piece: impl FnOnce() -> T) -> T {
+        piece()
+    }
+
     /// The error for [`ValueError::Damaged`], which may name the key.
     fn refuse_damaged(&self, _key: &[u8]) -> Self::Error {
         ValueError::Damaged.into()

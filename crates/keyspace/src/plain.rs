@@ -3,7 +3,7 @@
 use crate::free_map::FreeMap;
 use crate::header::{HEADER_OFFSET, KeyspaceHeader};
 use crate::key_change::ChangeLog;
-use crate::memory::{KeyAccess, KeyChange, TransactionSize, TxnAbort, TxnMemory};
+use crate::memory::{KeyAccess, KeyChange, SnapshotLink, TransactionSize, TxnAbort, TxnMemory};
 use crate::receipt_budget::ReceiptBudget;
 
 const PAGE_BYTES: u32 = 1024;
@@ -26,6 +26,7 @@ pub struct PlainMemory {
     /// The budget of receipts, if it is not a whole one of the usual size.
     pub receipt_budget: Option<ReceiptBudget>,
     bytes: Vec<u8>,
+    snapshot: SnapshotLink,
     greatest_length: u32,
     free_map: FreeMap,
     undo_log: Vec<MemoryUndo>,
@@ -66,6 +67,14 @@ impl PlainMemory {
     /// A memory that refuses to grow beyond `limit` bytes.
     pub fn with_limit(limit: u32) -> Self {
         Self { limit: Some(limit), ..Self::default() }
+    }
+
+    pub(crate) fn with_bytes(bytes: Vec<u8>) -> Self {
+        Self { greatest_length: bytes.len() as u32, bytes, ..Self::default() }
+    }
+
+    pub(crate) fn into_bytes(self) -> Vec<u8> {
+        self.bytes
     }
 
     /// The whole memory.
@@ -127,9 +136,12 @@ impl PlainMemory {
         self.accesses.clear();
     }
 
-    fn log_undo(&mut self, offset: u32, length: u32) {
+    fn log_undo(&mut self, offset: u32, length: u32) -> Result<(), TxnAbort> {
+        let read = |at: u32, length: u32| Ok(&self.bytes[at as usize..][..length as usize]);
+        self.snapshot.preserve(offset..offset + length, self.bytes.len() as u32, read)?;
         self.undo_log.push(MemoryUndo::Write { offset, length });
         self.former_bytes.extend_from_slice(&self.bytes[offset as usize..][..length as usize]);
+        Ok(())
     }
 }
 
@@ -151,7 +163,7 @@ impl TxnMemory for PlainMemory {
         let differs = |&at: &usize| old[at] != bytes[at];
         let Some(first) = (0..bytes.len()).find(differs) else { return Ok(()) };
         let last = (first..bytes.len()).rfind(differs).unwrap_or(first);
-        self.log_undo(offset + first as u32, (last + 1 - first) as u32);
+        self.log_undo(offset + first as u32, (last + 1 - first) as u32)?;
         self.bytes[offset as usize..][..bytes.len()].copy_from_slice(bytes);
         Ok(())
     }
@@ -167,7 +179,7 @@ impl TxnMemory for PlainMemory {
             return Err(if self.is_room_pending { TxnAbort::Absent } else { TxnAbort::Full });
         }
         if length < former {
-            self.log_undo(length, former - length);
+            self.log_undo(length, former - length)?;
         }
         self.undo_log.push(MemoryUndo::Resize { length: former });
         self.bytes.resize(length as usize, 0);
@@ -189,6 +201,10 @@ impl TxnMemory for PlainMemory {
 
     fn change_log(&mut self) -> Option<&mut Vec<KeyChange>> {
         self.changes.as_mut().map(ChangeLog::uncommitted)
+    }
+
+    fn snapshot_link(&mut self) -> Option<&mut SnapshotLink> {
+        Some(&mut self.snapshot)
     }
 
     fn transaction_size(&self) -> TransactionSize {

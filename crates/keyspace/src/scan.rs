@@ -20,6 +20,9 @@ impl HashTable<'_> {
     ) -> Result<u32, TxnAbort> {
         let mut expired = Vec::new();
         let next = self.visit_buckets(cursor, count, is_shown, visit, &mut expired)?;
+        if !expired.is_empty() && self.heap.holds_expired_keys(self.now_ms) {
+            return Err(TxnAbort::Busy);
+        }
         for key in expired {
             self.look_up_live(key[..].into())?;
         }

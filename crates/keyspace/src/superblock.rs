@@ -27,6 +27,11 @@ pub(crate) const FORMAT_OFFSET: u32 = std::mem::offset_of!(Superblock, format) a
 /// one, so an older release refuses exactly the lanes that it would misread.
 pub const OLDEST_LANE_FORMAT: u32 = 2;
 
+/// While a lane has a [journal](crate::journal), its format has this bit, with the journal's slot in the upper half.
+/// So a release that knows no journals refuses the lane, and no operation pays for a further test.
+const JOURNAL_BIT: u32 = 1 << 15;
+pub(crate) const FORMAT_MASK: u32 = JOURNAL_BIT - 1;
+
 /// What a lane is: its format, the hash slots whose keys it holds, and the key of its index's hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, Immutable, IntoBytes)]
 #[repr(C)]
@@ -60,25 +65,46 @@ impl Superblock {
 
     /// The same lane, once it has had something that needs this format.
     pub(crate) fn in_format(self, format: u32) -> Self {
-        Self { format, ..self }
+        Self { format: format | (self.format & !FORMAT_MASK), ..self }
     }
 
-    /// Whether `stored` is this superblock, in any format that this release reads.
+    /// Whether `stored` is this superblock, in any format that this release reads, and with the same journal.
     #[inline(always)]
     pub(crate) fn is_stored_as(&self, stored: &[u8]) -> bool {
         Self::read_from_bytes(stored).is_ok_and(|found| {
-            (OLDEST_LANE_FORMAT..=LANE_FORMAT).contains(&found.format)
-                && found == self.in_format(found.format)
+            let format = found.format & FORMAT_MASK;
+            (OLDEST_LANE_FORMAT..=LANE_FORMAT).contains(&format) && found == self.in_format(format)
         })
     }
 
-    /// The superblock at the start of a lane's bytes.
+    /// The same lane, with a journal for `slot` or with none.
+    pub(crate) fn with_journal(self, slot: Option<u16>) -> Self {
+        let mark = slot.map_or(0, |slot| JOURNAL_BIT | (u32::from(slot) << 16));
+        Self { format: (self.format & FORMAT_MASK) | mark, ..self }
+    }
+
+    pub(crate) fn journal_slot(self) -> Option<u16> {
+        (self.format & JOURNAL_BIT != 0).then_some((self.format >> 16) as u16)
+    }
+
+    /// The slot of the journal, if `stored` is this lane's superblock with the mark of one.
+    pub(crate) fn journal_slot_in(self, stored: &[u8]) -> Option<u16> {
+        let slot = Self::read_from_bytes(stored).ok()?.journal_slot();
+        slot.filter(|_| self.with_journal(slot).is_stored_as(stored))
+    }
+
+    /// The superblock at the start of a lane's bytes, without the mark of any journal.
     pub fn read(lane: &[u8]) -> Result<Self, FormatError> {
         match Self::read_from_prefix(lane) {
             Ok((
                 found @ Self { magic: MAGIC, format: OLDEST_LANE_FORMAT..=LANE_FORMAT, .. },
                 _,
             )) => Ok(found),
+            Ok((found @ Self { magic: MAGIC, .. }, _))
+                if found.journal_slot_in(found.as_bytes()).is_some() =>
+            {
+                Ok(found.with_journal(None))
+            }
             Ok((Self { magic: MAGIC, format, .. }, _)) => Err(FormatError::UnknownFormat(format)),
             _ => Err(FormatError::NotALane),
         }

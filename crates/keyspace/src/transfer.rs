@@ -59,14 +59,18 @@ impl Keyspace<'_> {
     ) -> Result<bool, M::Error> {
         let (from, to) = (from.into(), to.into());
         let Some(record) = self.find_record(from)? else { return Ok(false) };
-        if record.meta.kind.is_large() && !record.meta.kind.value_kind().has_members() {
+        let is_in_pieces = !record.meta.kind.value_kind().has_members() || meter.is_patient();
+        if record.meta.kind.is_large() && is_in_pieces {
             self.remove(to)?;
             let mut cursor = Some(0);
             while let Some(start) = cursor {
-                let piece =
-                    self.read_piece(from, start, meter)?.expect("the key has just been read");
-                self.write_piece(to, &piece.value, piece.expires_at_ms, meter)?;
-                cursor = piece.next_cursor;
+                cursor = meter.in_piece(|| {
+                    let piece =
+                        self.read_piece(from, start, meter)?.expect("the key has just been read");
+                    self.write_piece(to, &piece.value, piece.expires_at_ms, meter)
+                        .map(|()| piece.next_cursor)
+                })?;
+                self.end_command();
             }
         } else if record.meta.kind.is_large() {
             self.copy_large(from, to, record.meta.kind.value_kind(), meter)?;

@@ -61,8 +61,18 @@ impl TrimmedRange {
 
     /// Removes the range from the copy in `key`. A copy of another type is yet to be replaced, and is left alone.
     pub(crate) fn apply(&self, keys: &mut Keyspace<'_>, key: &[u8]) -> Result<(), ValueError> {
+        self.apply_up_to(keys, key, usize::MAX).map(drop)
+    }
+
+    /// The same, but it trims no more than `most` members of a large set. Returns how many it has trimmed so.
+    pub(crate) fn apply_up_to(
+        &self,
+        keys: &mut Keyspace<'_>,
+        key: &[u8],
+        most: usize,
+    ) -> Result<usize, ValueError> {
         let set = match keys.collection(key, SortedSet, &Unmetered) {
-            Err(ValueError::WrongKind) => return Ok(()),
+            Err(ValueError::WrongKind) => return Ok(0),
             set => set?,
         };
         let rank_of = |bound: &TrimBound| match bound {
@@ -72,10 +82,11 @@ impl TrimmedRange {
         let ranks = rank_of(&self.start)?..rank_of(&self.end)?;
         // The members that the original has kept may all be yet to come.
         if ranks.len() == set.len() {
-            return Ok(keys.remove(key).map(drop)?);
+            return Ok(keys.remove(key).map(|_| 0)?);
         }
         if !set.is_packed() && !ranks.is_empty() {
-            return keys.trim(key, ranks, &Unmetered);
+            let count = ranks.len().min(most);
+            return keys.trim(key, ranks.start..ranks.start + count, &Unmetered).map(|()| count);
         }
         let mut names = Vec::new();
         set.for_each_in(ranks, Direction::Ascending, |member| {
@@ -83,6 +94,6 @@ impl TrimmedRange {
             Ok(())
         })?;
         let removals = names.iter().map(|name| (&name[..], MemberUpdate::Remove));
-        keys.update_members(key, SortedSet, removals, &Unmetered, |_, it| Ok(it)).map(drop)
+        keys.update_members(key, SortedSet, removals, &Unmetered, |_, it| Ok(it)).map(|_| 0)
     }
 }

@@ -21,13 +21,18 @@ const STEPS_PER_ALLOCATION: usize = 12;
 /// What the allocator adds to a block.
 const ALLOCATION_OVERHEAD_BYTES: usize = 16;
 
+/// No collection is made for less.
+const LEAST_GARBAGE_BYTES: usize = 1 << 20;
+
 /// Why a script was stopped. `pcall` cannot catch this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StopReason {
     /// The host ended the script, and knows why.
     Host,
-    /// The script wanted more memory than it may have, or too long a string.
+    /// The script wanted more memory than it may have.
     OutOfMemory,
+    /// The script wanted a string of over [`MAX_STRING_BYTES`].
+    StringTooLong,
 }
 
 /// The memory accounts of a run, shared between its budget and its reservations.
@@ -41,6 +46,11 @@ struct HeldMemory {
 pub struct RunBudget<'a> {
     pub host: &'a mut dyn ScriptHost,
     unreported_steps: usize,
+    most_bytes: usize,
+    /// Garbage is collected once the run holds this much.
+    collected_at_bytes: usize,
+    /// An instruction does not begin with so many unreported steps. This is zero while a collection is due.
+    steps_between_instructions: usize,
     memory: Rc<HeldMemory>,
 }
 
@@ -53,14 +63,55 @@ pub struct MemoryReservation {
 impl Drop for MemoryReservation {
     fn drop(&mut self) {
         self.memory.free_bytes.update(|free| free + self.bytes);
-        self.memory.blocks.update(|blocks| blocks - 1);
+        self.memory.blocks.update(|blocks| blocks.saturating_sub(1));
     }
 }
 
 impl<'a> RunBudget<'a> {
     pub fn new(host: &'a mut dyn ScriptHost, memory_bytes: usize) -> Self {
         let memory = HeldMemory { free_bytes: Cell::new(memory_bytes), blocks: Cell::new(0) };
-        Self { host, unreported_steps: 0, memory: Rc::new(memory) }
+        Self {
+            host,
+            unreported_steps: 0,
+            most_bytes: memory_bytes,
+            collected_at_bytes: LEAST_GARBAGE_BYTES,
+            steps_between_instructions: STEPS_PER_BATCH,
+            memory: Rc::new(memory),
+        }
+    }
+
+    /// How many allocations the run holds.
+    pub fn held_blocks(&self) -> usize {
+        self.memory.blocks.get()
+    }
+
+    fn held_bytes(&self) -> usize {
+        self.most_bytes.saturating_sub(self.memory.free_bytes.get())
+    }
+
+    /// Counts the step of an instruction. Returns whether to [report](Self::report_steps) before it begins.
+    #[inline]
+    pub fn count_instruction(&mut self) -> bool {
+        self.unreported_steps += 1;
+        self.unreported_steps >= self.steps_between_instructions
+    }
+
+    pub fn is_collection_due(&self) -> bool {
+        self.steps_between_instructions == 0
+    }
+
+    /// Has the next collection come when the run has grown by half, or has used half of what it has left.
+    pub fn schedule_collection(&mut self) {
+        let growth_bytes = (self.held_bytes() / 2).min(self.memory.free_bytes.get() / 2);
+        self.collected_at_bytes = self.held_bytes() + growth_bytes.max(LEAST_GARBAGE_BYTES);
+        self.steps_between_instructions = STEPS_PER_BATCH;
+    }
+
+    /// Gives back so many blocks from [`Self::allocate`], of so many bytes in all.
+    pub fn refund(&mut self, bytes: usize, blocks: usize) {
+        let bytes = bytes + blocks * ALLOCATION_OVERHEAD_BYTES;
+        self.memory.free_bytes.update(|free| (free + bytes).min(self.most_bytes));
+        self.memory.blocks.update(|held| held.saturating_sub(blocks));
     }
 
     #[inline]
@@ -86,11 +137,14 @@ impl<'a> RunBudget<'a> {
     /// Reports the steps spent since the last report to the host, which may stop the script.
     #[cold]
     pub fn report_steps(&mut self) -> Result<(), StopReason> {
-        self.host.reserve_cleanup(self.memory.blocks.get());
+        self.host.report_memory(self.held_blocks(), self.held_bytes());
+        if self.held_bytes() > self.collected_at_bytes {
+            self.steps_between_instructions = 0;
+        }
         self.host.charge(std::mem::take(&mut self.unreported_steps))
     }
 
-    /// Pays for a block that stays until the end of the run.
+    /// Pays for a block that stays until the end of the run, unless it is [refunded](Self::refund).
     pub fn allocate(&mut self, bytes: usize) -> Result<(), StopReason> {
         let free = self.memory.free_bytes.get().checked_sub(bytes + ALLOCATION_OVERHEAD_BYTES);
         self.memory.free_bytes.set(free.ok_or(StopReason::OutOfMemory)?);
@@ -125,6 +179,21 @@ impl<'a> RunBudget<'a> {
         Ok(())
     }
 
+    /// Like [`Self::push`], but it takes one of the `free` indexes if there is any. Returns the item's index.
+    #[inline]
+    pub fn place<T>(
+        &mut self,
+        items: &mut Vec<T>,
+        free: &mut Vec<usize>,
+        item: T,
+    ) -> Result<usize, StopReason> {
+        let Some(index) = free.pop() else {
+            return self.push(items, item).map(|()| items.len() - 1);
+        };
+        items[index] = item;
+        Ok(index)
+    }
+
     /// A string with a copy of these bytes.
     pub fn string(&mut self, bytes: impl AsRef<[u8]>) -> Result<LuaString, StopReason> {
         let bytes = bytes.as_ref();
@@ -148,7 +217,7 @@ impl StringBuilder {
 
     pub fn with_capacity(bytes: usize, budget: &mut RunBudget<'_>) -> Result<Self, StopReason> {
         if bytes > MAX_STRING_BYTES {
-            return Err(StopReason::OutOfMemory);
+            return Err(StopReason::StringTooLong);
         }
         let reservation = budget.reserve(bytes + LuaString::OVERHEAD_BYTES)?;
         Ok(Self { bytes: Vec::with_capacity(bytes), reservation })

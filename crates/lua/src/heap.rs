@@ -6,6 +6,9 @@ use crate::number;
 use crate::table::Table;
 use crate::value::{ClosureId, LuaString, TableId, Value};
 
+/// So many values are freed in some microseconds.
+const VALUES_PER_REST: usize = 1024;
+
 /// An arena of tables. The library's tables have the first ids, and are only borrowed, so no script
 /// can change them. The run's own tables follow, starting with its globals, which are read-only
 /// too.
@@ -13,12 +16,14 @@ pub struct TableHeap<'a> {
     pub budget: RunBudget<'a>,
     pub library: &'a Library,
     tables: Vec<Table>,
+    /// The indexes in `tables` that have been freed.
+    free_tables: Vec<usize>,
 }
 
 impl<'a> TableHeap<'a> {
     /// A heap whose globals are those of the library, `_G`, and empty `KEYS` and `ARGV`.
     pub fn new(library: &'a Library, budget: RunBudget<'a>) -> Result<Self, StopReason> {
-        let mut heap = Self { budget, library, tables: Vec::new() };
+        let mut heap = Self { budget, library, tables: Vec::new(), free_tables: Vec::new() };
         for table in [library.globals.clone(), Table::default(), Table::default()] {
             heap.budget.push(&mut heap.tables, table)?;
         }
@@ -44,10 +49,38 @@ impl<'a> TableHeap<'a> {
     }
 
     pub fn add_table(&mut self, table: Table) -> Result<TableId, StopReason> {
-        let id = TableId(Library::GLOBALS.0 + self.tables.len());
         self.budget.spend(8)?;
-        self.budget.push(&mut self.tables, table)?;
-        Ok(id)
+        let index = self.budget.place(&mut self.tables, &mut self.free_tables, table)?;
+        Ok(TableId(Library::GLOBALS.0 + index))
+    }
+
+    /// How many places the run has for tables, from its globals on.
+    pub fn table_count(&self) -> usize {
+        self.tables.len()
+    }
+
+    /// Frees each of those tables that has no mark.
+    pub fn sweep(&mut self, marks: &[bool]) -> Result<(), StopReason> {
+        for (index, place) in self.tables.iter_mut().enumerate() {
+            self.budget.spend(1)?;
+            if !marks[index] && !place.is_free {
+                let table = std::mem::take(place);
+                place.is_free = true;
+                table.refund(&mut self.budget);
+                drop_in_steps(table.into_values(), &mut self.budget);
+                self.budget.push(&mut self.free_tables, index)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Frees the tables at the end of a run, and lets the host rest meanwhile if there is much to free.
+    pub fn dismantle(&mut self) {
+        if self.budget.held_blocks() < VALUES_PER_REST {
+            return;
+        }
+        let values = std::mem::take(&mut self.tables).into_iter().flat_map(Table::into_values);
+        drop_in_steps(values, &mut self.budget);
     }
 
     /// `{name = value}`, which is how a script sees a status, an error or a map.
@@ -121,6 +154,12 @@ impl<'a> TableHeap<'a> {
         };
         self.budget.spend(12)?;
         self.budget.string(text)
+    }
+}
+
+fn drop_in_steps(values: impl Iterator<Item = Value>, budget: &mut RunBudget<'_>) {
+    for _ in values.skip(VALUES_PER_REST).step_by(VALUES_PER_REST) {
+        budget.host.rest();
     }
 }
 

@@ -7,8 +7,8 @@
 //! - **Work and memory are paid for before they are used**, by charging the `budget`. No string is longer
 //!   than [`MAX_STRING_BYTES`], which bounds the work between two payments.
 //! - **A script cannot catch being stopped.** A stop is a variant of a Rust error, and not a Lua value.
-//! - **Nothing outlives a run.** Tables and closures sit in arenas that are dropped at its end, so
-//!   there is no collector, finalizer or weak table. Runs share only an immutable [`Library`].
+//! - **Nothing outlives a run.** Tables and closures sit in arenas that are dropped at its end, and
+//!   are collected only if it grows large. There is no finalizer or weak table. Runs share only an immutable [`Library`].
 //! - **Every recursion has a depth limit**, and calls between Lua functions do not recurse at all.
 //! - **Hashes are keyed**, and tables keep the order of insertion, so no result reveals the key.
 
@@ -44,9 +44,12 @@ pub trait ScriptHost {
     /// Counts work that is about to be done. A step is one simple instruction: a few nanoseconds.
     fn charge(&mut self, steps: usize) -> Result<(), StopReason>;
 
-    /// Reports how many allocations the run holds. Freeing them at its end cannot be interrupted,
-    /// so the host must set time aside.
-    fn reserve_cleanup(&mut self, blocks: usize);
+    /// Reports how many allocations the run holds, and their size. Freeing them at its end cannot be stopped,
+    /// so a host that cannot [`rest`](Self::rest) must set time aside.
+    fn report_memory(&mut self, blocks: usize, bytes: usize);
+
+    /// Reports some microseconds of work that cannot be stopped. The host may suspend the run meanwhile.
+    fn rest(&mut self) {}
 
     /// Reports an error that comes of one of this interpreter's own limits. The script may catch it.
     fn note_limit(&mut self) {}
@@ -119,17 +122,22 @@ impl CompiledScript {
     ) -> Result<(), ScriptError> {
         let budget = RunBudget::new(host, invocation.memory_bytes);
         let mut vm = Vm::new(self, library, budget, invocation)?;
-        let outcome = match vm.run_main() {
-            Ok(result) => Ok(reply::write(&mut vm.heap, &result, vm.protocol)?),
-            Err(Unwind::Raised(error)) => Err(ScriptError::Script {
-                message: describe(&mut vm, &error)?,
-                line: vm.current_line(),
-            }),
-            Err(Unwind::Stopped(stop)) => return Err(stop.into()),
-        };
-        vm.heap.budget.report_steps()?;
+        let outcome = run_to_reply(&mut vm);
+        vm.heap.dismantle();
         outcome
     }
+}
+
+fn run_to_reply(vm: &mut Vm<'_>) -> Result<(), ScriptError> {
+    let outcome = match vm.run_main() {
+        Ok(result) => Ok(reply::write(&mut vm.heap, &result, vm.protocol)?),
+        Err(Unwind::Raised(error)) => {
+            Err(ScriptError::Script { message: describe(vm, &error)?, line: vm.current_line() })
+        }
+        Err(Unwind::Stopped(stop)) => return Err(stop.into()),
+    };
+    vm.heap.budget.report_steps()?;
+    outcome
 }
 
 /// The text of an error that the script did not catch. A table's `err` already starts with a code.

@@ -24,6 +24,10 @@ pub struct Table {
     /// A [`Value`] computes its own keyed hash, so this hasher need not resist collisions.
     entries: IndexMap<Value, Value, FxBuildHasher>,
     pub metatable: Option<TableId>,
+    /// Whether the collector has freed it.
+    pub is_free: bool,
+    /// What has been paid for `entries`.
+    entry_bytes: u32,
 }
 
 /// The outcome of [`Table::next`].
@@ -46,6 +50,29 @@ impl Table {
         }
         pay_for_lookup(key, budget)?;
         Ok(self.entries.get(key).cloned().unwrap_or_default())
+    }
+
+    /// All its keys and values, with the keys that have been removed and still keep their places.
+    pub fn values(&self) -> impl Iterator<Item = &Value> {
+        self.array.iter().chain(self.entries.iter().flat_map(<[&Value; 2]>::from))
+    }
+
+    /// Gives back what its growth has cost, since it is about to be freed.
+    pub fn refund(&self, budget: &mut RunBudget<'_>) {
+        // Either part doubles as it grows, from three or four places.
+        let growths = |capacity: usize| ((capacity + 1).ilog2() as usize).saturating_sub(1);
+        budget.refund(
+            self.array.capacity() * size_of::<Value>() + self.entry_bytes as usize,
+            growths(self.array.capacity()) + growths(self.entries.capacity()),
+        );
+    }
+
+    /// All its keys and values, and a `nil` for the table itself.
+    pub fn into_values(self) -> impl Iterator<Item = Value> {
+        self.array
+            .into_iter()
+            .chain(self.entries.into_iter().flat_map(<[Value; 2]>::from))
+            .chain([Value::Nil])
     }
 
     /// The value under a short name that the interpreter knows, such as `__index`.
@@ -128,6 +155,7 @@ impl Table {
             // The index has a power of two of slots, of which it fills seven in eight.
             let wanted = (capacity + 1).max(3);
             budget.grow(capacity * ENTRY_BYTES, (capacity + 3) * ENTRY_BYTES)?;
+            self.entry_bytes += ((capacity + 3) * ENTRY_BYTES) as u32;
             self.entries.reserve(wanted - live);
         }
         Ok(())

@@ -139,7 +139,7 @@ impl From<TableId> for Value {
 }
 
 /// An immutable, reference-counted string. Its memory is refunded to the run when the last
-/// reference is dropped, so a loop that builds a string piece by piece needs no collector.
+/// reference is dropped, so a loop that builds a string piece by piece needs no collection.
 #[derive(Clone)]
 pub struct LuaString(Rc<StringData>);
 

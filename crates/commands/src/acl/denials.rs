@@ -34,7 +34,7 @@ impl DenialContext {
     }
 }
 
-#[derive(PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Denial {
     pub reason: DenialReason,
     pub context: DenialContext,
@@ -60,6 +60,13 @@ pub struct DenialLog {
 }
 
 impl DenialLog {
+    /// Records each kind of denial that a long script has met, once.
+    pub fn add_all(&mut self, script: &Self) {
+        for entry in script.entries.iter().rev() {
+            self.record(entry.denial.clone(), entry.client, entry.unix_us);
+        }
+    }
+
     pub fn record(&mut self, denial: Denial, client: ClientId, unix_us: u64) {
         self.totals[denial.reason as usize] += 1;
         let same = self.entries.iter().position(|entry| entry.denial == denial);

@@ -52,7 +52,9 @@ pub use pause::is_held_by_pause;
 pub use pubsub::intercept_while_subscribed;
 pub use relaying::{has_relative_ids, reader_of};
 pub use tracking::end_caching_override;
-pub use transactions::{conclude_exec, end_transaction, enqueue, mark_dirty, slot_of_queue};
+pub use transactions::{
+    conclude_exec, end_transaction, enqueue, mark_dirty, run_queued_commands, slot_of_queue,
+};
 
 use crate::request::{CommandGroup, CommandTable};
 

@@ -6,7 +6,10 @@ use super::introspection::help;
 use crate::failure::{CommandResult, SYNTAX, exceed, fail, wrong_arity};
 use crate::glob::GlobPattern;
 use crate::pubsub::TopicKind::{Channel, Pattern, ShardChannel};
-use crate::pubsub::{Message, MessageOrigin, PubSubAction, TopicKind, TopicName, write_change};
+use crate::pubsub::{
+    MESSAGE_OVERHEAD_BYTES, Message, MessageOrigin, PubSubAction, TopicKind, TopicName,
+    write_change,
+};
 use crate::request::CommandFlag::{Fast, NoMulti};
 use crate::request::{CommandSpec, CommandTxn, KeySpec, RequestContext, container, data, node};
 
@@ -84,8 +87,6 @@ const MAX_NAMES_BYTES: usize = 2 << 20;
 /// About the time to count one subscriber, or to look one channel up.
 const SUBSCRIBER_NS: usize = 2;
 const CHANNEL_NS: usize = 500;
-/// About what the node keeps of a message until it is delivered, beside its bytes.
-const MESSAGE_OVERHEAD_BYTES: usize = 256;
 
 fn check_channel(name: &[u8]) -> CommandResult {
     if name.len() > MAX_CHANNEL_BYTES {

@@ -57,23 +57,24 @@ const SUBCOMMANDS: &[CommandSpec] = &[
         .keyless()
         .tips(&["request_policy:all_shards", "response_policy:agg_logical_and"]),
     node("script|flush", -2, &[NoMulti], flush, "Forgets every script.").tips(ALL_NODES_TIPS),
-    node(
-        "script|kill",
-        2,
-        &[],
-        |_, _| fail("NOTBUSY No scripts in execution right now."),
-        "Always says `NOTBUSY`.",
-    ),
+    node("script|kill", 2, &[], kill, "Stops the node's long script or transaction.")
+        .with_difference("It also stops one that has written, which is then rolled back."),
     node("script|help", 2, &[], help, "Lists the subcommands."),
 ];
 
 fn eval(txn: &mut CommandTxn, args: RequestArgs, access: ScriptAccess) -> CommandResult {
+    if let Some(outcome) = txn.fork_outcome() {
+        return txn.commit_fork(&outcome, None);
+    }
     let call = parse_call(args, access)?;
     let digest = script_runner::load(&args[1], txn)?;
     run(digest, call, txn)
 }
 
 fn evalsha(txn: &mut CommandTxn, args: RequestArgs, access: ScriptAccess) -> CommandResult {
+    if let Some(outcome) = txn.fork_outcome() {
+        return txn.commit_fork(&outcome, None);
+    }
     let digest = ScriptDigest::parse(&args[1])?;
     run(digest, parse_call(args, access)?, txn)
 }
@@ -134,6 +135,14 @@ fn flush(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
         return fail("ERR SCRIPT FLUSH only support SYNC|ASYNC option");
     }
     context.shared.scripts.get_mut().flush();
+    context.reply.ok();
+    Ok(())
+}
+
+fn kill(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
+    let link = context.shared.observers.long.script_link();
+    link.ok_or("NOTBUSY No scripts in execution right now.")?
+        .stop("ERR Script killed by user with SCRIPT KILL, and rolled back");
     context.reply.ok();
     Ok(())
 }

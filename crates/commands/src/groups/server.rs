@@ -52,7 +52,11 @@ const SLOWLOG: &[CommandSpec] = &[
 ];
 
 fn time(txn: &mut CommandTxn, _: RequestArgs) -> CommandResult {
-    let now_us = txn.keys.observers.long.locked_at_us.unwrap_or(txn.now_us);
+    // A script may wait for the time to pass.
+    let now_us = match txn.meter.fork() {
+        Some(fork) => fork.now_us(),
+        None => txn.keys.observers.long.locked_at_us.unwrap_or(txn.now_us),
+    };
     txn.reply.bulks(&[now_us / 1_000_000, now_us % 1_000_000].map(|part| part.to_string()));
     Ok(())
 }

@@ -7,13 +7,15 @@ use resp::RequestArgs;
 
 use crate::arg::ArgExt;
 use crate::category::Category;
-use crate::failure::{CommandResult, SYNTAX, WRONG_TYPE, exceed, fail};
+use crate::coroutine;
+use crate::failure::{CommandResult, SYNTAX, WRONG_TYPE, fail};
 use crate::request::CommandFlag::{Grows, Read, Write};
 use crate::request::{CommandSpec, CommandTxn, KeySpec, data};
 use crate::score::parse_score;
+use crate::scratch_bytes::ScratchBytes;
 use crate::slot::{hash_tag, slot_of};
 
-const NOTE: &str = "Sorts at most 100,000 elements or 16 MiB, and with `ALPHA` by their bytes. As in Valkey 8, a pattern of `BY` \
+const NOTE: &str = "Outside a script or a transaction, it sorts at most 100,000 elements or 16 MiB. It sorts with `ALPHA` by their bytes. As in Valkey 8, a pattern of `BY` \
                     or `GET` needs the key's hash tag. It also needs a user who may do everything.";
 
 #[rustfmt::skip]
@@ -24,7 +26,7 @@ pub const COMMANDS: &[CommandSpec] = &[
     categorized(data("sort_ro", -2, &[Read], |txn, args| sort(txn, args, false), "`SORT` without `STORE`.")),
 ];
 
-/// The sorting itself cannot be interrupted, so these bound its time.
+/// Only a long script can be suspended while it sorts. Anywhere else these bound its time.
 const MAX_ELEMENTS: usize = 100_000;
 const MAX_BYTES: usize = 16 << 20;
 const TOO_LARGE: &str = "ERR SORT takes at most 100,000 elements and 16 MiB";
@@ -94,12 +96,16 @@ fn checked<'a>(txn: &CommandTxn, pattern: &'a [u8], option: &str) -> CommandResu
 }
 
 /// The string or the field that `pattern` names, once `element` has replaced its first `*`.
-fn look_up(txn: &mut CommandTxn, pattern: &[u8], element: &[u8]) -> CommandResult<Option<Vec<u8>>> {
+fn look_up(
+    txn: &mut CommandTxn,
+    pattern: &[u8],
+    element: &[u8],
+) -> CommandResult<Option<ScratchBytes>> {
     txn.meter.charge_memory(ITEM_BYTES)?;
     txn.meter.charge(pattern.len())?;
     let Some(star) = pattern.iter().position(|byte| *byte == b'*') else {
         txn.meter.charge_memory(element.len())?;
-        return Ok((pattern == b"#").then(|| element.to_vec()));
+        return Ok((pattern == b"#").then(|| element.into()));
     };
     let after = &pattern[star + 1..];
     let arrow = after.windows(3).position(|bytes| bytes.starts_with(b"->"));
@@ -108,23 +114,23 @@ fn look_up(txn: &mut CommandTxn, pattern: &[u8], element: &[u8]) -> CommandResul
         return Ok(None);
     }
     let found = match (txn.keys.get(&key)?.map(|entry| entry.kind), arrow) {
-        (Some(ValueKind::String), None) => txn.keys.string(&key)?.map(Vec::from),
+        (Some(ValueKind::String), None) => txn.keys.string(&key)?.map(ScratchBytes::from),
         (Some(ValueKind::Hash), Some(arrow)) => {
             let hash = txn.keys.collection(&key, ValueKind::Hash)?;
-            hash.get(&after[arrow + 2..])?.map(|field| field.value.to_vec())
+            hash.get(&after[arrow + 2..])?.map(|field| field.value.into())
         }
         _ => None,
     };
-    txn.meter.charge_memory(found.as_ref().map_or(0, Vec::len)).map(|()| found)
+    txn.meter.charge_memory(found.as_ref().map_or(0, |it| it.len())).map(|()| found)
 }
 
 /// The elements of `key`, in the order in which they are stored, and whether that order means anything.
-fn read_elements(txn: &mut CommandTxn, key: &[u8]) -> CommandResult<(Vec<Vec<u8>>, bool)> {
+fn read_elements(txn: &mut CommandTxn, key: &[u8]) -> CommandResult<(Vec<ScratchBytes>, bool)> {
     let (meter, mut elements) = (txn.meter, Vec::new());
     let mut copy = |element: &[u8]| {
-        elements.push(element.to_vec());
-        if elements.len() > MAX_ELEMENTS {
-            exceed(TOO_LARGE)
+        elements.push(element.into());
+        if elements.len() > MAX_ELEMENTS && meter.fork().is_none() {
+            Err(meter.outgrow(TOO_LARGE))
         } else {
             meter.charge_memory(ITEM_BYTES + element.len())
         }
@@ -147,9 +153,9 @@ fn read_elements(txn: &mut CommandTxn, key: &[u8]) -> CommandResult<(Vec<Vec<u8>
 /// In ascending order. Elements of equal weight are in the order of their own bytes.
 fn sorted(
     txn: &mut CommandTxn,
-    elements: Vec<Vec<u8>>,
+    elements: Vec<ScratchBytes>,
     options: &SortOptions,
-) -> CommandResult<Vec<Vec<u8>>> {
+) -> CommandResult<Vec<ScratchBytes>> {
     let (mut weighted, mut bytes) = (Vec::with_capacity(elements.len()), 0);
     for element in elements {
         let mut text = options.by.map(|pattern| look_up(txn, pattern, &element)).transpose()?;
@@ -161,15 +167,25 @@ fn sorted(
                 if digits.is_empty() { Some(0.0) } else { parse_score(digits, txn.meter)? };
             number += parsed.ok_or("ERR One or more scores can't be converted into double")?;
         }
-        bytes += element.len() + text.iter().flatten().map(Vec::len).sum::<usize>();
+        bytes += element.len() + text.iter().flatten().map(|it| it.len()).sum::<usize>();
+        coroutine::count_small_step();
         weighted.push((number, text.flatten(), element));
     }
-    if bytes > MAX_BYTES {
-        return exceed(TOO_LARGE);
+    if bytes > MAX_BYTES && txn.meter.fork().is_none() {
+        return Err(txn.meter.outgrow(TOO_LARGE));
     }
     txn.meter.check_time()?;
-    weighted.sort_unstable_by(|one, other| one.partial_cmp(other).expect("no weight is NaN"));
-    Ok(weighted.into_iter().map(|(_, _, element)| element).collect())
+    weighted.sort_unstable_by(|one, other| {
+        // A step stands for each KiB that may have to be compared.
+        let bytes = one.2.len() + one.1.as_ref().map_or(0, |text| text.len());
+        (0..=bytes / 1024).for_each(|_| coroutine::count_small_step());
+        one.partial_cmp(other).expect("no weight is NaN")
+    });
+    Ok(weighted
+        .into_iter()
+        .inspect(|_| coroutine::count_small_step())
+        .map(|(_, _, element)| element)
+        .collect())
 }
 
 fn sort(txn: &mut CommandTxn, args: RequestArgs, may_store: bool) -> CommandResult {
@@ -192,6 +208,7 @@ fn sort(txn: &mut CommandTxn, args: RequestArgs, may_store: bool) -> CommandResu
         .take(count.try_into().unwrap_or(usize::MAX));
     let mut results = Vec::new();
     for element in page {
+        coroutine::count_small_step();
         for pattern in &options.gets {
             results.push(look_up(txn, pattern, &element)?);
         }
@@ -199,12 +216,14 @@ fn sort(txn: &mut CommandTxn, args: RequestArgs, may_store: bool) -> CommandResu
     }
     let Some(target) = options.target else {
         txn.reply.array(results.len());
-        results.into_iter().for_each(|result| txn.reply.optional_bulk(result));
+        results.into_iter().for_each(|result| txn.reply.optional_bulk(result.as_deref()));
         return Ok(());
     };
     let existed = txn.keys.remove(target)?;
     let stored = Vec::from_iter(results.iter().map(|result| result.as_deref().unwrap_or_default()));
-    txn.keys.edit_list(target, |list| list.push(End::Back, &stored))?;
+    txn.keys.edit_list(target, |list| {
+        stored.chunks(MAX_ELEMENTS).try_for_each(|it| list.push(End::Back, it))
+    })?;
     if existed || !stored.is_empty() {
         txn.name_event(if stored.is_empty() { "del" } else { "sortstore" }, target);
     }

@@ -20,6 +20,7 @@ mod search;
 mod slice;
 mod streams;
 
+use std::any::Any;
 use std::time::Duration;
 
 use client_guard::RequestNote;
@@ -32,6 +33,7 @@ use resp::RequestArgs;
 use self::members::MemberJob;
 use self::pieces::{PieceJob, StringJob, check_payload};
 use self::search::SearchJob;
+pub use self::slice::generation_of;
 use self::slice::{Interruption, Progress, Slice, SliceResult};
 use self::streams::{EntryJob, StreamPayloadJob};
 use crate::acl::IMPORT_USER;
@@ -133,24 +135,68 @@ pub fn resume(
     args: RequestArgs,
     run: OrdinaryRun,
 ) -> Option<CommandResult> {
-    // A write runs to its end, since a client may write and close without reading.
-    if context.session().scan.as_ref().is_some_and(|scan| scan.may_be_unwanted)
-        && command.has_flag(CommandFlag::Read)
-    {
-        return Some(fail(UNWANTED_READ));
+    if let Err(refusal) = refuse_if_unwanted(context, command) {
+        return Some(Err(refusal));
     }
     context.meter.allow_slices();
     // A read may have left a plan as it looked back, and then have been answered in the present.
     context.shared.observers.long.plan = None;
-    Some(take_request(context)?.run_slice(context, command, args, run))
+    Some(take_suspended::<LongRequest>(context)?.run_slice(context, command, args, run))
 }
 
+/// Fails a read whose client may have gone. A write runs to its end, since a client may write and close without reading.
 #[inline]
-fn take_request(context: &mut RequestContext) -> Option<Box<LongRequest>> {
-    let scan = context.session().scan.take_if(|scan| scan.long_request.is_some())?;
+pub fn refuse_if_unwanted(context: &mut RequestContext, command: &CommandSpec) -> CommandResult {
+    let may_be_unwanted = context.session().scan.as_ref().is_some_and(|scan| scan.may_be_unwanted);
+    if may_be_unwanted && command.has_flag(CommandFlag::Read) {
+        fail(UNWANTED_READ)
+    } else {
+        Ok(())
+    }
+}
+
+/// Keeps a request, which holds so many bytes, until its next slice.
+pub fn suspend(context: &mut RequestContext, request: Box<dyn Any>, long_request_bytes: usize) {
+    let scan =
+        ScanProgress { long_request: Some(request), long_request_bytes, ..ScanProgress::default() };
+    context.shared.session_bytes += scan.held_bytes();
+    context.shared.observers.long.suspended.insert(context.client);
+    context.session().scan = Some(scan.into());
+}
+
+/// The client's suspended request, if it has one of this type.
+#[inline]
+pub fn take_suspended<T: Any>(context: &mut RequestContext) -> Option<Box<T>> {
+    let is_wanted =
+        |scan: &mut Box<ScanProgress>| scan.long_request.as_ref().is_some_and(|it| it.is::<T>());
+    let scan = context.session().scan.take_if(is_wanted)?;
     context.shared.session_bytes -= scan.held_bytes();
     context.shared.observers.long.suspended.remove(&context.client);
-    Some(scan.long_request?.downcast().expect("only this module keeps one"))
+    scan.long_request?.downcast().ok()
+}
+
+/// Has a request that has ended its slices start again, unless it has done so too often.
+pub fn restart(context: &mut RequestContext) -> CommandResult {
+    let restarts = context.shared.observers.long.restarts.entry(context.client).or_default();
+    *restarts += 1;
+    if *restarts > MAX_RESTARTS { fail(TOO_MANY_RESTARTS) } else { Err(CommandFailure::Yield) }
+}
+
+/// Counts a request whose slices have taken so long in all.
+pub fn record_call(
+    context: &mut RequestContext,
+    command: &CommandSpec,
+    args: RequestArgs,
+    slot: Option<HashSlot>,
+    took_us: u64,
+) {
+    let shared = &mut *context.shared;
+    let stats = shared.observers.stats.of(command.id);
+    stats.calls += 1;
+    stats.total_us += took_us;
+    shared.slot_traffic.record_time(slot, took_us);
+    let session = &shared.sessions[&context.client];
+    shared.slowlog.record_if_slow(args, took_us, context.now_us, &session.address, &session.name);
 }
 
 /// A lock is held for as long as its request takes, as a whole Redis would be. So this wait has no deadline.
@@ -168,7 +214,7 @@ pub fn await_lock(context: &mut RequestContext, refusal: LockRefusal) -> Command
 }
 
 /// The process's seed sets it apart from any earlier owner of the lane.
-fn new_draft_key(context: &mut RequestContext) -> DraftKey {
+pub fn new_draft_key(context: &mut RequestContext) -> DraftKey {
     let long = &mut context.shared.observers.long;
     long.draft_count += 1;
     DraftKey::new([context.host.id().0, context.shared.settings.seed, long.draft_count])
@@ -211,15 +257,8 @@ impl LongRequest {
     }
 
     fn suspend(self: Box<Self>, context: &mut RequestContext) {
-        let long_request_bytes = self.held_bytes();
-        let scan = ScanProgress {
-            long_request: Some(self),
-            long_request_bytes,
-            ..ScanProgress::default()
-        };
-        context.shared.session_bytes += scan.held_bytes();
-        context.shared.observers.long.suspended.insert(context.client);
-        context.session().scan = Some(scan.into());
+        let bytes = self.held_bytes();
+        suspend(context, self, bytes);
     }
 
     fn run_slice(
@@ -264,23 +303,16 @@ impl LongRequest {
             }
             Err(Interruption::Stale) => {
                 self.end(context, is_current);
-                let restarts =
-                    context.shared.observers.long.restarts.entry(context.client).or_default();
-                *restarts += 1;
-                if *restarts > MAX_RESTARTS {
-                    fail(TOO_MANY_RESTARTS)
-                } else {
-                    Err(CommandFailure::Yield)
-                }
+                restart(context)
             }
             Err(Interruption::Failure(failure)) => {
-                self.record(context, command, args);
+                record_call(context, command, args, Some(self.slot), self.took_us);
                 context.shared.observers.stats.of(command.id).failed_calls += 1;
                 self.end(context, true);
                 Err(failure)
             }
             Ok(()) => {
-                self.record(context, command, args);
+                record_call(context, command, args, Some(self.slot), self.took_us);
                 self.end(context, false);
                 Ok(())
             }
@@ -373,22 +405,6 @@ impl LongRequest {
             }
         }
         outcome
-    }
-
-    fn record(&self, context: &mut RequestContext, command: &CommandSpec, args: RequestArgs) {
-        let shared = &mut *context.shared;
-        let stats = shared.observers.stats.of(command.id);
-        stats.calls += 1;
-        stats.total_us += self.took_us;
-        shared.slot_traffic.record_time(Some(self.slot), self.took_us);
-        let session = &shared.sessions[&context.client];
-        shared.slowlog.record_if_slow(
-            args,
-            self.took_us,
-            context.now_us,
-            &session.address,
-            &session.name,
-        );
     }
 
     /// Drafts expire by themselves. But a request may have failed because its draft has filled the node, so it

@@ -61,7 +61,7 @@ pub enum MessageOrigin {
 }
 
 /// One message on one channel.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Message {
     origin: MessageOrigin,
     /// The channel, and then the payload.

@@ -14,6 +14,9 @@ pub use self::message::{KEYEVENT_PREFIX, Message, MessageOrigin, TopicKind, writ
 pub use self::subscriptions::{InterestChange, Subscriptions};
 pub use self::topics::{TopicMatch, TopicName, TopicTable};
 
+/// About what the node keeps of a message until it is delivered, beside its bytes.
+pub const MESSAGE_OVERHEAD_BYTES: usize = 256;
+
 /// What an answered request has left for the node to do.
 #[derive(Debug)]
 pub enum PubSubAction {
@@ -31,6 +34,7 @@ pub struct PubSubState {
     pub actions: Vec<PubSubAction>,
     /// The messages of the running transaction. They are published only if it commits.
     uncommitted: Vec<Message>,
+    uncommitted_bytes: usize,
     /// `None` unless they announce something.
     key_event_flags: Option<KeyEventFlags>,
     /// The keys that the running command has written, while events are announced.
@@ -63,7 +67,23 @@ impl PubSubState {
 
     /// The running transaction publishes a message.
     pub fn stage(&mut self, message: Message) {
+        self.uncommitted_bytes += MESSAGE_OVERHEAD_BYTES + message.size_bytes();
         self.uncommitted.push(message);
+    }
+
+    /// The memory that those messages will take until they are delivered.
+    pub fn uncommitted_bytes(&self) -> usize {
+        self.uncommitted_bytes
+    }
+
+    pub fn take_uncommitted(&mut self) -> Vec<Message> {
+        self.uncommitted_bytes = 0;
+        std::mem::take(&mut self.uncommitted)
+    }
+
+    /// The state for a long script's coroutine, which announces the same events.
+    pub fn for_fork(&self) -> Self {
+        Self { key_event_flags: self.key_event_flags, ..Self::default() }
     }
 
     #[inline]
@@ -74,7 +94,7 @@ impl PubSubState {
     #[inline]
     pub fn roll_back(&mut self) {
         if self.has_uncommitted() {
-            self.uncommitted = Vec::new();
+            self.take_uncommitted();
         }
     }
 
@@ -82,5 +102,6 @@ impl PubSubState {
     pub fn commit(&mut self, lane: Option<LaneId>) {
         self.actions.extend(self.uncommitted.drain(..).map(|it| PubSubAction::Publish(lane, it)));
         self.uncommitted.shrink_to(16);
+        self.uncommitted_bytes = 0;
     }
 }

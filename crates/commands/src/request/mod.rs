@@ -6,6 +6,7 @@
 //! context carries.
 
 mod context;
+mod fork_commit;
 mod key_events;
 mod once;
 mod rights;
@@ -16,7 +17,7 @@ mod table;
 pub use context::{ClientPause, CommandTxn, RequestContext, SharedState};
 pub use once::{RequestTicket, leaves_no_receipt};
 pub use rights::{authorize, missing_right};
-pub use session::{ClientSession, MultiQueue, ReplyMode};
+pub use session::{ClientSession, MultiQueue, QueueSummary, ReplyMode};
 pub use spec::{
     CommandFlag, CommandHandler, CommandSpec, DataFn, KeySpec, container, data, node, same_slot,
 };

@@ -198,6 +198,9 @@ impl Redemption {
         let outcome = work(txn);
         let mut error = Vec::new();
         let receipt = match &outcome {
+            Ok(true) if txn.fork_outcome().is_some_and(|it| it.is_reply_withheld.get()) => {
+                Receipt::Done
+            }
             Ok(true) => {
                 txn.meter.check_reply(&txn.reply)?;
                 Receipt::Reply(txn.reply.written_since(self.start))

@@ -88,19 +88,31 @@ pub enum ReplyMode {
 const CHUNK_BYTES: usize = 64 << 10;
 
 /// The commands that await `EXEC`. They share a few buffers, so that even a long queue is quick to drop.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct MultiQueue {
     full: Vec<QueueChunk>,
     full_bytes: usize,
     open: QueueChunk,
     len: usize,
+    /// What its commands have in common. A queue may be too long to work that out in the turn of its `EXEC`.
+    pub summary: QueueSummary,
     /// A command was refused, so `EXEC` must run none. Redis calls this state dirty too.
     pub dirty: bool,
     /// What [`admit_transaction`](crate::CommandHost::admit_transaction) has said, if it has been asked.
     pub admission: Option<Result<(), crate::host::HostError>>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
+pub struct QueueSummary {
+    /// The slot of its first key.
+    pub slot: Option<cluster::HashSlot>,
+    pub has_other_slots: bool,
+    pub has_node_commands: bool,
+    /// A hash of its data commands, as [`Fingerprint::of`](client_guard::Fingerprint::of) gives it for their words.
+    pub fingerprint: u64,
+}
+
+#[derive(Clone, Default)]
 struct QueueChunk {
     /// Each command, and which of the words are its own.
     commands: Vec<(&'static CommandSpec, Range<usize>)>,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::fixture::{TestClients, assert_contains};
+use crate::fixture::TestClients;
 use crate::host::HostFault;
 
 /// Runs `test` with the hash `h` short, packed but longer than Redis would pack it, and large. It has `a`, `b`, and perhaps others.
@@ -130,7 +130,6 @@ fn renaming_replacing_or_deleting_a_collection_of_megabytes_changes_few_bytes() 
         clients.ask("set {k}other v");
         add_members(&mut clients, "zadd {k}", |number| format!("{number} {number:0100}"), 40_000);
         assert!(clients.ask("memory usage {k}").parse::<usize>().unwrap() > 4_000_000);
-        assert_contains(clients.ask("multi; copy {k} {k}copy; exec"), "at most 3 MiB");
         clients.host.measures_changes = true;
         clients.ask(request);
         let (changed, read) = (clients.host.changed_bytes, clients.host.read_bytes);

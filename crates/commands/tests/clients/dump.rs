@@ -96,7 +96,7 @@ fn a_restore_in_steps_is_all_or_nothing_and_keeps_the_expiries_of_fields() {
 }
 
 #[test]
-fn a_restore_by_itself_may_change_more_than_other_requests() {
+fn a_restore_may_change_more_than_one_transaction_can() {
     let mut clients = TestClients::new();
     assert_eq!(restore(&mut clients, &scores(100_000)), "OK");
     assert_eq!(clients.ask("zcard k"), "100000");
@@ -105,10 +105,11 @@ fn a_restore_by_itself_may_change_more_than_other_requests() {
         |it: u8| HashField { name: vec![it], value: vec![it; 1_000_000], expires_at_ms: None };
     let hash = Value::Hash((1..5).map(field).collect());
     assert_eq!(restore(&mut clients, &hash), "OK");
-    assert_contains(clients.ask("multi; copy k {k}copy; exec"), "at most 3 MiB");
+    assert_eq!(clients.ask("multi; copy k {k}copy; exec"), "[1]");
     clients.ask("multi");
-    clients.send(&[b"restore", &b"{k}copy"[..], b"0", &rdb::dump(&hash)]);
-    assert_contains(clients.ask("exec"), "at most 3 MiB");
+    clients.send(&[b"restore", &b"{k}third"[..], b"0", &rdb::dump(&hash)]);
+    assert_eq!(clients.ask("exec"), "[OK]");
+    assert_eq!(clients.ask("hstrlen {k}third \x04"), "1000000");
     clients.check_lanes();
 }
 

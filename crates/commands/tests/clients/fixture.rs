@@ -51,6 +51,7 @@ impl TestClients {
         const EARLIER: &[u8] = b"+an earlier reply\r\n";
         let mut reply = EARLIER.to_vec();
         loop {
+            self.clients.wind_down_scripts();
             match self.clients.step(self.ids[client], request, &mut self.host, &mut reply) {
                 StepResult::Waiting | StepResult::Yielded => assert_eq!(reply, EARLIER),
                 step => {

@@ -52,8 +52,8 @@ fn a_short_request_cannot_ask_for_a_vast_reply() {
         assert_contains(clients.ask(request), "at most 64 MiB");
     }
     assert_contains(
-        clients.ask(&format!("multi; set {{k}}2 v; {} exec", "get k;".repeat(100))),
-        "at most 64 MiB",
+        clients.ask(&format!("multi; set {{k}}2 v; {} exec", "get k;".repeat(500))),
+        "a twentieth of its node's memory",
     );
     assert_eq!(clients.ask("exists {k}2"), "0");
 }
@@ -105,7 +105,11 @@ fn the_limit_counts_memory_held_and_not_how_often_a_value_is_used() {
     assert_eq!(clients.send(&["eval", script, "1", "h"]), "100000");
 
     let rewrite = "for i = 1, 9 do redis.call('set', KEYS[1], tostring(i):rep(1e6)) end";
-    assert_contains(clients.send(&["eval", rewrite, "1", "k"]), "less on a node with under 4 GiB");
+    assert_eq!(clients.send(&["eval", rewrite, "1", "k"]), "nil");
+    assert_eq!(clients.ask("getrange k 0 1"), "99");
+    let spread = "for i = 1, 30 do redis.call('set', '{k}' .. i, ('v'):rep(1e6)) end";
+    assert_contains(clients.send(&["eval", spread, "1", "k"]), "less on a node with under 512 MiB");
+    assert_eq!(clients.ask("exists {k}1"), "0");
 }
 
 #[test]

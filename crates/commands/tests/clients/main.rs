@@ -18,6 +18,7 @@ mod large_removals;
 mod limits;
 mod lone_reads;
 mod long_requests;
+mod long_scripts;
 mod lookahead;
 mod meter;
 mod progress;

@@ -13,6 +13,8 @@ use crate::fixture::{TestClients, assert_contains};
 use crate::host::{HostFault, SETTINGS};
 
 const OUT_OF_TIME: &str = "ERR the request needed over 25 ms of CPU time, and was rolled back";
+const ENDLESS: &str =
+    "ERR the script or transaction ran for seconds of CPU time, and was rolled back";
 const STEP_US: u64 = 100;
 
 /// A node whose clocks stand still until `prepare` is done.
@@ -88,17 +90,21 @@ fn a_list_of_very_many_clients_is_bounded() {
 
 #[test]
 fn a_transaction_shares_one_meter_and_is_rolled_back_whole() {
-    for (queued, times) in [
-        ("command list filterby pattern *x", 5_000),
-        ("info", 100_000),
-        ("incrbyfloat {k}n 1e-4900", 1_000),
-        ("eval \"return 1\" 0", 1_000),
+    // A node command cannot run on a fork, so those of a transaction share the time of one turn.
+    for (queued, times, error) in [
+        ("command list filterby pattern *x", 5_000, OUT_OF_TIME),
+        ("info", 100_000, OUT_OF_TIME),
+        ("incrbyfloat {k}n 1e-4900", 20_000, ENDLESS),
+        ("eval \"return 1\" 0", 20_000, ENDLESS),
     ] {
         let mut clients = timed(|clients| {
             clients.ask("client setname before; multi; client setname after; set k v");
             (0..times).for_each(|_| assert_eq!(clients.ask(queued), "QUEUED"));
         });
-        runs_out_of_time(&mut clients, &request("exec", []));
+        let (reply, longest_us) = offer(&mut clients, &["exec"], |_| {});
+        let reply = String::from_utf8(reply).unwrap();
+        assert!([error, ENDLESS].contains(&&reply.trim_end()[1..]), "{queued} gave {reply:.100}");
+        assert!(longest_us < 26_000, "{queued}: {longest_us}");
         assert_eq!(clients.ask("dbsize"), "0");
         assert_eq!(clients.ask("client getname"), "before");
     }
@@ -136,11 +142,15 @@ fn queue_large_write(clients: &mut TestClients, megabytes: usize) {
 #[test]
 fn a_large_write_has_time_set_aside_for_its_commit_and_a_few_attempts() {
     let mut clients = timed(|clients| queue_large_write(clients, 3));
-    let mut retries = 0;
-    let (reply, longest_us) = offer(&mut clients, &["exec"], |_| retries += 1);
-    assert_eq!((reply, retries), (format!("-{OUT_OF_TIME}\r\n").into_bytes(), 3));
+    let mut attempts = 1;
+    let count = |clients: &mut TestClients| {
+        attempts += usize::from(!clients.clients.is_scanning(clients.ids[0]))
+    };
+    let (reply, longest_us) = offer(&mut clients, &["exec"], count);
+    assert!(reply.starts_with(b"*1003\r\n"), "it ends on a fork");
+    assert_eq!(attempts, 4);
     assert!(longest_us < 22_000, "{longest_us}");
-    assert_eq!(clients.ask("dbsize"), "0");
+    assert_eq!(clients.ask("del {k}0 {k}1 {k}2"), "3");
 
     queue_large_write(&mut clients, 3);
     let (reply, _) = offer(&mut clients, &["exec"], |_| clocks::set_steps(1, 1));
@@ -149,12 +159,19 @@ fn a_large_write_has_time_set_aside_for_its_commit_and_a_few_attempts() {
 }
 
 #[test]
-fn a_write_too_large_for_a_followers_turn_is_refused() {
+fn a_write_too_large_for_a_followers_turn_is_refused_or_made_in_steps() {
     let mut clients = TestClients::new();
+    let values = [1_000_000, 1_000_000, 1_000_000, 300_000].map(|length| "v".repeat(length));
+    let words = keys(4).zip(values).flat_map(<[String; 2]>::from);
+    assert_contains(clients.send(&request("mset", words)), "may change at most 3 MiB");
+    assert_eq!(clients.ask("dbsize"), "0");
+
     queue_large_write(&mut clients, 3);
     clients.send(&[b"set".to_vec(), b"{k}last".to_vec(), vec![b'v'; 300_000]]);
-    assert_contains(clients.ask("exec"), "may change at most 3 MiB");
-    assert_eq!(clients.ask("dbsize"), "0");
+    clients.host.measures_changes = true;
+    let (reply, _) = offer(&mut clients, &["exec"], |it| assert!(it.host.changed_bytes < 3 << 20));
+    assert!(reply.starts_with(b"*1004\r\n") && clients.host.changed_bytes < 3 << 20);
+    assert_eq!(clients.ask("dbsize"), "4");
 }
 
 #[test]
@@ -210,7 +227,7 @@ fn a_stall_that_is_counted_as_cpu_time_costs_only_an_attempt() {
 fn a_wait_for_a_core_gives_an_endless_script_no_further_attempt() {
     let mut clients = TestClients::with_clocks(clocks::stepping(15_000, 2_000));
     let step = clients.offer(0, b"eval \"while true do end\" 0\r\n");
-    assert!(matches!(step, StepResult::Answered { .. }), "{step:?}");
+    assert!(clients.clients.is_scanning(clients.ids[0]), "it goes on to a fork at once: {step:?}");
 }
 
 #[test]
@@ -342,9 +359,10 @@ fn the_queue_of_a_closed_client_is_dropped_at_once() {
 fn a_script_is_stopped_early_enough_to_free_what_it_holds() {
     let mut clients = TestClients::with_clocks(clocks::stepping(1, 1));
     let script = "local t = {} for i = 1, 1e5 do t[i] = {i} end while true do end";
-    let began_us = clocks::cpu_time_us();
-    assert_eq!(clients.send(&["eval", script, "0"]), OUT_OF_TIME);
-    assert!(clocks::cpu_time_us() - began_us < 16_000);
+    let (reply, longest_us) =
+        offer(&mut clients, &["eval", script, "0"], |_| clocks::set_steps(STEP_US, STEP_US));
+    assert_eq!(reply, format!("-{ENDLESS}\r\n").as_bytes());
+    assert!(longest_us < 16_000);
 }
 
 #[test]

@@ -38,20 +38,23 @@ fn a_runaway_script_is_rolled_back_whatever_it_catches() {
         is_rolled_back(
             &mut TestClients::with_clocks(clocks::stepping(100, 100)),
             misbehaviour,
-            "25 ms",
+            "was rolled back",
         );
     }
 }
 
 #[test]
 fn the_scripts_of_a_transaction_share_one_limit_and_so_does_compiling_them() {
-    let run = "eval 'for i = 1, 50000 do end' 0;".repeat(20);
-    let load = (0..20).map(|n| format!("script load 'return {}{n}';", "1 or ".repeat(2000)));
+    let run = "eval 'for i = 1, 50000 do end' 0;".repeat(600);
+    let load = (0..900).map(|n| format!("script load 'return {}{n}';", "1 or ".repeat(2000)));
     for requests in [run, load.collect()] {
         let mut clients = TestClients::with_clocks(clocks::stepping(100, 100));
-        assert_contains(clients.ask(&format!("multi; set k v; {requests} exec")), "25 ms");
+        assert_contains(
+            clients.ask(&format!("multi; set k v; {requests} exec")),
+            "seconds of CPU time",
+        );
         assert_eq!(clients.ask("exists k"), "0");
-        for alone in requests.split_terminator(';') {
+        for alone in requests.split_terminator(';').take(20) {
             assert!(!clients.ask(alone).starts_with("ERR"));
         }
     }
@@ -68,7 +71,8 @@ fn a_greedy_script_is_rolled_back() {
          t[#t + 1] = redis.pcall('get', '{k}2') t[#t + 1] = t[#t] .. 1 t[#t + 1] = t[#t] .. 1 end",
     ] {
         let mut clients = TestClients::new();
-        is_rolled_back(&mut clients, misbehaviour, "32 MiB");
+        let is_one_string = !misbehaviour.contains("local t");
+        is_rolled_back(&mut clients, misbehaviour, if is_one_string { "4 MiB" } else { "32 MiB" });
         assert!(clients.clients.held_bytes() < 1 << 20);
     }
 }
@@ -79,8 +83,11 @@ fn a_script_that_holds_much_is_stopped_in_time_to_free_it() {
     let mut time_us = |strings| {
         let started_us = clocks::cpu_time_us();
         let allocate = format!("local t = {{}} for i = 1, {strings} do t[i] = 'a' .. i end");
-        assert_contains(eval(&mut clients, &format!("{allocate} while true do end")), "25 ms");
-        clocks::cpu_time_us() - started_us
+        let request = format!("eval \"{allocate} while true do end\" 1 k\r\n");
+        clients.offer(0, request.as_bytes());
+        let first_turn_us = clocks::cpu_time_us() - started_us;
+        assert!(clients.exchange(0, request.as_bytes()).ends_with(b"was rolled back\r\n"));
+        first_turn_us
     };
     assert!(time_us(60_000) < 20_000 && time_us(0) > 25_000);
 }
@@ -112,8 +119,8 @@ fn scripts_can_be_turned_off() {
 #[test]
 fn slow_instructions_stop_a_script_but_pauses_of_the_process_do_not() {
     let busy = "for i = 1, 100000 do end";
-    let mut slow = TestClients::with_clocks(clocks::stepping(1_000, 1_000));
-    is_rolled_back(&mut slow, busy, "25 ms");
+    let mut slow = TestClients::with_clocks(clocks::stepping(9_000, 9_000));
+    is_rolled_back(&mut slow, busy, "seconds of CPU time");
     assert_contains(slow.ask("slowlog get -1"), "[eval redis.call('set'");
     assert_eq!(eval(&mut TestClients::with_clocks(clocks::stepping(5_000_000, 0)), busy), "nil");
 }

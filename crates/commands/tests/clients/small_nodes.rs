@@ -137,8 +137,7 @@ fn a_script_writes_a_long_string_that_differs_each_time_it_runs() {
 }
 
 #[test]
-#[should_panic(expected = "3 MiB")]
-fn known_bug_a_script_cannot_write_megabytes_that_differ_throughout_each_time_it_runs() {
+fn a_script_can_write_megabytes_that_differ_throughout_each_time_it_runs() {
     let mut clients = TestClients::new();
     let script = "local id = redis.call('xadd', KEYS[2], '*', 'f', 'v') \
                   return redis.call('set', KEYS[1], (id .. ('v'):rep(1000)):rep(3500))";

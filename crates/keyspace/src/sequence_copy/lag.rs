@@ -5,15 +5,13 @@ use std::ops::{ControlFlow, Range};
 
 use serde_bytes::ByteBuf;
 
-use super::patch::{SequencePatch, Splice};
+use super::patch::{REMOVALS_PER_ITEM, SequencePatch, Splice};
 use crate::entry::{PIECE_BYTES, PIECE_MEMBERS, is_full_piece};
 use crate::member::Direction;
 use crate::memory::SequenceChange;
 use crate::meter::{Unmetered, ValueError};
 use crate::sequence::Sequence;
 
-/// Removing this many elements counts as much as adding one, which bounds the target's transactions.
-const REMOVALS_PER_ITEM: usize = 64;
 /// About what a listed key of the side table takes, besides its bytes.
 const SIDE_KEY_BYTES: usize = 80;
 
@@ -83,6 +81,24 @@ impl SequenceLag {
     /// What is left after a sequence's first patch.
     pub fn after(SequenceProgress { position, .. }: SequenceProgress) -> Self {
         Self { position, stale_side_keys: BTreeSet::new(), stale_side_bytes: 0 }
+    }
+
+    /// The lag of a copy that is as its original. Call [`Self::set_length`] before reading a patch.
+    pub(crate) fn of_equal_copy() -> Self {
+        // Hunks count from the front, so any length that is too great will do meanwhile.
+        let position = Position {
+            len: usize::MAX / 2,
+            hunks: VecDeque::new(),
+            side_cursor: None,
+            unsent_side_entries: 0,
+            is_long: false,
+        };
+        Self::after(SequenceProgress { position, refreshed_side_keys: 0 })
+    }
+
+    /// Says how long the original now is.
+    pub(crate) fn set_length(&mut self, len: usize) {
+        self.position.len = len;
     }
 
     /// Takes a later patch into account. No change may have been noted since the patch was read.

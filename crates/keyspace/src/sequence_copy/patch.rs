@@ -9,6 +9,9 @@ use crate::meter::{Unmetered, ValueError};
 use crate::operations::Keyspace;
 use crate::sequence::{Sequence, SideEdits};
 
+/// Removing this many elements counts as much as adding one, which bounds the target's transactions.
+pub(super) const REMOVALS_PER_ITEM: usize = 64;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SequencePatch {
     /// How many elements the copy must have beforehand. With `None`, the patch replaces whatever the key holds.
@@ -34,6 +37,11 @@ impl SequencePatch {
     pub fn items(&self) -> impl Iterator<Item = &ByteBuf> {
         let side = self.side.iter().flat_map(|(key, value)| std::iter::once(key).chain(value));
         self.splices.iter().flat_map(|splice| &splice.added).chain(&self.state).chain(side)
+    }
+
+    /// How many added elements would take as long to apply as its removals.
+    pub fn removal_items(&self) -> usize {
+        self.splices.iter().map(|it| (it.removed as usize).div_ceil(REMOVALS_PER_ITEM)).sum()
     }
 
     pub fn apply(&self, keys: &mut Keyspace<'_>, key: &[u8]) -> Result<(), ValueError> {

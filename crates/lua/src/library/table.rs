@@ -3,6 +3,7 @@
 use super::{NativeCall, NativeFunction, native};
 use crate::budget::StringBuilder;
 use crate::code::Comparison;
+use crate::table::Table;
 use crate::value::{LuaString, TableId, Value};
 use crate::vm::{Vm, VmResult};
 
@@ -123,6 +124,13 @@ fn sort(call: &mut NativeCall) -> VmResult {
     for index in 1..=length {
         items.push(item(vm, table, index as i64)?);
     }
+    // The comparison may empty the table, and the collector must still find its items.
+    let (height, mut kept) = (vm.stack.len(), Table::default());
+    for item in items.iter().filter(|it| matches!(it, Value::Table(_) | Value::Closure(_))) {
+        kept.push(item.clone(), &mut vm.heap.budget)?;
+    }
+    let kept = vm.heap.add_table(kept)?;
+    vm.stack.push(kept.into());
     let mut is_before = |left: &Value, right: &Value| match &comparison {
         Some(function) => Ok(vm.call(function.clone(), [left.clone(), right.clone()])?.is_true()),
         None => {
@@ -144,5 +152,6 @@ fn sort(call: &mut NativeCall) -> VmResult {
         merged.clear();
         run_length *= 2;
     }
+    vm.stack.truncate(height);
     (1_i64..).zip(items).try_for_each(|(index, value)| vm.raw_assign(table, index.into(), value))
 }

@@ -12,10 +12,21 @@ impl<'a> Vm<'a> {
     /// more than a step's work pays for the rest itself.
     pub(super) fn execute(&mut self, depth: usize) -> VmResult {
         while self.callers.len() > depth {
-            self.heap.budget.spend(1)?;
+            if self.heap.budget.count_instruction() {
+                self.pause_between_instructions()?;
+            }
             let instruction = self.frame.instructions[self.frame.next];
             self.frame.next += 1;
             self.step(instruction)?;
+        }
+        Ok(())
+    }
+
+    #[cold]
+    fn pause_between_instructions(&mut self) -> VmResult {
+        self.heap.budget.report_steps()?;
+        if self.heap.budget.is_collection_due() {
+            self.collect_garbage()?;
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 //!
 //! `execute` is the loop over instructions, and `operators` gives them their meaning.
 
+mod collector;
 mod execute;
 mod operators;
 
@@ -9,6 +10,7 @@ use std::fmt::Display;
 
 use resp::RespVersion;
 
+use self::collector::FreePlaces;
 use crate::budget::{RunBudget, StopReason, StringBuilder};
 use crate::code::{CompiledScript, Function, Instruction, ResultCount, UpvalueSource};
 use crate::heap::TableHeap;
@@ -60,6 +62,7 @@ pub struct Vm<'a> {
     /// Each open upvalue's index in `stack` and in `upvalues`, in the order of the stack.
     open_upvalues: Vec<(usize, usize)>,
     reentries: usize,
+    free: FreePlaces,
 }
 
 #[derive(Clone, Copy)]
@@ -86,6 +89,8 @@ enum Closure<'a> {
     },
     /// A native function and its private state.
     Bound(&'static NativeFunction, TableId),
+    /// A place that the collector has freed.
+    Free,
 }
 
 /// A local that a closure has captured.
@@ -133,6 +138,7 @@ impl<'a> Vm<'a> {
             upvalues: Vec::new(),
             open_upvalues: Vec::new(),
             reentries: 0,
+            free: FreePlaces::default(),
         })
     }
 
@@ -142,7 +148,8 @@ impl<'a> Vm<'a> {
         self.call(main, [])
     }
 
-    /// Calls a function from Rust, and returns its first result.
+    /// Calls a function from Rust, and returns its first result. Garbage may be collected meanwhile, so every table
+    /// or closure that the caller needs afterwards must be reachable from the stack.
     pub fn call<const N: usize>(
         &mut self,
         function: Value,
@@ -215,6 +222,7 @@ impl<'a> Vm<'a> {
                         results,
                     })
                 }
+                Closure::Free => unreachable!("no value names a closure that has been freed"),
                 Closure::Bound(native, state) => {
                     self.run_native(native, Some(state), callee, results)
                 }
@@ -314,8 +322,10 @@ impl<'a> Vm<'a> {
     }
 
     fn make_closure(&mut self, index: usize) -> VmResult<Value> {
-        let (function, captured) = (&self.script.functions[index], self.captured.len());
-        for capture in &function.captures {
+        let function = &self.script.functions[index];
+        let freed = self.free.captures.get_mut(function.captures.len()).and_then(Vec::pop);
+        let captured = freed.unwrap_or(self.captured.len());
+        for (place, capture) in (captured..).zip(&function.captures) {
             self.heap.budget.spend(4)?;
             let upvalue = match *capture {
                 UpvalueSource::Local(slot) => {
@@ -323,7 +333,10 @@ impl<'a> Vm<'a> {
                 }
                 UpvalueSource::Upvalue(index) => self.upvalue_index(index),
             };
-            self.heap.budget.push(&mut self.captured, upvalue)?;
+            match freed {
+                Some(_) => self.captured[place] = upvalue,
+                None => self.heap.budget.push(&mut self.captured, upvalue)?,
+            }
         }
         self.add_closure(Closure::Lua { function, captured })
     }
@@ -334,8 +347,8 @@ impl<'a> Vm<'a> {
     }
 
     fn add_closure(&mut self, closure: Closure<'a>) -> VmResult<Value> {
-        self.heap.budget.push(&mut self.closures, closure)?;
-        Ok(Value::Closure(ClosureId(self.closures.len() - 1)))
+        let id = self.heap.budget.place(&mut self.closures, &mut self.free.closures, closure)?;
+        Ok(Value::Closure(ClosureId(id)))
     }
 
     /// The upvalue of a local, which all the closures that capture it share.
@@ -344,8 +357,8 @@ impl<'a> Vm<'a> {
         {
             Ok(found) => Ok(self.open_upvalues[found].1),
             Err(position) => {
-                let upvalue = self.upvalues.len();
-                self.heap.budget.push(&mut self.upvalues, Upvalue::Open(stack_index))?;
+                let (upvalues, free) = (&mut self.upvalues, &mut self.free.upvalues);
+                let upvalue = self.heap.budget.place(upvalues, free, Upvalue::Open(stack_index))?;
                 self.heap.budget.push(&mut self.open_upvalues, (stack_index, upvalue))?;
                 // Only locals of the running function can come after this one.
                 self.open_upvalues[position..].rotate_right(1);

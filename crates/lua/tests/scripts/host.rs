@@ -20,7 +20,7 @@ impl<F: FnMut(usize) -> bool> ScriptHost for TestHost<F> {
         if (self.on_charge)(self.steps) { Ok(()) } else { Err(StopReason::Host) }
     }
 
-    fn reserve_cleanup(&mut self, _: usize) {}
+    fn report_memory(&mut self, _: usize, _: usize) {}
 
     fn call(
         &mut self,

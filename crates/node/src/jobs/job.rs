@@ -1,5 +1,6 @@
 //! What a job is, and what it may do to the lanes.
 
+use std::collections::VecDeque;
 use std::ops::Deref;
 use std::time::Duration;
 
@@ -105,6 +106,10 @@ impl<'a> JobTable<'a> {
     #[inline]
     pub fn indebted(&mut self) -> &mut Vec<LaneId> {
         self.table.indebted()
+    }
+
+    pub fn busy_lanes_mut(&mut self) -> &mut VecDeque<LaneId> {
+        self.table.busy_lanes_mut()
     }
 
     pub fn issue_generation(&mut self) -> u64 {

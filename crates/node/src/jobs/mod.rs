@@ -6,6 +6,7 @@
 mod backup;
 mod duty_cycle;
 mod job;
+mod journals;
 mod maintenance;
 mod page_check;
 mod repair;
@@ -21,6 +22,7 @@ use cluster::{ClusterMap, LaneId, MonoTime, NodeId, NodeStats};
 use self::backup::BackupWriter;
 pub use self::backup::backup_bytes;
 pub use self::job::{Job, JobTable, TurnBudget};
+use self::journals::JournalScheduler;
 use self::maintenance::MaintenanceScheduler;
 use self::page_check::PageCheckScheduler;
 use self::repair::RepairScheduler;
@@ -41,6 +43,7 @@ pub struct Jobs {
     repairs: Repairs,
     stand_ins: StandInCaches,
     page_check: PageCheckScheduler,
+    journals: JournalScheduler,
     maintenance: MaintenanceScheduler,
     training: TrainingScheduler,
     backup: Option<BackupWriter>,
@@ -62,6 +65,7 @@ impl Jobs {
             },
             stand_ins: StandInCaches::default(),
             page_check: PageCheckScheduler::default(),
+            journals: JournalScheduler::new(stopwatch_us),
             maintenance: MaintenanceScheduler::new(stopwatch_us),
             training: TrainingScheduler::new(limits.training, table.compressor_mut(), now),
             backup: None,
@@ -205,6 +209,7 @@ impl Jobs {
     fn each(&mut self, mut visit: impl FnMut(&mut dyn Job)) {
         visit(&mut self.repairs);
         visit(&mut self.page_check);
+        visit(&mut self.journals);
         visit(&mut self.maintenance);
         visit(&mut self.training);
         visit(&mut self.restore);
@@ -236,6 +241,7 @@ impl Job for Jobs {
     fn deadline(&self, table: &LaneTable, load: NodeLoad, now: MonoTime) -> Option<MonoTime> {
         let deadlines = [
             self.repairs.deadline(table, load, now),
+            self.journals.deadline(table, load, now),
             self.maintenance.deadline(table, load, now),
             self.page_check.deadline(table, load, now),
             self.backup.deadline(table, load, now),

@@ -457,7 +457,11 @@ impl RestoreScheduler {
 fn saved_key_count(lane: &mut LaneHandle<'_>, options: TxnOptions) -> Option<u64> {
     let mut keys = None;
     if lane.data().has_saved_everything() {
-        let count = &mut |it: &mut Keyspace<'_>| it.usage().map(|it| keys = Some(it.keys));
+        let count = &mut |it: &mut Keyspace<'_>| {
+            // A closed lane applies no journal, which is itself a key.
+            it.pass_journal(None)?;
+            it.usage().map(|it| keys = Some(it.keys))
+        };
         // A page that is absent has been requested, and a later turn will find it.
         let _ = lane.dry_run(options, count);
     }

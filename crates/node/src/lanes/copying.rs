@@ -53,8 +53,13 @@ impl DataLane {
     }
 
     /// The time of day for background work. Nothing expires in a target, whose source may yet prolong any key.
+    /// A long script may do the same.
     pub(super) fn background_unix_ms(&self, options: TxnOptions) -> u64 {
-        if self.has_clients() { self.unix_ms(options) } else { TxnOptions::HELD_UNIX_MS }
+        if self.has_clients() {
+            self.unix_ms(options).min(self.snapshot.latest_background_ms())
+        } else {
+            TxnOptions::HELD_UNIX_MS
+        }
     }
 }
 
@@ -83,7 +88,7 @@ impl LaneTable {
 }
 
 impl LaneHandle<'_> {
-    /// Like [`Self::transact`], but also in a source that is closed. Returns what `work` gives.
+    /// Like [`Self::transact`], but also in a source that is closed or has a journal. Returns what `work` gives.
     pub fn run_for_copy<T>(
         &mut self,
         options: TxnOptions,
@@ -94,6 +99,7 @@ impl LaneHandle<'_> {
         }
         let mut outcome = None;
         self.attempt::<false>(self.data.background_unix_ms(options), false, &mut |keys| {
+            keys.follow_journal()?;
             outcome = Some(work(keys).map_err(|error| match error {
                 ValueError::Aborted(abort) => abort,
                 _ => TxnAbort::DamagedValue,

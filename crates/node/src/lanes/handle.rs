@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use cluster::MonoTime;
 use commands::TxnBody;
-use keyspace::{FreeMap, KeyAccess, LoneRead, LookupKey, TxnAbort, WholeValue};
+use keyspace::{FreeMap, KeyAccess, Keyspace, LoneRead, LookupKey, TxnAbort, WholeValue};
 use probes::{PanicSite, RarePath, Rule, follows_rule, reach};
 use stripe::{LaneTxn, Position};
 
+use super::admission::LaneAccess;
 use super::copying::LaneService;
 use super::data::DataLane;
 use super::io::NodeLaneIo;
@@ -112,8 +113,29 @@ impl LaneHandle<'_> {
         work: TxnBody<'_>,
     ) -> Result<Option<ReplyGate>, TxnDenial> {
         self.check_open()?;
+        if self.data.snapshot.is_short_of_room() {
+            return Err(TxnDenial::Aborted(TxnAbort::Busy));
+        }
         let outcome = self.attempt::<false>(self.data.background_unix_ms(options), false, work)?;
         Ok(self.gate_after(outcome))
+    }
+
+    /// Applies the next batch of the lane's journal, and returns whether there is more.
+    ///
+    /// It goes on where clients' writes are refused, since it only carries out a write that has been made. A source
+    /// that a reshape has closed cannot be sealed until then.
+    pub fn advance_journal(&mut self, options: TxnOptions) -> Result<bool, TxnDenial> {
+        if !self.data.owner.is_serving() || self.data.is_closed() {
+            return Err(TxnDenial::NotServing);
+        }
+        let (access, mut has_more) = (self.data.admission.access, false);
+        if access == LaneAccess::ReadOnly {
+            self.data.admission.access = LaneAccess::Open;
+        }
+        let step = &mut |keys: &mut Keyspace<'_>| keys.advance_journal().map(|it| has_more = it);
+        let outcome = self.attempt::<false>(options.unix_ms, false, step);
+        self.data.admission.access = access;
+        outcome.map(|_| has_more)
     }
 
     /// Removes every key of a serving lane, although it is closed.
@@ -181,6 +203,8 @@ impl LaneHandle<'_> {
         let mut memory = LaneMemory::begin(&mut data.owner, &mut data.free_map, buffers, io);
         let overdrawn_bytes =
             is_overdrawn.then(|| used_bytes(&memory.transaction, memory.free_map));
+        memory.has_snapshot = data.snapshot.is_set();
+        memory.snapshot = Some(&mut data.snapshot);
         if let Some(log) = &mut data.change_log {
             log.roll_back();
             memory.change_log = Some(log.uncommitted());
@@ -189,6 +213,11 @@ impl LaneHandle<'_> {
             match abort {
                 TxnAbort::Panicked | TxnAbort::DamagedValue => data.progress.audit.repeat(),
                 TxnAbort::Unchecked => data.progress.audit.handle_suspicion(),
+                TxnAbort::Busy => {
+                    drop(memory);
+                    io.note_busy_lane();
+                    return Err(TxnDenial::Aborted(abort));
+                }
                 TxnAbort::Full
                     if memory.exempt.was_refused && (memory.soonest_deadline_ms < u64::MAX) =>
                 {

@@ -17,6 +17,8 @@ pub struct JobProgress {
     pub maintenance_retry_at: Option<MonoTime>,
     /// The same for the audit, which goes on while the rest of maintenance rests.
     pub audit_retry_at: Option<MonoTime>,
+    /// Set while the lane has a journal that cannot be applied. It is tried again at this time.
+    pub journal_retry_at: Option<MonoTime>,
     /// Whether the lane is in the maintenance scheduler's queue.
     pub maintenance_due: bool,
     /// The keyspace's usage, as of the last report that could read it.

@@ -1,5 +1,7 @@
 //! What all of a node's lanes share, as the other parts of the node may use it.
 
+use std::collections::VecDeque;
+
 use cluster::LaneId;
 use keyspace::ValueCompressor;
 use stripe::{DeferredFree, UndoLog};
@@ -90,6 +92,21 @@ impl LaneTable {
 
     pub fn latest_generation(&self) -> u64 {
         self.resources.generations.latest()
+    }
+
+    /// The lanes that may have a journal to apply.
+    #[inline]
+    pub fn busy_lanes(&self) -> &VecDeque<LaneId> {
+        &self.resources.busy_lanes
+    }
+
+    /// Whether the lane has a journal whose last step has failed, and did not merely have to wait.
+    pub fn is_journal_stuck(&self, lane: LaneId) -> bool {
+        self.data(lane).is_some_and(|data| data.progress().journal_retry_at.is_some())
+    }
+
+    pub fn busy_lanes_mut(&mut self) -> &mut VecDeque<LaneId> {
+        &mut self.resources.busy_lanes
     }
 
     /// The lanes whose writes owe compaction.

@@ -9,6 +9,8 @@ use testkit::{ClusterPlan, ReservedPort};
 use crate::fixture::with_cluster;
 use crate::program::{small_plan, stripewell};
 
+/// A script with no end may take 20 s of CPU time, on a core that it shares.
+pub const RUNAWAY_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(180);
 const ENDLESS_GSUB: &str = "return ('a'):rep(1e6):gsub('', ('%0'):rep(1e6))";
 
 /// Lua 5.1 hashes only every fourth of these 100 bytes, from the last, and those are all alike.
@@ -26,6 +28,7 @@ fn survives(attack: impl FnOnce(&mut RawClient) -> Result<()>) {
         |cluster, oracle| {
             let version = cluster.status()?["version"].take();
             let mut client = RawClient::connect(cluster.address(0))?;
+            client.stream.set_read_timeout(Some(RUNAWAY_TIMEOUT))?;
             oracle.during(|| attack(&mut client))?;
             ensure!(
                 RawClient::connect(cluster.address(0))?.call(&["EVAL", "return 1", "0"])? == "1"
@@ -75,7 +78,9 @@ fn looping_over_a_sparse_table_harms_no_node() {
 
 #[test]
 fn long_strings_harm_no_node() {
-    let compare = |bytes| format!("local a, x = ('a'):rep({bytes}) {}", "x=a<a ".repeat(10_000));
+    let compare = |bytes| {
+        format!("local a, x = ('a'):rep({bytes}) while true do {} end", "x=a<a ".repeat(10_000))
+    };
     survives(|client| {
         for script in [ENDLESS_GSUB, &compare(12_000_000), &compare(4_000_000)] {
             let reply = eval(client, script)?;
@@ -102,11 +107,11 @@ fn colliding_strings_harm_no_node() {
     survives(|client| {
         let count = ["EVAL_RO", "return #ARGV", "0"].into_iter();
         let reply = client.call(&Vec::from_iter(count.chain(words.iter().map(|it| &**it))))?;
-        ensure!(reply == "30000" || reply.contains("25 ms"), "ARGV gave {reply}");
+        ensure!(reply == "30000", "ARGV gave {reply}");
         let json = format!("{{\"{}\":1}}", words[..10_000].join("\":1,\""));
         let decode = "return cjson.decode(ARGV[1])[ARGV[2]]";
         let reply = client.call(&["EVAL_RO", decode, "0", &json, &words[777]])?;
-        ensure!(reply == "1" || reply.contains("25 ms"), "JSON gave {reply}");
+        ensure!(reply == "1", "JSON gave {reply}");
         Ok(())
     });
 }
@@ -132,6 +137,7 @@ fn a_node_obeys_sigterm_among_endless_scripts() -> Result<()> {
     let mut client = RawClient::connect(port.address())?;
     client.send(&["EVAL", "return 1", "0"], 1)?;
     ensure!(client.reply()? == "1");
+    client.stream.set_read_timeout(Some(RUNAWAY_TIMEOUT))?;
     client.send(&["EVAL", ENDLESS_GSUB, "0"], 1000)?;
     ensure!(client.reply()?.contains("rolled back"));
     node.process.signal(Signal::TERM);

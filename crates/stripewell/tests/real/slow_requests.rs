@@ -14,8 +14,9 @@ use testkit::{
 use crate::fixture::with_cluster;
 use crate::key_oracle::{KeyOracle, WrongAnswer};
 use crate::program::{BINARY, small_plan};
+use crate::scripts::RUNAWAY_TIMEOUT;
 
-/// Tens of milliseconds, and well within a script's budget.
+/// Tens of milliseconds.
 const SLOW_SCRIPT: &str = "for i = 1, 2000000 do end";
 /// How much of the silence that gets a node replaced is beyond what a sound node takes.
 const EXCESS_SILENCE: Duration =
@@ -78,12 +79,19 @@ fn connect(cluster: &TestCluster) -> Result<(RawClient, String)> {
     Ok((client, key))
 }
 
-/// Runs a transaction that writes `key` and then would take seconds. It must be rolled back.
+/// Runs a transaction that writes `key`, and then has no end. It must be rolled back.
 fn overrun(client: &mut RawClient, key: &str) -> Result<()> {
     client.call(&["MULTI"])?;
     client.call(&["SET", key, "rolled back"])?;
-    client.send(&["EVAL", SLOW_SCRIPT, "1", key], 200)?;
-    (0..200).try_for_each(|_| client.reply().map(drop))?;
+    client.send(&["EVAL", SLOW_SCRIPT, "1", key], 20)?;
+    (0..20).try_for_each(|_| client.reply().map(drop))?;
+    client.call(&[
+        "EVAL",
+        "local a = ('a'):rep(1e6) while true do local _ = a < a end",
+        "1",
+        key,
+    ])?;
+    client.stream.set_read_timeout(Some(RUNAWAY_TIMEOUT))?;
     let reply = client.call(&["EXEC"])?;
     ensure!(reply.starts_with("-ERR") && reply.contains("rolled back"), "EXEC gave {reply:.80}");
     Ok(())

@@ -29,6 +29,17 @@ const TRADE: &str = "\
     redis.call('SET', KEYS[3 - from], purses[3 - from] .. purses[from]:sub(1, size))
     return redis.call('MGET', KEYS[1], KEYS[2])";
 
+/// Runs a command, after taking more memory than one turn allows. It then makes and deletes `ARGV[1]` keys, whose names
+/// come before the command's own key. That is too much for one transaction, so the change comes late in a journal.
+const LONG_CALL: &[u8] = b"\
+    local ballast = string.rep('-', 300000)
+    local reply = redis.pcall(unpack(ARGV, 2))
+    for number = 1, ARGV[1] do
+        redis.call('SET', number .. KEYS[1], number)
+        redis.call('DEL', number .. KEYS[1])
+    end
+    return reply";
+
 /// Encodes commands, and counts them.
 pub struct CommandWriter<'a> {
     pub output: &'a mut Vec<u8>,
@@ -36,6 +47,7 @@ pub struct CommandWriter<'a> {
     pub has_large_collections: bool,
     /// Whether the operation answers an `ASK`.
     pub is_asking: bool,
+    pub has_long_scripts: bool,
     /// Where the last command starts, and how many words it has.
     last: (usize, usize),
     /// Where `MULTI` starts, and how many commands are before it.
@@ -49,6 +61,7 @@ impl<'a> CommandWriter<'a> {
             count: 0,
             has_large_collections,
             is_asking: false,
+            has_long_scripts: false,
             last: (0, 0),
             multi: None,
         }
@@ -86,6 +99,35 @@ impl<'a> CommandWriter<'a> {
     }
 
     pub fn op(&mut self, key: &KeyUnderTest, op: &Op) {
+        let (start, count) = (self.output.len(), self.count);
+        self.plain_op(key, op);
+        if self.has_long_scripts && self.count == count + 1 && key.calls.len().is_multiple_of(3) {
+            let has_journal = *op != Op::Get && key.calls.len().is_multiple_of(2);
+            self.wrap_in_long_script(start, if has_journal { b"20" } else { b"0" });
+        }
+    }
+
+    /// Replaces the command at `start` by a long script that calls it. A script is only made long.
+    fn wrap_in_long_script(&mut self, start: usize, other_keys: &[u8]) {
+        let request = self.output.split_off(start);
+        let Ok(Some((RespReply::Array(words), _))) = RespReply::parse(&request) else {
+            unreachable!("a request is an array")
+        };
+        let mut words = Vec::from_iter(words.iter().map(|word| match word {
+            RespReply::Bulk(bytes) => *bytes,
+            _ => unreachable!("a request has only strings"),
+        }));
+        let script = [b"local ballast = string.rep('-', 300000) ", words[1]].concat();
+        if words[0].starts_with(b"EVAL") {
+            words[1] = &script;
+        } else {
+            words.splice(..0, [b"EVAL", LONG_CALL, b"1", words[1], other_keys]);
+        }
+        self.count -= 1;
+        self.write(&words);
+    }
+
+    fn plain_op(&mut self, key: &KeyUnderTest, op: &Op) {
         match key.kind {
             KeyKind::Plain | KeyKind::Session | KeyKind::Counter => {
                 self.on_string(key.name.as_bytes(), op)
@@ -217,6 +259,9 @@ pub fn failure(error: &str) -> Option<CallOutcome> {
     match error.split(' ').next()? {
         "UNCERTAIN" => Some(CallOutcome::Unknown),
         "ERR" if error.ends_with("of CPU time, and was rolled back") => {
+            Some(CallOutcome::Refused(error.into()))
+        }
+        "ERR" if error.contains("needs cluster version") => {
             Some(CallOutcome::Refused(error.into()))
         }
         code => REFUSALS

@@ -71,6 +71,7 @@ pub struct Workload {
     latency: Duration,
     largest_value: usize,
     pub has_large_collections: bool,
+    pub has_long_scripts: bool,
     /// While this is set, values are small and deletions common, so that lanes shrink.
     is_shrinking: bool,
     /// What values have in common. It drifts.
@@ -108,6 +109,7 @@ impl Workload {
             latency: scenario.network.latency,
             largest_value: scenario.largest_value,
             has_large_collections: scenario.has_large_collections,
+            has_long_scripts: scenario.has_long_scripts,
             is_shrinking: false,
             phrases: std::array::from_fn(|_| rng.letters(PHRASE_LETTERS)),
             rng,

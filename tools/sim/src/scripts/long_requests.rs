@@ -16,7 +16,7 @@ fn call(world: &mut World, key: &str, line: &str) -> String {
     await_reply(world, client)
 }
 
-fn await_reply(world: &mut World, client: DirectClient) -> String {
+pub fn await_reply(world: &mut World, client: DirectClient) -> String {
     let (mut reply, deadline) = (String::new(), world.network.now + millis(20_000));
     while !reply.ends_with("\r\n") {
         assert!(world.network.now < deadline, "a request is never answered");
@@ -26,6 +26,13 @@ fn await_reply(world: &mut World, client: DirectClient) -> String {
     reply.trim_end().to_owned()
 }
 
+/// A hash tag, with its braces, whose keys are in the lane at the first place of the first stripe.
+pub fn tag_of_first_lane(world: &World) -> String {
+    let slot = commands::slot_of(world.key_at(0).as_bytes());
+    let mut tags = (0..).map(|it: u32| format!("{{{it}}}"));
+    tags.find(|it| commands::slot_of(it.as_bytes()) == slot).unwrap()
+}
+
 /// A quiet cluster, and two keys of its first lane: a large sorted set, and one that has a single member.
 fn cluster_with_a_board() -> (World, [String; 2]) {
     board_in(cluster("3+2", 7, |it| it.network.latency = millis(1)))
@@ -33,12 +40,8 @@ fn cluster_with_a_board() -> (World, [String; 2]) {
 
 fn board_in(mut world: World) -> (World, [String; 2]) {
     world.stop_clients().unwrap();
-    let slot = commands::slot_of(world.key_at(0).as_bytes());
-    let tag = (0..)
-        .map(|it: u32| it.to_string())
-        .find(|it| commands::slot_of(it.as_bytes()) == slot)
-        .unwrap();
-    let [board, week] = ["board", "week"].map(|name| format!("{{{tag}}}{name}"));
+    let tag = tag_of_first_lane(&world);
+    let [board, week] = ["board", "week"].map(|name| format!("{tag}{name}"));
     for first in (0..MEMBERS).step_by(50) {
         let members = String::from_iter((first..first + 50).map(|it| format!(" {it} p{it}")));
         assert_eq!(call(&mut world, &board, &format!("ZADD {board}{members}")), ":50");

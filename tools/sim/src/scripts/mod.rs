@@ -24,6 +24,7 @@ mod import;
 mod lasting_gaps;
 mod late_changes;
 mod long_requests;
+mod long_scripts;
 mod lost_watches;
 mod overload;
 mod panics;

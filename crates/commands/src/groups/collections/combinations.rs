@@ -13,6 +13,7 @@ use resp::RequestArgs;
 
 use super::{MemberFormat, OwnedMember, parse_at_least, parse_key_count, store, store_in, work_ns};
 use crate::arg::ArgExt;
+use crate::coroutine;
 use crate::failure::{CommandResult, SYNTAX, WRONG_TYPE, fail};
 use crate::long_plan::Operation::{self, Difference, Intersection, Union};
 use crate::long_plan::{
@@ -22,6 +23,7 @@ use crate::long_plan::{
 use crate::request::CommandFlag::{Grows, Read, Write};
 use crate::request::{CommandSpec, CommandTxn, KeySpec, data};
 use crate::score::parse_score;
+use crate::scratch_bytes::ScratchBytes;
 
 #[rustfmt::skip]
 pub const SET_COMMANDS: &[CommandSpec] = &[
@@ -195,7 +197,7 @@ impl Query {
 
 impl Combination {
     fn unite(&self, txn: &mut CommandTxn) -> CommandResult<Vec<OwnedMember>> {
-        let mut scores: BTreeMap<Box<[u8]>, f64> = BTreeMap::new();
+        let mut scores: BTreeMap<ScratchBytes, f64> = BTreeMap::new();
         for source in &self.sources {
             txn.keys.collection(&source.key, source.kind)?.for_each(|member| {
                 txn.meter.charge(INSERT_NS + member.name.len())?;
@@ -207,7 +209,8 @@ impl Combination {
                 Ok(())
             })?;
         }
-        Ok(scores.into_iter().map(|(name, score)| OwnedMember { name, score }).collect())
+        let members = scores.into_iter().map(|(name, score)| OwnedMember { name, score });
+        Ok(members.inspect(|_| coroutine::count_small_step()).collect())
     }
 
     /// The members of the first source that are in all the others, or in none of them.

@@ -25,6 +25,7 @@ use crate::long_plan::{
 use crate::meter::RequestMeter;
 use crate::request::{CommandSpec, CommandTxn};
 use crate::score::{with_score_text, write_score};
+use crate::scratch_bytes::ScratchBytes;
 use crate::typed_keyspace::Collection;
 
 pub const HASH_COMMANDS: &[&[CommandSpec]] = &[hashes::COMMANDS, field_expiry::COMMANDS];
@@ -77,7 +78,7 @@ impl MemberFormat {
 
 /// A member of a set or a sorted set, copied out of the lane so that the lane can be written.
 struct OwnedMember {
-    name: Box<[u8]>,
+    name: ScratchBytes,
     score: f64,
 }
 
@@ -111,7 +112,7 @@ fn store(
     txn.reply.count(members.len());
     txn.keys.remove(key)?;
     let items = members.iter().map(|member| (&*member.name, member.score));
-    txn.keys.update_members(key, kind, items, |_, score| Ok(MemberUpdate::score(score)))
+    txn.keys.update_many(key, kind, items, |_, score| MemberUpdate::score(score))
 }
 
 /// Removes `members`, which have just been read from a collection that has `length` in all.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use client_guard::RequestNote;
 use cluster::{ClusterMap, ImportPhase, LaneId, LaneRoute, MemberState, NodeId, Stripe};
-use commands::{HostError, NodeView};
+use commands::{Hold, HostError, NodeView, Scheduler};
 use keyspace::TxnAbort;
 
 use super::errors::*;
@@ -14,6 +14,8 @@ use crate::lanes::TxnDenial;
 
 /// How much later than another node this one may read a new map, in a calm cluster.
 const MAP_SKEW: Duration = Duration::from_millis(10);
+/// How often a request looks whether a long script's journal has been applied.
+const BUSY_RETRY_DELAY: Duration = Duration::from_millis(2);
 
 impl RequestAttempt<'_, '_, '_> {
     pub(super) fn unreachable(&self, stripe: &Stripe) -> impl Iterator<Item = NodeId> {
@@ -111,6 +113,13 @@ impl RequestAttempt<'_, '_, '_> {
                 HostError::Refused(OUT_OF_MEMORY_ERROR),
             ),
             TxnDenial::Aborted(TxnAbort::Panicked) => HostError::Refused(PANICKED_ERROR),
+            // A long script ends by itself, and so does its journal unless the lane can take no write.
+            TxnDenial::Aborted(TxnAbort::Busy)
+                if !self.node.lanes.is_journal_stuck(lane)
+                    && self.hold(Hold::Lock(now + BUSY_RETRY_DELAY)) =>
+            {
+                HostError::Wait
+            }
             TxnDenial::Late => self.ask_again(),
             TxnDenial::BeyondCache => HostError::Refused(BEYOND_CACHE_ERROR),
             // The map that switches the lane's slots wakes the request.

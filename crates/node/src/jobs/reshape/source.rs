@@ -246,7 +246,9 @@ impl SourceCopy {
         if !(is_copied && is_established && lane.data().has_saved_everything()) {
             return;
         }
-        let Ok(keys) = lane.run_for_copy(options, |keys| Ok(keys.usage()?.keys)) else { return };
+        // A journal is applied even in a closed lane, so its keys may yet change.
+        let count = lane.run_for_copy(options, |keys| Ok((keys.usage()?.keys, keys.has_journal())));
+        let Ok((keys, false)) = count else { return };
         // This is a second guard, behind both rules. So planting either bug must disable it too.
         let is_guarded =
             follows_rule(Rule::ReshapeAwaitsTargets) && follows_rule(Rule::ReshapeFollowsWrites);

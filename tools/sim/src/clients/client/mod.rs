@@ -374,6 +374,7 @@ impl NodeConn {
         let (has_large_collections, key) =
             (workload.has_large_collections, &mut workload.keys[id.0]);
         let mut commands = CommandWriter::new(&mut self.stream.output, has_large_collections);
+        commands.has_long_scripts = workload.has_long_scripts;
         if watch == WatchState::Reading {
             commands.watch(key);
             if let Some(number) = self.watch_number {
@@ -408,6 +409,7 @@ impl NodeConn {
         let key = &mut workload.keys[id.0];
         let mut commands = CommandWriter::new(&mut self.stream.output, has_large_collections);
         commands.is_asking = true;
+        commands.has_long_scripts = workload.has_long_scripts;
         commands.write(&[b"ASKING"]);
         commands.op(key, &op);
         self.waiting.push_back(PendingRequest {

@@ -1,9 +1,12 @@
 //! The interface to the transactional memory that a keyspace is stored in.
 
+mod snapshot;
+
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::snapshot::{Snapshot, SnapshotLink};
 use crate::free_map::FreeMap;
 use crate::receipt_budget::ReceiptBudget;
 use crate::receipt_layout::ReceiptId;
@@ -21,6 +24,9 @@ pub enum TxnAbort {
     DamagedValue,
     /// A collection that an earlier release made has yet to be checked to its end. Each try gets further.
     Unchecked,
+    /// A long script is in the way: the lane has a [journal](crate::journal), or its snapshot has no room for this
+    /// write. The transaction will run again.
+    Busy,
     /// The work has panicked. Only the memory's owner says this, once it has caught the panic.
     Panicked,
 }
@@ -218,6 +224,14 @@ pub trait TxnMemory {
     fn change_log(&mut self) -> Option<&mut Vec<KeyChange>> {
         None
     }
+
+    /// The link to the lane's snapshot, if it can have one. The memory must then keep that true.
+    fn snapshot_link(&mut self) -> Option<&mut SnapshotLink> {
+        None
+    }
+
+    /// Says that one command of a script or a transaction has ended, or one piece of it, and another may follow.
+    fn end_command(&mut self) {}
 
     /// Records that `key`, or a field of it, is being removed because it has expired.
     fn record_expiry(&mut self, _key: &[u8], _item: ExpiredItem) {}

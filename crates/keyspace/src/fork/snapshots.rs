@@ -1,0 +1,50 @@
+//! Taking and reading the snapshot that a fork rests on.
+
+use std::ops::Range;
+use std::rc::Rc;
+
+use crate::memory::{Snapshot, TxnAbort};
+use crate::operations::Keyspace;
+
+impl Keyspace<'_> {
+    /// Takes a snapshot, in place of any other that the lane has. The transaction must have changed nothing.
+    pub fn take_snapshot(&mut self, most_bytes: usize) -> Result<Rc<Snapshot>, TxnAbort> {
+        self.open()?;
+        let length = self.memory.length();
+        let link = self.memory.snapshot_link().expect("a lane that serves requests has a link");
+        Ok(link.begin(length, self.superblock, self.now_ms, most_bytes))
+    }
+
+    /// Whether the lane still keeps `snapshot`. A flush ends it, and so does a later snapshot.
+    pub fn keeps_snapshot(&mut self, snapshot: &Rc<Snapshot>) -> bool {
+        let kept = self.memory.snapshot_link().and_then(|link| link.get());
+        kept.is_some_and(|kept| Rc::ptr_eq(&kept, snapshot))
+    }
+
+    /// The bytes in `range` of a snapshot that the lane keeps. Those beyond its length are zero.
+    pub fn read_snapshot(
+        &mut self,
+        snapshot: &Snapshot,
+        range: Range<u32>,
+    ) -> Result<Vec<u8>, TxnAbort> {
+        /// Whoever reads a snapshot waits for each absent page in turn, so its neighbours are decoded with it.
+        const READ_AHEAD_RATIO: u32 = 64;
+        let mut bytes = Vec::with_capacity(range.len());
+        let (length, end) = (self.memory.length(), range.end.min(snapshot.length));
+        if let Some(present) = end.min(length).checked_sub(range.start) {
+            if !self.memory.is_present(range.start, present) {
+                let around = (length / READ_AHEAD_RATIO).min(64 << 10);
+                let start = range.start.saturating_sub(around);
+                self.memory.request(
+                    start,
+                    (range.start + present).saturating_add(around).min(length) - start,
+                );
+            }
+            bytes.extend_from_slice(self.memory.read(range.start, present)?);
+        }
+        bytes.resize(end.saturating_sub(range.start) as usize, 0);
+        snapshot.restore(range.start, &mut bytes);
+        bytes.resize(range.len(), 0);
+        Ok(bytes)
+    }
+}

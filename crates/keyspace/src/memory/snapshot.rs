@@ -1,0 +1,147 @@
+//! A lane's bytes as they were at one moment, while transactions go on changing them.
+//!
+//! Only the bytes that have since been overwritten are kept, so a snapshot of a quiet lane takes no memory.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::ops::Range;
+use std::rc::{Rc, Weak};
+
+use probes::{Rule, follows_rule};
+
+use super::TxnAbort;
+use crate::superblock::Superblock;
+
+/// Former bytes are kept in aligned chunks of this length. No page is shorter, so keeping a chunk needs no page
+/// that the write does not need anyway.
+const CHUNK_BYTES: u32 = 64;
+/// What a chunk takes in a tree whose nodes may be half empty.
+const HELD_CHUNK_BYTES: usize = 2 * CHUNK_BYTES as usize;
+/// Maintenance rests once the snapshot has this part of its memory, so that the rest is left for clients' writes.
+const MAINTENANCE_DIVISOR: usize = 4;
+
+/// It is true for as long as only transactions change the lane, which its taker must check.
+///
+/// While it lasts, a key expires only when a request names it. So the keys that its taker has locked stay in the
+/// lane as they are in the snapshot.
+#[derive(Debug)]
+pub struct Snapshot {
+    pub(crate) length: u32,
+    pub(crate) superblock: Superblock,
+    pub(crate) now_ms: u64,
+    /// Once it takes this much, the writes of all but its taker wait.
+    most_bytes: usize,
+    former_chunks: RefCell<BTreeMap<u32, [u8; CHUNK_BYTES as usize]>>,
+    is_taker_writing: Cell<bool>,
+}
+
+impl Snapshot {
+    /// Replaces what has changed in `bytes`, which are the lane's present ones from `offset` on.
+    pub(crate) fn restore(&self, offset: u32, bytes: &mut [u8]) {
+        let end = offset + bytes.len() as u32;
+        for (&start, chunk) in self.former_chunks.borrow().range(offset - offset % CHUNK_BYTES..end)
+        {
+            let (from, to) = (start.max(offset), (start + CHUNK_BYTES).min(end));
+            bytes[(from - offset) as usize..(to - offset) as usize]
+                .copy_from_slice(&chunk[(from - start) as usize..(to - start) as usize]);
+        }
+    }
+
+    /// The memory that it takes.
+    pub fn held_bytes(&self) -> usize {
+        self.former_chunks.borrow().len() * HELD_CHUNK_BYTES
+    }
+
+    /// Says whether the writes that follow are the taker's own, which never wait for the snapshot to end.
+    pub fn set_taker_writing(&self, is_writing: bool) {
+        self.is_taker_writing.set(is_writing);
+    }
+}
+
+/// A lane's side of its snapshot, if it has one. The snapshot ends when its taker drops it.
+#[derive(Clone, Debug, Default)]
+pub struct SnapshotLink(Option<Weak<Snapshot>>);
+
+impl SnapshotLink {
+    /// Whether [`Self::preserve`] may have anything to do.
+    #[inline]
+    pub fn is_set(&self) -> bool {
+        self.0.is_some()
+    }
+
+    /// Takes a snapshot of a lane that has these properties, in place of any other.
+    pub(crate) fn begin(
+        &mut self,
+        length: u32,
+        superblock: Superblock,
+        now_ms: u64,
+        most_bytes: usize,
+    ) -> Rc<Snapshot> {
+        let (former_chunks, is_taker_writing) = Default::default();
+        let snapshot = Rc::new(Snapshot {
+            length,
+            superblock,
+            now_ms,
+            most_bytes,
+            former_chunks,
+            is_taker_writing,
+        });
+        self.0 = Some(Rc::downgrade(&snapshot));
+        snapshot
+    }
+
+    pub(crate) fn end(&mut self) {
+        self.0 = None;
+    }
+
+    pub(crate) fn get(&self) -> Option<Rc<Snapshot>> {
+        self.0.as_ref()?.upgrade()
+    }
+
+    /// The latest time of day by which background work may judge expiries.
+    pub fn latest_background_ms(&self) -> u64 {
+        self.get()
+            .filter(|_| follows_rule(Rule::SnapshotHoldsExpiry))
+            .map_or(u64::MAX, |it| it.now_ms)
+    }
+
+    /// Whether work that nobody waits for should leave the lane alone.
+    pub fn is_short_of_room(&self) -> bool {
+        self.get().is_some_and(|it| it.held_bytes() > it.most_bytes / MAINTENANCE_DIVISOR)
+    }
+
+    /// Call this before a transaction overwrites or truncates `range`, in a lane of `length` bytes.
+    ///
+    /// The first write to a chunk finds it as the snapshot has it, so nothing is undone if that write is rolled back.
+    #[cold]
+    pub fn preserve<'m>(
+        &mut self,
+        range: Range<u32>,
+        length: u32,
+        read: impl Fn(u32, u32) -> Result<&'m [u8], TxnAbort>,
+    ) -> Result<(), TxnAbort> {
+        let Some(snapshot) = self.get() else {
+            self.0 = None;
+            return Ok(());
+        };
+        let may_grow =
+            snapshot.held_bytes() < snapshot.most_bytes || snapshot.is_taker_writing.get();
+        let mut chunks = snapshot.former_chunks.borrow_mut();
+        for start in chunk_starts(range.start..range.end.min(snapshot.length)) {
+            let Entry::Vacant(entry) = chunks.entry(start) else { continue };
+            if !may_grow {
+                return Err(TxnAbort::Busy);
+            }
+            let (bytes, mut chunk) = (read(start, CHUNK_BYTES.min(length - start))?, [0; _]);
+            chunk[..bytes.len()].copy_from_slice(bytes);
+            entry.insert(chunk);
+        }
+        Ok(())
+    }
+}
+
+fn chunk_starts(range: Range<u32>) -> impl Iterator<Item = u32> {
+    let first = if range.is_empty() { range.end } else { range.start - range.start % CHUNK_BYTES };
+    (first..range.end).step_by(CHUNK_BYTES as usize)
+}

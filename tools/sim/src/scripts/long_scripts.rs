@@ -1,0 +1,177 @@
+//! A script that runs on a fork and commits by a journal, while its lane fails, moves and is backed up.
+
+use std::collections::BTreeSet;
+
+use backup::{BackupKeys, KeyPiece, KeySource, SlotSpan};
+use probes::{Rule, plant_bug};
+use stripe::Geometry;
+
+use super::cluster;
+use super::long_requests::{await_reply, tag_of_first_lane};
+use crate::direct_client::DirectClient;
+use crate::process::BackupProfile;
+use crate::scenario::Scenario;
+use crate::time::{millis, unix_ms};
+use crate::world::World;
+
+const KEYS: usize = 400;
+/// Gives each of the keys the next number, and returns that. It takes more memory than a turn allows.
+const ADVANCE: &str = "local ballast, round = ('-'):rep(300000), redis.call('incr', KEYS[1])
+    for i = 1, ARGV[1] do redis.call('set', KEYS[1] .. i, round) end
+    return round";
+/// Returns the number that all the keys have, or else an error.
+const READ: &str = "local round = redis.call('get', KEYS[1])
+    for i = 1, ARGV[1] do assert(redis.call('get', KEYS[1] .. i) == round, 'half done') end
+    return tonumber(round)";
+
+/// A quiet cluster, and a key of its first lane for which the script has run once.
+fn cluster_after_one_run(adjust: impl FnOnce(&mut Scenario)) -> (World, String) {
+    let mut world = cluster("3+2", 7, |it| {
+        it.network.latency = millis(1);
+        adjust(it);
+    });
+    world.stop_clients().unwrap();
+    let key = format!("{}round", tag_of_first_lane(&world));
+    let client = send(&mut world, ADVANCE, &key);
+    assert_eq!(await_reply(&mut world, client), ":1");
+    assert_eq!(read(&mut world, &key), ":1");
+    (world, key)
+}
+
+fn send(world: &mut World, script: &str, key: &str) -> DirectClient {
+    let client = DirectClient::connect(world, key);
+    client.send_and_forget(world, &["EVAL", script, "1", key, &KEYS.to_string()]);
+    client
+}
+
+fn read(world: &mut World, key: &str) -> String {
+    let client = send(world, READ, key);
+    await_reply(world, client)
+}
+
+#[test]
+fn a_death_at_any_moment_of_a_long_script_leaves_all_of_it_or_none() {
+    let mut outcomes = BTreeSet::new();
+    let deaths = [&[0][..], &[0, 4], &[3]].into_iter().cycle();
+    for (delay_ms, places) in
+        [0, 4, 10, 20, 30, 34, 38, 40, 45, 50, 60, 200].into_iter().zip(deaths)
+    {
+        let (mut world, key) = cluster_after_one_run(|_| {});
+        let client = send(&mut world, ADVANCE, &key);
+        world.wait(delay_ms);
+        let mut reply = client.take_replies(&mut world);
+        let was_answered = !reply.is_empty();
+        world.kill(places);
+        world.await_recovery().unwrap();
+        let round = read(&mut world, &key);
+        reply += &client.take_replies(&mut world);
+        assert!(
+            round == ":2" || (round == ":1" && !reply.starts_with(':')),
+            "{round} after {reply}"
+        );
+        outcomes.insert((round, was_answered));
+    }
+    assert!(
+        outcomes.contains(&(":1".into(), false)) && outcomes.contains(&(":2".into(), true)),
+        "{outcomes:?}"
+    );
+}
+
+/// The reply comes at the commit, so the whole journal is left to the heir, whose pages are all absent.
+#[test]
+fn an_heir_applies_the_journal_of_a_script_that_was_answered_and_then_runs_the_next() {
+    let (mut world, key) = cluster_after_one_run(|_| {});
+    let client = send(&mut world, ADVANCE, &key);
+    assert_eq!(await_reply(&mut world, client), ":2");
+    world.kill(&[0]);
+    world.wait_until(|it| it.holder(0) != client.owner);
+    let client = send(&mut world, ADVANCE, &key);
+    assert_eq!(await_reply(&mut world, client), ":3");
+    assert_eq!(read(&mut world, &key), ":3");
+}
+
+#[test]
+fn a_reshape_has_all_of_a_long_script_at_whatever_moment_that_runs() {
+    for delay_ms in [0, 10, 25, 50, 75, 100, 150, 200, 300] {
+        let (mut world, key) = cluster_after_one_run(|_| {});
+        world.begin_reshape("4+2", 1);
+        world.wait(delay_ms);
+        let mut replies = (0..5).map(|_| {
+            let client = send(&mut world, ADVANCE, &key);
+            await_reply(&mut world, client)
+        });
+        assert_eq!(replies.find(|it| !it.starts_with("-MOVED")).as_deref(), Some(":2"));
+        world.wait_until(|it| it.map().settings.reshape.is_none());
+        assert_eq!(read(&mut world, &key), ":2");
+    }
+}
+
+#[test]
+fn every_moment_of_a_backup_has_all_of_a_long_script_or_none() {
+    let (mut world, key) = cluster_after_one_run(|it| {
+        let retention = millis(60_000);
+        it.backup = Some(BackupProfile { retention, latency: millis(1), flakiness: 0.0, reach: 1 });
+        it.skew = millis(0);
+        it.drift = false;
+    });
+    world.finish_backup_round().unwrap();
+    let began_ms = unix_ms(world.network.now) as u64;
+    for round in 2..40 {
+        let client = send(&mut world, ADVANCE, &key);
+        assert_eq!(await_reply(&mut world, client), format!(":{round}"));
+    }
+    let ended_ms = unix_ms(world.network.now) as u64;
+    world.wait(3_000);
+
+    let (slot, mut rounds) = (commands::slot_of(key.as_bytes()).0, BTreeSet::new());
+    for until_ms in (began_ms..ended_ms).step_by(37) {
+        let mut values = Vec::new();
+        let visit = &mut |piece: KeyPiece<'_>| {
+            if let rdb::Value::String(value) = piece.value {
+                values.extend(piece.key.starts_with(key.as_bytes()).then(|| value.clone()));
+            }
+            Ok(())
+        };
+        let keys =
+            BackupKeys::new(world.restore_source(Some(until_ms * 1000)), Geometry::MINIATURE);
+        keys.read(&world.backup_store.objects, SlotSpan::from(slot..=slot), visit).unwrap();
+        assert!(
+            values.len() == KEYS + 1 && values.iter().all(|it| *it == values[0]),
+            "at {until_ms}"
+        );
+        rounds.insert(values.remove(0));
+    }
+    assert!(rounds.len() > 3, "the backup has too few moments");
+}
+
+/// The script changes one member of a large set, so its journal needs all the others to be there still. A turn takes no
+/// time here, so it is the writing of a long journal that outlasts the expiry.
+fn members_after_a_script_that_outlasts_and_removes_an_expiry(bug: Option<Rule>) -> String {
+    let (mut world, key) = cluster_after_one_run(|it| it.skew = millis(0));
+    plant_bug(bug);
+    let fill = "for i = 1, 2000 do redis.call('sadd', KEYS[1] .. 'set', i) end return 1";
+    let client = send(&mut world, fill, &key);
+    assert_eq!(await_reply(&mut world, client), ":1");
+    let set = format!("{key}set");
+    let client = DirectClient::connect(&mut world, &key);
+    client.send_and_forget(&mut world, &["PEXPIRE", &set, "50"]);
+    assert_eq!(await_reply(&mut world, client), ":1");
+
+    let prolong = "local ballast = ('-'):rep(300000)
+        redis.call('persist', KEYS[1] .. 'set')
+        redis.call('sadd', KEYS[1] .. 'set', 'last')
+        for i = 1, 8 * ARGV[1] do redis.call('set', KEYS[1] .. i, i) end
+        return 1";
+    let client = send(&mut world, prolong, &key);
+    assert_eq!(await_reply(&mut world, client), ":1");
+    plant_bug(None);
+    let client = send(&mut world, "return redis.call('scard', KEYS[1] .. 'set')", &key);
+    await_reply(&mut world, client)
+}
+
+#[test]
+fn no_key_expires_under_a_long_script() {
+    assert_eq!(members_after_a_script_that_outlasts_and_removes_an_expiry(None), ":2001");
+    let bug = Some(Rule::SnapshotHoldsExpiry);
+    assert_eq!(members_after_a_script_that_outlasts_and_removes_an_expiry(bug), ":1");
+}
