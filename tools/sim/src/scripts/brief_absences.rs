@@ -156,7 +156,7 @@ fn chains_of_brief_absences_and_covered_failures_heal_with_no_operator() {
 /// Nothing is written meanwhile, so the first zone's pages would still do (`journal/1409`).
 #[test]
 #[should_panic(expected = "keys are refused")]
-fn known_bug_a_zone_whose_lanes_were_rebuilt_does_not_help_when_a_second_is_lost() {
+fn limit_a_zone_whose_lanes_were_rebuilt_does_not_help_when_a_second_is_lost() {
     let mut world = cluster("4+2", 9, |it| {
         it.layout.racks = Some(3);
         it.keeps_lanes = true;
