@@ -60,7 +60,7 @@ impl CommandEngine {
     }
 
     /// Claims the keys of the writes in `input`, which a client has left behind a slow request, and with `is_first` those
-    /// of its open transaction. Returns how much of `input` it has been through. The claims lapse unless this is called
+    /// of its open transaction. Returns how much of `input` it has been through, and whether that has any write. The claims lapse unless this is called
     /// every second or so.
     #[cold]
     pub fn claim_left_writes(
@@ -69,11 +69,11 @@ impl CommandEngine {
         input: &[u8],
         is_first: bool,
         now: MonoTime,
-    ) -> usize {
+    ) -> (usize, bool) {
         self.meter.start(0);
         let session = &self.shared.sessions[&client];
         let TxnObservers { long, watches, .. } = &mut self.shared.observers;
-        let (mut keys, mut used) = (Vec::new(), 0);
+        let (mut keys, mut used, mut has_write) = (Vec::new(), 0, false);
         let mut add_keys = |command: &CommandSpec, args: RequestArgs<'_>| {
             // A client must not hold up the writers of keys that it may not write itself.
             let may_run = |user: &AclUser| {
@@ -81,6 +81,7 @@ impl CommandEngine {
                     || matches!(missing_right(user, command, args, &self.meter), Ok(None))
             };
             if command.may_write() && session.user.as_deref().is_some_and(may_run) {
+                has_write = true;
                 keys.extend(command.keys_in(args).map(|key| watches.hash_of(key)));
             }
         };
@@ -103,7 +104,7 @@ impl CommandEngine {
             }
         }
         long.locks.claim_left_keys(client, &keys, now);
-        used
+        (used, has_write)
     }
 
     /// All that such a client had left has run.

@@ -6,21 +6,33 @@ use super::conn::ClientConn;
 use super::{ClientConns, NodeContext, RequestRunner, WaitReason};
 use crate::io::ActionQueue;
 
+/// What a client that has hung up behind a long request has left.
+#[derive(Clone, Copy, Default)]
+pub struct LeftInput {
+    /// How much of all the connection's input has claimed its keys.
+    claimed_bytes: u64,
+    pub has_write: bool,
+}
+
 impl ClientConn {
     /// Has the writes that a client has left behind a slow request claim their keys, until they have all run.
     #[cold]
     pub(super) fn claim_left_writes(&mut self, runner: &mut RequestRunner, now: MonoTime) {
         let (client, consumed_bytes) = (self.pipeline.client, self.pipeline.consumed_bytes());
         if self.input().is_empty() {
-            if self.claimed_bytes.take().is_some() {
+            if self.left.take().is_some() {
                 runner.engine.drop_claims(client);
             }
-        } else if self.claimed_bytes.is_some() || self.pipeline.is_behind_long_request() {
-            let start = self.claimed_bytes.unwrap_or_default().max(consumed_bytes);
+        } else if self.left.is_some() || self.pipeline.is_behind_long_request() {
+            let is_first = self.left.is_none();
+            let LeftInput { claimed_bytes, has_write } = self.left.unwrap_or_default();
+            let start = claimed_bytes.max(consumed_bytes);
             let rest = self.input().get((start - consumed_bytes) as usize..).unwrap_or_default();
-            let is_first = self.claimed_bytes.is_none();
-            let used = runner.engine.claim_left_writes(client, rest, is_first, now);
-            self.claimed_bytes = Some(start + used as u64);
+            let (used, finds_write) = runner.engine.claim_left_writes(client, rest, is_first, now);
+            self.left = Some(LeftInput {
+                claimed_bytes: start + used as u64,
+                has_write: has_write || finds_write,
+            });
         }
     }
 }
