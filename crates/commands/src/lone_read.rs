@@ -53,15 +53,18 @@ impl CommandEngine {
         if session.unusual.is_none() {
             session.unusual = Some(session.find_unusual(client, observers) | host.find_unusual());
         }
-        if !(shared.unusual | session.unusual?).is_empty() || observers.tracker.is_active() {
+        if !(shared.unusual | session.unusual?).is_empty() {
             return None;
         }
         debug_assert_eq!(
             session.find_unusual(client, observers) | host.find_unusual(),
             Unusual::empty()
         );
-        // These two are of the request itself. The general way times it, or asks whether it fits the turn.
-        if observers.stats.of(command.id).is_sample_due() || (length > MAX_QUICK_REQUEST_BYTES) {
+        // These are of the request itself. The general way times it, asks whether it fits the turn, or tracks it.
+        if observers.tracker.is_broadcast(key.bytes())
+            || observers.stats.of(command.id).is_sample_due()
+            || (length > MAX_QUICK_REQUEST_BYTES)
+        {
             return None;
         }
 

@@ -29,10 +29,12 @@ bitflags::bitflags! {
         const SILENT = 1 << 5;
         /// It has subscriptions.
         const SUBSCRIBED = 1 << 6;
+        /// It tracks the keys that it reads.
+        const TRACKING = 1 << 7;
         /// Its first request has been tried before, or is behind one that has waited.
-        const DELAYED = 1 << 7;
+        const DELAYED = 1 << 8;
         /// It has hung up, or some guard has its eye on it.
-        const GUARDED = 1 << 8;
+        const GUARDED = 1 << 9;
     }
 }
 
@@ -81,6 +83,7 @@ impl ClientSession {
         unusual.set(Unusual::IN_BATCH, is_in_batch);
         unusual.set(Unusual::SILENT, *reply_mode != ReplyMode::On);
         unusual.set(Unusual::SUBSCRIBED, observers.pubsub.subscriptions.is_subscriber(client));
+        unusual.set(Unusual::TRACKING, observers.tracker.client(client).is_some());
         unusual.set(Unusual::DELAYED, (*retries > 0) || scan.is_some());
         unusual.set(Unusual::GUARDED, *has_hung_up);
         unusual

@@ -113,6 +113,26 @@ fn a_client_that_has_not_logged_in_or_has_rules_reads_nothing_alone() {
     assert_eq!(read_alone(&mut test, &encode("GET key")).unwrap(), b"$5\r\nvalue\r\n");
 }
 
+#[test]
+fn a_tracking_client_closes_the_short_way_only_for_itself_and_for_its_prefixes() {
+    let mut test = TestClients::new();
+    test.ask("MSET {a}cached 1 {a}plain 2; HELLO 3");
+    test.other_asks("HELLO 3");
+    // The general way times a sample of the reads.
+    let is_ever_read_alone = |test: &mut TestClients, key: &str| {
+        let request = encode(&format!("GET {key}"));
+        (0..3)
+            .any(|_| read_alone(test, &request).is_some() || test.exchange(0, &request).is_empty())
+    };
+    test.other_asks("CLIENT TRACKING ON");
+    assert!(is_ever_read_alone(&mut test, "{a}cached"));
+    test.other_asks("CLIENT TRACKING OFF; CLIENT TRACKING ON BCAST PREFIX {a}c");
+    assert!(is_ever_read_alone(&mut test, "{a}plain"));
+    assert!(!is_ever_read_alone(&mut test, "{a}cached"));
+    test.ask("CLIENT TRACKING ON");
+    assert!(!is_ever_read_alone(&mut test, "{a}plain"));
+}
+
 const READS: &[&str] =
     &["GET @", "HGET @ f", "HGET @ g", "HEXISTS @ f", "SISMEMBER @ f", "ZSCORE @ f", "ZSCORE @ g"];
 #[rustfmt::skip]
