@@ -161,6 +161,11 @@ impl LaneHandle<'_> {
         self.data.backpressure(&mut self.io)
     }
 
+    /// Whether no write will be saved soon, since a follower is missing or out of reach.
+    pub fn is_stalled(&self) -> bool {
+        self.data.owner.is_serving() && self.data.owner.is_stalled(&self.io)
+    }
+
     fn check_open(&self) -> Result<(), TxnDenial> {
         if !self.data.owner.is_serving() {
             Err(TxnDenial::NotServing)

@@ -149,3 +149,28 @@ fn go_redis_finds_no_error_to_retry_behind_requests_of_its_own() {
         exchange(&mut world, client, "CLIENT GETNAME; INCR @a; GET @a; INCR @a; PING", 200);
     assert_eq!(replies, "$-1 -NOREPLICAS: $-1 -NOREPLICAS +PONG");
 }
+
+/// No controller can replace the victim, which is the key's owner or one of its parities.
+#[test]
+fn a_write_to_a_lane_that_has_long_been_stuck_holds_up_nothing_behind_it() {
+    for (victim, asked, refusal) in [(4, 0, "-TRYAGAIN"), (0, 1, "-MOVED")] {
+        let mut world = calm_cluster();
+        let [victim, asked] = [victim, asked].map(|place| world.holder(place));
+        let [first, second] = [(); 2].map(|()| DirectClient::connect_to(&mut world, asked));
+        world.inject(Fault::Pause(vec![super::CONTROLLERS[0], victim], millis(6000)));
+        world.wait(1000);
+        assert_eq!(
+            exchange(&mut world, first, "SET @a v; PING", 1000),
+            "",
+            "a failover may be near"
+        );
+        assert_eq!(exchange(&mut world, second, "SET @a v; PING", 700), format!("{refusal} +PONG"));
+        assert_eq!(exchange(&mut world, second, "SET @a v; PING", 20), format!("{refusal} +PONG"));
+
+        // The next fault gets its own time.
+        world.wait(8000);
+        world.inject(Fault::Pause(vec![super::CONTROLLERS[0], victim], millis(2000)));
+        world.wait(1000);
+        assert_eq!(exchange(&mut world, second, "SET @a v; PING", 500), "");
+    }
+}

@@ -102,6 +102,24 @@ impl RequestAttempt<'_, '_, '_> {
     /// Turns the lane's reason for not running a transaction into what the client sees.
     pub(super) fn deny(&mut self, lane: LaneId, denial: TxnDenial, map: &ClusterMap) -> HostError {
         let now = self.node.txn_options.now;
+        // A read of a lane that is here needs no follower, so its waits are short.
+        let needs_others = self.outcome.is_write
+            || matches!(
+                denial,
+                TxnDenial::NotServing | TxnDenial::LaneBacklogged | TxnDenial::LinksBacklogged
+            );
+        if needs_others {
+            self.terms.is_overdue |= self.stuck_lanes.is_overdue(lane, self.node);
+        }
+        let error = self.error_for(lane, denial, map);
+        if needs_others && (error == HostError::Wait) {
+            self.stuck_lanes.handle_hold(lane, now);
+        }
+        error
+    }
+
+    fn error_for(&mut self, lane: LaneId, denial: TxnDenial, map: &ClusterMap) -> HostError {
+        let now = self.node.txn_options.now;
         match denial {
             TxnDenial::NotServing => self.redirect(lane, map),
             TxnDenial::Aborted(TxnAbort::WrongSuperblock | TxnAbort::DamagedValue) => {

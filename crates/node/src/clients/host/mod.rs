@@ -16,6 +16,7 @@ pub use self::denials::next_node_after;
 use self::errors::*;
 use super::messaging::Messaging;
 use super::overload::AdmissionCheck;
+use super::stuck_lanes::StuckLanes;
 use super::{ClientStats, StopPhase, WakeCondition};
 use crate::NodeSettings;
 use crate::control::ControllerConns;
@@ -54,6 +55,7 @@ pub struct RequestAttempt<'a, 'p, 'i> {
     pub gates: &'a mut Vec<ReplyGate>,
     /// The lanes that writes are queued for.
     pub backlogged: &'a FxHashSet<LaneId>,
+    pub stuck_lanes: &'a mut StuckLanes,
     pub messaging: &'a mut Messaging,
     pub stop_phase: StopPhase,
     /// `None` while the node keeps up with its clients.

@@ -40,6 +40,7 @@ impl RequestPipeline {
             stats: &mut runner.stats,
             gates: &mut runner.gates,
             backlogged: &runner.backlogged,
+            stuck_lanes: &mut runner.stuck_lanes,
             messaging: &mut runner.messaging,
             stop_phase: runner.stop_phase,
             admission: turn.check.as_mut().map(|check| (&runner.admission, check)),
