@@ -352,6 +352,6 @@ impl CommandEngine {
     /// Says which events of keys the commands announce.
     pub fn set_key_event_flags(&mut self, flags: cluster::KeyEventFlags) {
         self.shared.observers.pubsub.set_key_event_flags(flags);
-        self.shared.unusual.set(crate::Unusual::KEY_EVENTS, flags.announce_any());
+        self.shared.unusual.set(Unusual::KEY_EVENTS, flags.announce_any());
     }
 }

@@ -18,7 +18,7 @@
 //!    `sweep_guard`, `scan_progress`, `cluster_cursor`, `blocked`, `relayed_reads`, `watch`, `lost_watches`, `slowlog`, `cost`, `topology`, `glob`,
 //!    `hot_keys`, `slot_traffic`, `score`, `scratch_bytes` and `long_double`: state and algorithms that know of no command.
 //! 6. `meter`, `fork_link` and `coroutine`: the time and memory of the running request, and how it is suspended.
-//! 7. `unsupported`, `arg`, `failure`, `host`, `settings`, `category`, `client_id`, `gateway_link`, `ticket`, `slot` and
+//! 7. `unsupported`, `arg`, `failure`, `host`, `settings`, `category`, `client_id`, `gateway_link`, `ticket`, `unusual`, `slot` and
 //!    `random`: the basic types.
 
 mod acl;

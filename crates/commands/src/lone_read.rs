@@ -10,7 +10,8 @@ use resp::{ParseProgress, ReplyWriter};
 use crate::cost::MAX_QUICK_REQUEST_BYTES;
 use crate::engine::CommandEngine;
 use crate::lookahead::PreparedRequest;
-use crate::request::ClientId;
+use crate::observers::TxnObservers;
+use crate::request::{ClientId, ClientSession, ReplyMode};
 use crate::unusual::Unusual;
 
 /// What a lone read needs of the node.
@@ -32,7 +33,64 @@ pub trait LoneReadHost {
     fn unix_us(&self) -> u64;
 }
 
+impl ClientSession {
+    /// The bits that follow from the session. Every field is named, so that a new one must be judged here.
+    #[inline]
+    fn find_unusual(&self, client: ClientId, observers: &TxnObservers) -> Unusual {
+        let Self {
+            user,
+            queue,
+            gateway_link,
+            reply_mode,
+            retries,
+            scan,
+            has_hung_up,
+            progress: _,
+            preparsed_requests: _,
+            protocol: _,
+            unusual: _,
+            is_relayed: _,
+            uses_tickets: _,
+            wrong_passwords: _,
+            is_broken: _,
+            has_left_a_wait: _,
+            watches: _,
+            had_stray_watches: _,
+            last_exec: _,
+            sweep_warnings: _,
+            has_kept_old_map: _,
+            shown_masters: _,
+            request_bytes: _,
+            random_seed: _,
+            recent_runs: _,
+            latest_command: _,
+            latest_us: _,
+            opened_us: _,
+            address: _,
+            name: _,
+            library: _,
+            library_version: _,
+        } = self;
+        let is_in_batch =
+            queue.is_some() || gateway_link.as_ref().is_some_and(|it| it.batch_left > 0);
+        let mut unusual = Unusual::empty();
+        unusual.set(Unusual::RESTRICTED, !user.as_ref().is_some_and(|user| user.is_unrestricted));
+        unusual.set(Unusual::IN_BATCH, is_in_batch);
+        unusual.set(Unusual::SILENT, *reply_mode != ReplyMode::On);
+        unusual.set(Unusual::SUBSCRIBED, observers.pubsub.subscriptions.is_subscriber(client));
+        unusual.set(Unusual::TRACKING, observers.tracker.client(client).is_some());
+        unusual.set(Unusual::DELAYED, (*retries > 0) || scan.is_some());
+        unusual.set(Unusual::GUARDED, *has_hung_up);
+        unusual
+    }
+}
+
 impl CommandEngine {
+    /// Sets some bits of the node's word, for good.
+    pub fn set_unusual(&mut self, bits: Unusual) {
+        self.shared.unusual.insert(bits);
+    }
+
     /// Answers the first request in `input` as [`Self::step`] would, if it is a lone read that has been looked
     /// ahead at. Returns its length.
     #[inline(always)]

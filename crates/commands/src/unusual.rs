@@ -4,10 +4,6 @@
 //! word is forgotten whenever a request takes the general way, and is worked out again for the next lone read. So a
 //! feature that changes a session in some request cannot leave the word stale (journal/2153).
 
-use crate::engine::CommandEngine;
-use crate::observers::TxnObservers;
-use crate::request::{ClientId, ClientSession, ReplyMode};
-
 bitflags::bitflags! {
     /// A read takes the short way only if the node's word and its connection's are both empty.
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -19,7 +15,7 @@ bitflags::bitflags! {
         /// The node announces events of keys, among them misses.
         const KEY_EVENTS = 1 << 2;
         /// A long script may have locked a slot, or have left memory to free.
-        const LONG_SCRIPT = 1 << 9;
+        const LONG_SCRIPT = 1 << 10;
 
         /// The connection has not logged in, or its user lacks some right.
         const RESTRICTED = 1 << 3;
@@ -35,64 +31,5 @@ bitflags::bitflags! {
         const DELAYED = 1 << 8;
         /// It has hung up, or some guard has its eye on it.
         const GUARDED = 1 << 9;
-    }
-}
-
-impl ClientSession {
-    /// The bits that follow from the session. Every field is named, so that a new one must be judged here.
-    #[inline]
-    pub(crate) fn find_unusual(&self, client: ClientId, observers: &TxnObservers) -> Unusual {
-        let Self {
-            user,
-            queue,
-            gateway_link,
-            reply_mode,
-            retries,
-            scan,
-            has_hung_up,
-            progress: _,
-            preparsed_requests: _,
-            protocol: _,
-            unusual: _,
-            is_relayed: _,
-            uses_tickets: _,
-            wrong_passwords: _,
-            is_broken: _,
-            has_left_a_wait: _,
-            watches: _,
-            had_stray_watches: _,
-            last_exec: _,
-            sweep_warnings: _,
-            has_kept_old_map: _,
-            shown_masters: _,
-            request_bytes: _,
-            random_seed: _,
-            recent_runs: _,
-            latest_command: _,
-            latest_us: _,
-            opened_us: _,
-            address: _,
-            name: _,
-            library: _,
-            library_version: _,
-        } = self;
-        let is_in_batch =
-            queue.is_some() || gateway_link.as_ref().is_some_and(|it| it.batch_left > 0);
-        let mut unusual = Unusual::empty();
-        unusual.set(Unusual::RESTRICTED, !user.as_ref().is_some_and(|user| user.is_unrestricted));
-        unusual.set(Unusual::IN_BATCH, is_in_batch);
-        unusual.set(Unusual::SILENT, *reply_mode != ReplyMode::On);
-        unusual.set(Unusual::SUBSCRIBED, observers.pubsub.subscriptions.is_subscriber(client));
-        unusual.set(Unusual::TRACKING, observers.tracker.client(client).is_some());
-        unusual.set(Unusual::DELAYED, (*retries > 0) || scan.is_some());
-        unusual.set(Unusual::GUARDED, *has_hung_up);
-        unusual
-    }
-}
-
-impl CommandEngine {
-    /// Sets some bits of the node's word, for good.
-    pub fn set_unusual(&mut self, bits: Unusual) {
-        self.shared.unusual.insert(bits);
     }
 }
