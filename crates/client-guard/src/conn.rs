@@ -134,7 +134,8 @@ impl ConnGuard {
 
     #[cold]
     fn check_is_resend(&self, request: &mut GuardedRequest<'_>, node: &mut NodeGuard) -> bool {
-        request.is_resend = self.applied.is_kept()
+        request.is_resend = !request.has_ticket
+            && self.applied.is_kept()
             && node.abandoned.take_resend(&self.applied, request.fingerprint());
         request.is_resend
     }

@@ -70,6 +70,8 @@ pub struct GuardedRequest<'a> {
     pub note: Option<RequestNote>,
     /// The slot of its keys, once it has asked for them.
     pub slot: Option<HashSlot>,
+    /// Whether it has a ticket, so that neither a repeat nor a late try can do harm.
+    pub has_ticket: bool,
     /// Whether it builds on what its keys hold. This is worked out only behind a refused repeat.
     pub depends_on_earlier_writes: bool,
     /// Whether the client may have given up on the request, which could then do harm.
@@ -85,6 +87,13 @@ pub struct GuardedRequest<'a> {
 }
 
 impl GuardedRequest<'_> {
+    /// The request has a ticket, and so needs no guard but that of its pipeline's order.
+    pub fn handle_ticket(&mut self) {
+        self.has_ticket = true;
+        self.may_be_abandoned = false;
+        self.depends_on_earlier_writes = false;
+    }
+
     /// Whether the request is a `WATCH`.
     #[inline]
     pub fn is_watch(&self) -> bool {

@@ -156,21 +156,42 @@ fn a_write_to_a_lane_that_has_long_been_stuck_holds_up_nothing_behind_it() {
     for (victim, asked, refusal) in [(4, 0, "-TRYAGAIN"), (0, 1, "-MOVED")] {
         let mut world = calm_cluster();
         let [victim, asked] = [victim, asked].map(|place| world.holder(place));
-        let [first, second] = [(); 2].map(|()| DirectClient::connect_to(&mut world, asked));
+        let [early, first, second] = [(); 3].map(|()| DirectClient::connect_to(&mut world, asked));
         world.inject(Fault::Pause(vec![super::CONTROLLERS[0], victim], millis(6000)));
-        world.wait(1000);
-        assert_eq!(
-            exchange(&mut world, first, "SET @a v; PING", 1000),
-            "",
-            "a failover may be near"
-        );
-        assert_eq!(exchange(&mut world, second, "SET @a v; PING", 700), format!("{refusal} +PONG"));
-        assert_eq!(exchange(&mut world, second, "SET @a v; PING", 20), format!("{refusal} +PONG"));
+        // The node finds the victim out of reach only once that fails to answer something.
+        exchange(&mut world, early, "INCR @a", 1000);
+        exchange(&mut world, first, "INCR @a", 1000);
+        assert_eq!(exchange(&mut world, second, "INCR @a; PING", 700), format!("{refusal} +PONG"));
+        assert_eq!(exchange(&mut world, second, "INCR @a; PING", 20), format!("{refusal} +PONG"));
 
         // The next fault gets its own time.
         world.wait(8000);
-        world.inject(Fault::Pause(vec![super::CONTROLLERS[0], victim], millis(2000)));
-        world.wait(1000);
-        assert_eq!(exchange(&mut world, second, "SET @a v; PING", 500), "");
+        world.inject(Fault::Pause(vec![super::CONTROLLERS[0], victim], millis(3000)));
+        exchange(&mut world, early, "INCR @a", 700);
+        assert_eq!(exchange(&mut world, second, "INCR @a; PING", 500), "");
     }
+}
+
+#[test]
+fn a_write_with_a_ticket_meets_no_guard() {
+    let mut world = calm_cluster();
+    let [old, abandoning, repeating] = [(); 3].map(|()| connect(&mut world, "redis-py"));
+    let once = |world: &World| {
+        let number = crate::time::unix_us(world.network.now);
+        format!("ONCE 7.{number:x}.{number:x}.0 INCR @a")
+    };
+    // A write that made the lane grow would wait for the parity before it ran.
+    let first = once(&world);
+    assert_eq!(exchange(&mut world, abandoning, &first, 50), ":1");
+    stall_parity(&mut world, 1000);
+    let request = once(&world);
+    assert_eq!(exchange(&mut world, abandoning, &request, 600), "");
+    abandoning.hang_up(&mut world);
+    world.wait(1000);
+    assert_eq!(exchange(&mut world, repeating, &request, 50), ":2");
+
+    pause_owner(&mut world);
+    let request = once(&world);
+    assert_eq!(exchange(&mut world, old, &request, 200), ":3");
+    assert_eq!(exchange(&mut world, old, "INCR @a", 200), "-ASK");
 }

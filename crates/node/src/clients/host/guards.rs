@@ -29,6 +29,7 @@ impl RequestAttempt<'_, '_, '_> {
     #[inline]
     pub(super) fn may_be_late(&self, lane: LaneId) -> bool {
         self.node.ownership.may_be_late(lane, self.guard.recency.stamp(), self.guard.has_hung_up())
+            && !self.request.has_ticket
     }
 
     /// Notes that the request has not run. A lane's later requests in the pipeline follow a redirected one.
@@ -63,8 +64,8 @@ impl RequestAttempt<'_, '_, '_> {
         work: TxnBody<'_>,
     ) -> Result<(), HostError> {
         let (request, ownership) = (self.request.keyed(slot), self.node.ownership);
-        let has_hung_up = self.guard.has_hung_up();
-        let is_late = |stamp| ownership.may_be_late(lane, stamp, has_hung_up);
+        let (has_hung_up, has_ticket) = (self.guard.has_hung_up(), self.request.has_ticket);
+        let is_late = |stamp| !has_ticket && ownership.may_be_late(lane, stamp, has_hung_up);
         let verdict = self.guard.recency.judge(request, &mut self.node_guard.challenges, is_late);
         // Few clients follow an `ASK` for a `WATCH`, and one that runs early can only break more often.
         if self.request.is_watch() {
@@ -112,6 +113,10 @@ impl RequestAttempt<'_, '_, '_> {
 impl GuardHost for RequestAttempt<'_, '_, '_> {
     fn note(&mut self, note: RequestNote) {
         self.guard.handle_note(&mut self.request, note);
+    }
+
+    fn handle_ticket(&mut self) {
+        self.request.handle_ticket();
     }
 
     fn admit_transaction(&mut self, slot: HashSlot, lane: LaneId) -> Result<(), HostError> {

@@ -137,7 +137,7 @@ impl RequestPipeline {
         let is_answered = matches!(step, StepResult::Answered { .. });
         let reply_bytes = self.replies.len() - before;
         // A client whose replies are off does not time out.
-        if self.guard.applied.is_kept() && is_answered && (reply_bytes > 0) {
+        if self.guard.applied.is_kept() && !request.has_ticket && is_answered && (reply_bytes > 0) {
             let second_run = engine.second_run_of(self.client, input);
             if second_run != SecondRun::Reads {
                 let has_written = gates.iter().any(|gate| gate.wrote);
