@@ -260,10 +260,14 @@ impl CommandEngine {
         (link.map(|link| link.id), link.and_then(|link| link.stamp))
     }
 
-    /// Whether a client has sent a write or a `WATCH` with a ticket, and so repeats no write without saying so.
+    /// Whether a client has sent a write or a `WATCH` with a ticket, and so repeats no write without saying so. A gateway
+    /// does not count, since it relies on the node to drop the writes of a link that it has given up.
     #[inline]
     pub fn uses_tickets(&self, client: ClientId) -> bool {
-        self.shared.sessions.get(&client).is_some_and(|session| session.uses_tickets)
+        self.shared
+            .sessions
+            .get(&client)
+            .is_some_and(|session| session.uses_tickets && session.gateway_link.is_none())
     }
 
     /// Whether a client is between `MULTI` and `EXEC`.

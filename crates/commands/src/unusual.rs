@@ -15,21 +15,21 @@ bitflags::bitflags! {
         /// The node announces events of keys, among them misses.
         const KEY_EVENTS = 1 << 2;
         /// A long script may have locked a slot, or have left memory to free.
-        const LONG_SCRIPT = 1 << 10;
+        const LONG_SCRIPT = 1 << 3;
 
         /// The connection has not logged in, or its user lacks some right.
-        const RESTRICTED = 1 << 3;
+        const RESTRICTED = 1 << 4;
         /// It is between `MULTI` and `EXEC`, or in a gateway's batch.
-        const IN_BATCH = 1 << 4;
+        const IN_BATCH = 1 << 5;
         /// It has turned its replies off.
-        const SILENT = 1 << 5;
+        const SILENT = 1 << 6;
         /// It has subscriptions.
-        const SUBSCRIBED = 1 << 6;
+        const SUBSCRIBED = 1 << 7;
         /// It tracks the keys that it reads.
-        const TRACKING = 1 << 7;
+        const TRACKING = 1 << 8;
         /// Its first request has been tried before, or is behind one that has waited.
-        const DELAYED = 1 << 8;
+        const DELAYED = 1 << 9;
         /// It has hung up, or some guard has its eye on it.
-        const GUARDED = 1 << 9;
+        const GUARDED = 1 << 10;
     }
 }

@@ -337,16 +337,19 @@ impl SocketTable {
     pub fn watch_paths(&mut self, node: &mut Node, now: MonoTime) {
         for _ in 0..MIN_LOOKS_PER_TURN.max(self.tokens.len() / TURNS_PER_ROUND_OF_LOOKS) {
             let Some(look) = self.paths.next_due(now) else { return };
-            if let Some(connection) = self.connections.get_mut(&look.token)
-                && let Some(id) = connection.open()
-                && let Some(news) =
-                    self.paths.look(look, connection.channel.socket(), &mut connection.packets, now)
-            {
-                match news {
-                    PathNews::BrokenUntil(until) => node.handle_delay(id, until),
-                    // The rest of a late pipeline, and its close, may be just behind that input.
-                    PathNews::Mended => node.handle_working_path(id, now + MIN_PATIENCE),
-                }
+            let Some(connection) = self.connections.get_mut(&look.token) else { continue };
+            let Some(id) = connection.open() else { continue };
+            let socket = connection.channel.socket();
+            if node.uses_tickets(id) {
+                // This was its last look. A dead client must still be found in the end.
+                _ = runtime::client_path::relax_keepalives(socket, auth::KEEPALIVE_TIME);
+                continue;
+            }
+            match self.paths.look(look, socket, &mut connection.packets, now) {
+                Some(PathNews::BrokenUntil(until)) => node.handle_delay(id, until),
+                // The rest of a late pipeline, and its close, may be just behind that input.
+                Some(PathNews::Mended) => node.handle_working_path(id, now + MIN_PATIENCE),
+                None => {}
             }
         }
     }

@@ -143,3 +143,34 @@ fn a_write_runs_if_its_client_closes_just_as_it_is_acknowledged() -> Result<()> 
 fn limit_a_late_write_runs_if_its_delay_has_left_no_trace() -> Result<()> {
     assert_writes_run(|socket, request| write_with_hangup(&socket, request))
 }
+
+#[test]
+fn a_connection_that_sends_tickets_gets_no_keepalive_each_second() -> Result<()> {
+    let cluster = testkit::TestCluster::start(crate::program::small_plan())?;
+    let mut plain = RawClient::connect(cluster.address(0))?;
+    let mut ticketed = RawClient::connect(cluster.address(0))?;
+    let key = plain.own_key()?;
+    // The keepalives of a new connection are the clock, so that a slow node has had its looks at the others.
+    let await_keepalives = |count| {
+        let watched = RawClient::connect(cluster.address(0))
+            .and_then(|mut it| it.call(&["PING"]).map(|_| it))?;
+        let before = packets_of(&watched)?;
+        testkit::wait_for("keepalives", TEST_TIMEOUT, || {
+            ensure!(packets_of(&watched)? >= before + count);
+            Ok(())
+        })
+    };
+    await_keepalives(1)?;
+    let number = std::time::SystemTime::UNIX_EPOCH.elapsed()?.as_micros();
+    assert_eq!(ticketed.call(&["ONCE", &format!("1.{number:x}.{number:x}.0"), "INCR", &key])?, "1");
+    await_keepalives(2)?;
+    let before = [packets_of(&plain)?, packets_of(&ticketed)?];
+    await_keepalives(2)?;
+    assert!(packets_of(&plain)? > before[0]);
+    assert_eq!(packets_of(&ticketed)?, before[1]);
+    Ok(())
+}
+
+fn packets_of(client: &RawClient<TcpStream>) -> Result<u32> {
+    Ok(runtime::tcp_info::tcp_info(&client.stream)?.tcpi_segs_in)
+}
