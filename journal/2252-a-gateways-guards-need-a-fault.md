@@ -16,7 +16,7 @@ A client that leaves a gateway in calm gives its watch up, and one that leaves b
 
 **Choice.** A node doubts a gateway's open watch only after 2 s with no report, where keepalives bring one each second. A client that ends its connection with no sign of a fault has its watch ended with `UNWATCH` at once. After a fault, or if the gateway ends the connection itself, the link is reset, so the mark is lost. The table of left watches is gone.
 
-A call whose parts have all been sent off the shared links with `LONGREQUEST` is not held up. Its hangup is an ordinary one, and its writes are not remembered for a repeat. If that wait ends in a failure, the client counts as having given up.
+A call whose parts have all been sent off the shared links with `LONGREQUEST` is not held up. Its hangup is an ordinary one, and its writes are not remembered for a repeat. The hangup is passed on, since a node puts later writes behind all of a connection's only once that has hung up. The first version forgot this, and a write that was second in its pipeline undid a later one. If that wait ends in a failure, the client counts as having given up.
 
 A gateway also ends its doubt about a path by the same steps as a node, and sends no keepalives to a client that has sent a ticket.
 

@@ -44,7 +44,7 @@ They pass through, and are never renumbered or settled, since their client may s
 
 ## What gets no ticket
 
-A request that is seen to publish. Its write may be saved and its message lost with the node, and a receipt would then report success with no subscriber closed. A poll of a pop on several slots first asks `EXISTS`, or every idle worker would save receipts.
+A request that is seen to publish. Its write may be saved and its message lost with the node, and a receipt would then report success with no subscriber closed. A stripe that takes no writes saves no receipts, so read-only scripts and idle workers began to get `NOREPLICAS`. Such a refusal is now followed by one try with no ticket. A poll of a pop on several slots first asks `EXISTS`, or every idle worker would save receipts.
 
 ## What was deleted
 

@@ -300,6 +300,7 @@ impl Caller {
             // A node lets only the same bytes through after its `ASK`.
             let is_kept = is_kept || part.is_asking() || part.has_clients_ticket();
             if part.takes_ticket && !is_kept {
+                let offset_us = offset_us.filter(|_| part.next != NextTry::WithoutTicket);
                 part.ticket = offset_us.map(|offset_us| self.tickets.issue(offset_us, clock.now()));
             }
         }
@@ -347,7 +348,8 @@ impl Caller {
                 self.await_replies(pending, later, WRITE_PATIENCE).await
             };
             // The node has closed the link, as it does for any waiter that hangs up.
-            if link.is_shut_down() && matches!(replies.failure, Some(LinkFailure::Lost)) {
+            if may_wait && link.is_shut_down() && matches!(replies.failure, Some(LinkFailure::Lost))
+            {
                 parts[0].reply = self.abandon_wait();
                 parts[0].next = NextTry::None;
                 parts[0].is_in_doubt = false;
@@ -366,12 +368,18 @@ impl Caller {
     pub async fn await_replies(
         &self,
         mut pending: PendingReplies,
-        later: impl Iterator<Item = &PendingReplies>,
+        later: impl Iterator<Item = &PendingReplies> + Clone,
         patience: Duration,
     ) -> Replies {
         // The session notices a hangup, and then polls this again.
         let unless_given_up = poll_fn(|context| match pending.poll_receive(context) {
             Poll::Pending if self.has_given_up() => Poll::Ready(None),
+            // The node then keeps other clients' later writes behind all of these.
+            Poll::Pending if self.status.awaits_long_request.get() && self.has_hung_up() => {
+                pending.pass_hangup_on();
+                later.clone().for_each(PendingReplies::pass_hangup_on);
+                Poll::Pending
+            }
             outcome => outcome.map(Some),
         });
         if let Some(replies) = unless_given_up.await {

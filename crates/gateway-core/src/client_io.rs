@@ -283,12 +283,15 @@ impl ClientIo {
         Ok(())
     }
 
-    fn watch_path(&mut self, context: &mut Context<'_>) {
+    fn watch_path(&mut self, context: &mut Context<'_>, reading: Reading) {
         while self.next_look.as_mut().is_some_and(|it| Pin::new(it).poll(context).is_ready()) {
-            let report = self.path.look();
+            let (report, now) = (self.path.look(), self.clock.now());
+            // The start of a late pipeline shows the path to work, and the hangup behind it must still count.
+            let is_between_pipelines =
+                reading == Reading::ForRequest && self.socket.input().is_empty();
             match report.suspect_for {
-                Some(span) => self.hangup.handle_broken_path(self.clock.now() + span),
-                None if report.is_sound => self.hangup.handle_sound_path(),
+                Some(span) => self.hangup.handle_broken_path(now + span, now),
+                None if report.is_sound && is_between_pipelines => self.hangup.handle_sound_path(),
                 None => {}
             }
             self.next_look =
@@ -343,7 +346,7 @@ impl ClientIo {
         context: &mut Context<'_>,
         reading: Reading,
     ) -> Poll<Result<(), Dropped>> {
-        self.watch_path(context);
+        self.watch_path(context, reading);
         self.socket.flush();
         let written_bytes = self.socket.written_bytes();
         let has_written = std::mem::replace(&mut self.written_bytes, written_bytes) < written_bytes;

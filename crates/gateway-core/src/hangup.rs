@@ -51,6 +51,8 @@ pub struct Hangup {
     stale_until: Option<MonoTime>,
     /// Until when input is suspect since the path has been broken.
     broken_until: MonoTime,
+    /// When the path was last seen to be broken.
+    broken_at: MonoTime,
     /// Whether the latest input is suspect, and has had no probe.
     is_suspect: bool,
 }
@@ -62,6 +64,7 @@ impl Hangup {
             working_since: None,
             stale_until: None,
             broken_until: now,
+            broken_at: MonoTime(0),
             is_suspect: false,
         }
     }
@@ -74,18 +77,22 @@ impl Hangup {
     }
 
     /// What the connection brings `until` then may have been held up on its way.
-    pub fn handle_broken_path(&mut self, until: MonoTime) {
+    pub fn handle_broken_path(&mut self, until: MonoTime, now: MonoTime) {
+        self.broken_at = now;
         self.broken_until = self.broken_until.max(until);
     }
 
-    /// The path has been seen to work, so no input can be one that it has held up.
+    /// The path has been seen to work, and all the input so far has run. The kernel may have seen input that has yet
+    /// to be read, and that stays suspect.
     pub fn handle_sound_path(&mut self) {
-        self.broken_until = MonoTime(0);
+        if self.heard_at > self.broken_at {
+            self.broken_until = MonoTime(0);
+        }
     }
 
-    /// The same, for the input that has arrived already too.
+    /// The close shows that the path works, so the input before it has not been held up.
     pub fn handle_unasked_close(&mut self) {
-        self.handle_sound_path();
+        self.broken_until = MonoTime(0);
         self.is_suspect = false;
     }
 

@@ -181,10 +181,7 @@ impl Link {
 
     /// Tells the node that no more will be sent, which ends a wait for an element.
     pub fn shut_down(&self) {
-        if self.state.phase.get() != Phase::Closed && !self.state.is_shut_down.replace(true) {
-            self.retire();
-            self.state.has_unsent.notify_one();
-        }
+        self.state.shut_down();
     }
 
     pub fn is_shut_down(&self) -> bool {
@@ -276,6 +273,11 @@ impl PendingReplies {
         self
     }
 
+    /// Tells the node that the client has hung up. The link must be its own.
+    pub fn pass_hangup_on(&self) {
+        self.link.shut_down();
+    }
+
     pub fn sent_at(&self) -> MonoTime {
         self.sent_at
     }
@@ -327,6 +329,13 @@ impl LinkState {
     fn reset(&self) {
         self.advance_to(Phase::Retired);
         self.must_close.notify_one();
+    }
+
+    fn shut_down(&self) {
+        if self.phase.get() != Phase::Closed && !self.is_shut_down.replace(true) {
+            self.advance_to(Phase::Retired);
+            self.has_unsent.notify_one();
+        }
     }
 
     fn advance_to(&self, phase: Phase) {

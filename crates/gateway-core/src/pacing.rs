@@ -43,6 +43,8 @@ enum SlotUse {
 ///
 /// A read has no receipt. If its reply were lost with that of a later write in its slot, its second try could see that
 /// write. So a write that may be sent again waits for the earlier reads of its slot. [gateway-reads-first]
+/// It does not wait for a read that waits for a long request. Its client may leave meanwhile, and only the node can then
+/// keep it ahead of that client's later writes.
 pub fn choose_parts(parts: &mut [Part], pace: Pace, has_tickets: bool) -> Vec<usize> {
     let waits_for_reads =
         |part: &Part| has_tickets && part.takes_ticket && follows_rule(Rule::GatewayReadsFirst);
@@ -59,7 +61,8 @@ pub fn choose_parts(parts: &mut [Part], pace: Pace, has_tickets: bool) -> Vec<us
                 Some(SlotUse::Read) => waits_for_reads(part),
                 Some(SlotUse::Closed) => pace != Pace::Unordered || !part.is_repeatable,
             };
-            let own = if part.is_repeatable { SlotUse::Read } else { SlotUse::Writes };
+            let is_awaited_read = part.is_repeatable && !part.needs_own_link;
+            let own = if is_awaited_read { SlotUse::Read } else { SlotUse::Writes };
             let so_far = earlier.filter(|it| *it != SlotUse::Writes).unwrap_or(own);
             uses.insert(part.slot, if is_held { SlotUse::Closed } else { so_far });
             if is_held {

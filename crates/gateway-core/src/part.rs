@@ -17,8 +17,9 @@ use commands::{
     LOST_WATCH_ERROR, MAX_REQUEST_BYTES, PublisherStamp, Refusal, Route, SCRIPT_ERROR_PREFIX,
     refused_exec_error,
 };
+use probes::{Rule, follows_rule};
 use resp::RequestArgs;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::frames::{self, error_in};
 use crate::link::LinkFailure;
@@ -133,6 +134,9 @@ pub enum NextTry {
     Asking(Address),
     /// At the owner, once the map has been read again.
     Later,
+    /// At the owner, with no ticket unless it is in doubt. A stripe that takes no writes can save no receipt, but still
+    /// answers a script or a pop that changes nothing.
+    WithoutTicket,
     /// Wherever the refused part goes that it has been skipped for.
     Behind,
     /// With the script's body, if the gateway has that.
@@ -406,7 +410,11 @@ impl Part {
                 return Some(Lesson::Redirected { slot, node, is_move });
             }
             Refusal::Unavailable => {
-                self.next = NextTry::Later;
+                let is_for_receipt = error.starts_with(b"NOREPLICAS")
+                    && self.has_receipt()
+                    && !self.is_in_doubt
+                    && !self.has_clients_ticket();
+                self.next = if is_for_receipt { NextTry::WithoutTicket } else { NextTry::Later };
                 return Some(Lesson::Unavailable { is_leaving: false });
             }
             Refusal::Leaving => {
@@ -517,8 +525,14 @@ pub fn plan_next_try(parts: &mut [Part], has_body: impl Fn(&Part) -> bool) -> Sk
 fn give_up_overtaken(parts: &mut [Part]) {
     // For each slot in which a later part has run, whether all of those only read.
     let mut later_only_read = FxHashMap::default();
+    let mut slots_in_doubt = FxHashSet::default();
     for part in parts.iter_mut().rev().filter(|part| part.is_ordered()) {
-        if part.next == NextTry::None {
+        if part.is_in_doubt && follows_rule(Rule::GatewayReadsFirst) {
+            slots_in_doubt.insert(part.slot);
+        }
+        if part.is_open() && part.is_repeatable && slots_in_doubt.contains(&part.slot) {
+            part.end(OVERTAKEN, NextTry::GivenUp);
+        } else if part.next == NextTry::None {
             *later_only_read.entry(part.slot).or_insert(true) &= part.is_repeatable;
         } else if part.is_open()
             && !part.is_settling()

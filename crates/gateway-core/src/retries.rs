@@ -62,7 +62,9 @@ impl RetrySchedule {
         if open_count == 0 || self.has_tried_unordered {
             return Retry::Never;
         }
-        let is_refused = parts.iter().any(|part| part.next == NextTry::Later);
+        let is_refused = parts.iter().any(|part| {
+            part.next == NextTry::Later || (self.is_blocking && part.next == NextTry::WithoutTicket)
+        });
         let has_advanced = open_count < std::mem::replace(&mut self.open_count, open_count);
         let has_waited = self.is_blocking && report.ended - report.began > SURE_WAIT_TIME;
         self.fruitless_tries =

@@ -108,6 +108,14 @@ fn a_discarded_transaction_gets_no_refusal_that_is_meant_for_the_gateway() {
 }
 
 #[test]
+fn a_read_is_not_sent_again_before_a_write_that_may_have_run() {
+    let read = || Part { next: NextTry::Later, ..Part::new(Some(HashSlot(1)), Bytes::new(), true) };
+    let mut parts = [read(), Part { is_repeatable: false, is_in_doubt: true, ..read() }, read()];
+    give_up_overtaken(&mut parts);
+    assert_eq!(parts.map(|part| part.is_open()), [false, true, true]);
+}
+
+#[test]
 fn a_refused_request_is_not_sent_again_behind_a_later_one_unless_both_read() {
     let part = |slot, is_read, next| Part {
         next,

@@ -235,6 +235,29 @@ fn a_ticket_makes_no_request_too_long_for_a_link_that_others_share() -> Result<(
 }
 
 #[test]
+fn a_script_that_only_reads_is_answered_while_its_stripe_takes_no_writes() -> Result<()> {
+    let (gateway, _dir) = TestGateway::to_scripted_node(1, |socket| {
+        let (slots, mut link) =
+            (all_slots_at(socket.local_addr()?.port()), RawClient::over(socket));
+        let mut reply = String::new();
+        loop {
+            let request = String::from_utf8(link.exchange(reply.as_bytes())?)?;
+            reply = match request.lines().nth(2) {
+                Some("CLUSTER") => slots.clone(),
+                Some("ONCE" | "INCR") => "-NOREPLICAS too few parities\r\n".to_owned(),
+                _ if request.contains("TICKETS") => format!(":{}\r\n", unix_us()?),
+                _ => "+OK\r\n".to_owned(),
+            };
+        }
+    })?;
+    let mut client = gateway.client()?;
+    assert_eq!(client.call(&["EVAL", "return", "1", "key"])?, "OK");
+    assert_eq!(client.call(&["BLPOP", "key", "1"])?, "OK");
+    ensure!(client.call(&["INCR", "key"])?.starts_with("-NOREPLICAS"));
+    Ok(())
+}
+
+#[test]
 fn a_gateway_passes_no_refusal_on_while_an_earlier_try_may_have_run() -> Result<()> {
     static TICKETS: Mutex<Vec<String>> = Mutex::new(Vec::new());
     // This node hangs up on each ticket's first try, and is full at the second. The key tells what became of the first.

@@ -126,6 +126,44 @@ fn a_gateway_runs_all_the_writes_of_a_client_that_leaves_behind_a_long_request()
 }
 
 #[test]
+fn a_gateway_passes_a_hangup_behind_a_long_request_on_with_all_the_writes_of_its_slot() -> Result<()>
+{
+    static LEFT_INPUT: std::sync::OnceLock<Vec<u8>> = std::sync::OnceLock::new();
+    // This node has a lock on every key for ever.
+    let (gateway, _dir) = TestGateway::to_scripted_node(1, |socket| {
+        let (slots, mut link) =
+            (all_slots_at(socket.local_addr()?.port()), RawClient::over(socket));
+        let (mut request, mut input) = (link.exchange(b"")?, Vec::new());
+        let is_shared = String::from_utf8_lossy(&request).contains("SHARED");
+        loop {
+            let text = String::from_utf8(request)?;
+            let reply = match text.lines().nth(2) {
+                _ if text.contains("{a}") && is_shared => "-LONGREQUEST\r\n",
+                _ if text.contains("{a}") => "",
+                _ if text.contains("TICKETS") => ":1000000\r\n",
+                Some("CLUSTER") => &slots,
+                _ => "+OK\r\n",
+            };
+            input.extend(reply.is_empty().then_some(text.bytes()).into_iter().flatten());
+            let Ok(next) = link.exchange(reply.as_bytes()) else { break };
+            request = next;
+        }
+        ensure!(input.is_empty() || LEFT_INPUT.set(input).is_ok());
+        Ok(())
+    })?;
+    let mut client = gateway.client()?;
+    assert_eq!(client.call(&["PING"])?, "OK");
+    client.stream.write_all(b"GET {a}locked\r\nSET {a}other old\r\n")?;
+    sleep(CLIENT_TIMEOUT);
+    drop(client);
+    let input = wait_for("the hangup to reach the node", TEST_TIMEOUT / 2, || {
+        LEFT_INPUT.get().context("it has not")
+    })?;
+    ensure!(input.ends_with(b"old\r\n"), "{}", input.escape_ascii());
+    Ok(())
+}
+
+#[test]
 fn a_write_whose_client_has_given_up_on_a_gateway_is_not_applied_later() -> Result<()> {
     let cluster = TestCluster::start(small_plan())?;
     let (mut gateway, second) =
