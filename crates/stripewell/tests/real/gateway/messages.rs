@@ -57,6 +57,27 @@ fn a_gateway_s_publisher_moves_on_from_a_node_that_has_delivered_all_its_message
     Ok(())
 }
 
+/// A node may owe its messages to a dead member, which counts as wanting every channel.
+#[test]
+fn a_gateway_s_publisher_moves_on_or_is_told_why_not_after_a_stop_beside_a_dead_member()
+-> Result<()> {
+    let mut cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    crate::fixture::lose(&mut cluster, 0)?;
+    let mut publisher = gateway.client()?;
+    assert_eq!(publisher.call(&["PUBLISH", "news", "0"])?, "0");
+    let first =
+        find_node(&cluster, &["INFO", "commandstats"], |it| it.contains("cmdstat_publish"))?;
+    cluster.terminate(ProcessId::Node(first))?;
+    let reply = publisher.call(&["PUBLISH", "news", "1"])?;
+    if reply != "0" {
+        ensure!(reply.starts_with("-CLUSTERDOWN this connection's last messages"), "{reply}");
+        assert_eq!(read_until_closed(publisher.stream)?, b"");
+        assert_eq!(gateway.client()?.call(&["PUBLISH", "news", "1"])?, "0");
+    }
+    Ok(())
+}
+
 /// A cluster in which a cut link stays broken, as it does where no third node reaches both its ends.
 fn cluster_with_no_detours() -> Result<TestCluster> {
     let env = vec![("STRIPEWELL_PLANT".to_owned(), "take-detour".to_owned())];
@@ -274,7 +295,7 @@ fn no_transaction_s_message_arrives_behind_a_later_one_from_another_node() -> Re
 
 #[test]
 fn known_bug_a_message_that_a_gateway_cannot_foresee_passes_one_that_is_held_up() -> Result<()> {
-    let delivered = publish_past_a_cut("EVAL \"redis.call('pub'..'lish',unpack(ARGV))\" 0")?;
+    let delivered = publish_past_a_cut("EVAL_RO \"redis.call('pub'..'lish',unpack(ARGV))\" 0")?;
     ensure!(!delivered.contains("earlier"), "it has got {delivered}");
     expect_failure(|| {
         Ok(if delivered.is_empty() { Outcome::Held } else { Outcome::Shown(delivered) })
