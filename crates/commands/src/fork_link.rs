@@ -12,7 +12,7 @@ use crate::coroutine;
 use crate::failure::{CommandResult, exceed};
 
 pub const TOO_LARGE_IN_FORK: &str = "ERR the script or transaction needed more than a twentieth of its node's memory \
-                                     and 32 MiB (less on a node with under 512 MiB), and was rolled back";
+                                     and 32 MiB (less on a node with under 512 MiB), or a reply of over 64 MiB, and was rolled back";
 
 /// What the request must do before it resumes the coroutine.
 pub enum Errand {

@@ -124,6 +124,12 @@ impl KeyLocks {
         self.add_claim(client, refusal.0);
     }
 
+    /// The same, but `client` may run again whenever it likes, and waits for no earlier claim.
+    pub fn claim_out_of_line(&mut self, client: ClientId, key: u64, now: MonoTime) {
+        self.claimant(client, now).refusal = None;
+        self.add_claim(client, key);
+    }
+
     /// Keeps later requests from `keys`, which a client that has hung up has yet to write.
     pub fn claim_left_keys(&mut self, client: ClientId, keys: &[u64], now: MonoTime) {
         self.claimant(client, now).has_left = true;

@@ -13,7 +13,7 @@ use rdb::{PayloadWriter, SuspendedReader};
 use crate::client_id::ClientId;
 use crate::fork_link::ForkLink;
 use crate::fork_outcome::ForkOutcome;
-use crate::key_locks::KeyLocks;
+use crate::key_locks::{KeyLocks, LockRefusal};
 use crate::runaways::Runaways;
 use crate::watch::WatchTable;
 
@@ -56,10 +56,25 @@ pub struct RunningScript {
     pub link: Weak<ForkLink>,
 }
 
-impl RunningScript {
-    /// The name under which a slot is locked, or with `None` the node's turn. It is longer than any key.
-    pub fn lock_name(slot: Option<HashSlot>) -> Vec<u8> {
-        let mut name = slot.map_or(u16::MAX, |slot| slot.0).to_le_bytes().to_vec();
+/// What a long script locks, as if it were a key.
+#[derive(Clone, Copy)]
+pub enum ScriptLock {
+    Slot(HashSlot),
+    /// Reads that wait for a slot claim this in place of the slot. So they hold up no write, but no later script passes them.
+    Readers(HashSlot),
+    /// The node's turn to run a long script.
+    Node,
+}
+
+impl ScriptLock {
+    /// It is longer than any key.
+    pub fn name(self) -> Vec<u8> {
+        let (kind, HashSlot(slot)) = match self {
+            Self::Slot(slot) => (0, slot),
+            Self::Readers(slot) => (1, slot),
+            Self::Node => (2, HashSlot(0)),
+        };
+        let mut name = [kind, slot].map(u16::to_le_bytes).concat();
         name.resize(keyspace::MAX_KEY_BYTES + 2, 0);
         name
     }
@@ -100,7 +115,7 @@ impl LongRequestState {
 
     /// Makes requests ask for `slot`'s lock, and returns the lock's hash.
     pub fn contest_slot(&mut self, slot: HashSlot, watches: &WatchTable) -> u64 {
-        let lock = watches.hash_of(&RunningScript::lock_name(Some(slot)));
+        let lock = watches.hash_of(&ScriptLock::Slot(slot).name());
         self.contested_slots.retain(|&(_, other)| other != lock && self.locks.is_wanted(other));
         self.contested_slots.push((slot, lock));
         lock
@@ -116,6 +131,11 @@ impl LongRequestState {
     pub fn lock_of(&mut self, slot: HashSlot) -> Option<u64> {
         self.contested_slots.retain(|&(_, lock)| self.locks.is_wanted(lock));
         self.contested_slots.iter().find(|it| it.0 == slot).map(|it| it.1)
+    }
+
+    /// The slot that a request was refused, if it was a slot.
+    pub fn slot_of(&self, refusal: LockRefusal) -> Option<HashSlot> {
+        self.contested_slots.iter().find(|it| it.1 == refusal.0).map(|it| it.0)
     }
 
     /// Whether no other request's long script has `slot`.

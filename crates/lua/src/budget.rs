@@ -21,6 +21,10 @@ const STEPS_PER_ALLOCATION: usize = 12;
 /// What the allocator adds to a block.
 const ALLOCATION_OVERHEAD_BYTES: usize = 16;
 
+/// A larger block is not copied in one step when it grows.
+pub const MAX_MOVED_BYTES: usize = 1 << 20;
+/// So many items are moved or freed in some microseconds.
+const ITEMS_PER_REST: usize = 1024;
 /// No collection is made for less.
 const LEAST_GARBAGE_BYTES: usize = 1 << 20;
 
@@ -85,7 +89,7 @@ impl<'a> RunBudget<'a> {
         self.memory.blocks.get()
     }
 
-    fn held_bytes(&self) -> usize {
+    pub fn held_bytes(&self) -> usize {
         self.most_bytes.saturating_sub(self.memory.free_bytes.get())
     }
 
@@ -171,12 +175,34 @@ impl<'a> RunBudget<'a> {
     #[inline]
     pub fn push<T>(&mut self, items: &mut Vec<T>, item: T) -> Result<(), StopReason> {
         if items.len() == items.capacity() {
-            let added = items.len().max(4);
-            self.grow(size_of_val(&items[..]), added * size_of::<T>())?;
-            items.reserve_exact(added);
+            let (added, bytes) = (items.len().max(4), size_of_val(&items[..]));
+            self.grow(bytes, added * size_of::<T>())?;
+            if bytes < MAX_MOVED_BYTES {
+                items.reserve_exact(added);
+            } else {
+                let old = std::mem::replace(items, Vec::with_capacity(2 * added));
+                self.move_in_steps(old, items);
+            }
         }
         items.push(item);
         Ok(())
+    }
+
+    /// Moves items, and lets the host rest meanwhile.
+    #[cold]
+    pub fn move_in_steps<T>(&mut self, from: impl IntoIterator<Item = T>, to: &mut impl Extend<T>) {
+        let mut items = from.into_iter().peekable();
+        while items.peek().is_some() {
+            to.extend(items.by_ref().take(ITEMS_PER_REST));
+            self.host.rest();
+        }
+    }
+
+    /// Drops items, and lets the host rest meanwhile.
+    pub fn drop_in_steps(&mut self, items: impl IntoIterator) {
+        for _ in items.into_iter().skip(ITEMS_PER_REST).step_by(ITEMS_PER_REST) {
+            self.host.rest();
+        }
     }
 
     /// Like [`Self::push`], but it takes one of the `free` indexes if there is any. Returns the item's index.

@@ -6,9 +6,6 @@ use crate::number;
 use crate::table::Table;
 use crate::value::{ClosureId, LuaString, TableId, Value};
 
-/// So many values are freed in some microseconds.
-const VALUES_PER_REST: usize = 1024;
-
 /// An arena of tables. The library's tables have the first ids, and are only borrowed, so no script
 /// can change them. The run's own tables follow, starting with its globals, which are read-only
 /// too.
@@ -67,20 +64,17 @@ impl<'a> TableHeap<'a> {
                 let table = std::mem::take(place);
                 place.is_free = true;
                 table.refund(&mut self.budget);
-                drop_in_steps(table.into_values(), &mut self.budget);
+                self.budget.drop_in_steps(table.into_values());
                 self.budget.push(&mut self.free_tables, index)?;
             }
         }
         Ok(())
     }
 
-    /// Frees the tables at the end of a run, and lets the host rest meanwhile if there is much to free.
+    /// Frees the tables at the end of a run, and lets the host rest meanwhile.
     pub fn dismantle(&mut self) {
-        if self.budget.held_blocks() < VALUES_PER_REST {
-            return;
-        }
         let values = std::mem::take(&mut self.tables).into_iter().flat_map(Table::into_values);
-        drop_in_steps(values, &mut self.budget);
+        self.budget.drop_in_steps(values);
     }
 
     /// `{name = value}`, which is how a script sees a status, an error or a map.
@@ -154,12 +148,6 @@ impl<'a> TableHeap<'a> {
         };
         self.budget.spend(12)?;
         self.budget.string(text)
-    }
-}
-
-fn drop_in_steps(values: impl Iterator<Item = Value>, budget: &mut RunBudget<'_>) {
-    for _ in values.skip(VALUES_PER_REST).step_by(VALUES_PER_REST) {
-        budget.host.rest();
     }
 }
 

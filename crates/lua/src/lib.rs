@@ -123,7 +123,7 @@ impl CompiledScript {
         let budget = RunBudget::new(host, invocation.memory_bytes);
         let mut vm = Vm::new(self, library, budget, invocation)?;
         let outcome = run_to_reply(&mut vm);
-        vm.heap.dismantle();
+        vm.dismantle();
         outcome
     }
 }

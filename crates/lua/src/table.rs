@@ -5,7 +5,7 @@ use std::hash::{Hash, Hasher};
 use indexmap::{Equivalent, IndexMap};
 use rustc_hash::FxBuildHasher;
 
-use crate::budget::{RunBudget, StopReason};
+use crate::budget::{MAX_MOVED_BYTES, RunBudget, StopReason};
 use crate::value::{TableId, Value, keyed_hash};
 
 /// An entry's key, value and hash, and its share of the index.
@@ -149,6 +149,9 @@ impl Table {
     fn make_room(&mut self, budget: &mut RunBudget<'_>) -> Result<(), StopReason> {
         let capacity = self.entries.capacity();
         budget.spend(capacity * STEPS_PER_LOOKUP)?;
+        if capacity * ENTRY_BYTES >= MAX_MOVED_BYTES {
+            return self.make_room_in_steps(budget);
+        }
         self.entries.retain(|_, value| !value.is_nil());
         let live = self.entries.len();
         if 2 * live >= capacity {
@@ -158,6 +161,26 @@ impl Table {
             self.entry_bytes += ((capacity + 3) * ENTRY_BYTES) as u32;
             self.entries.reserve(wanted - live);
         }
+        Ok(())
+    }
+
+    /// The same for entries that are too many to go over in one step. They move to a new map.
+    fn make_room_in_steps(&mut self, budget: &mut RunBudget<'_>) -> Result<(), StopReason> {
+        let (mut capacity, mut live) = (self.entries.capacity(), 0);
+        for value in self.entries.values() {
+            budget.spend(1)?;
+            live += usize::from(!value.is_nil());
+        }
+        let added_bytes = if 2 * live >= capacity { (capacity + 3) * ENTRY_BYTES } else { 0 };
+        budget.grow(capacity * ENTRY_BYTES, added_bytes)?;
+        self.entry_bytes += added_bytes as u32;
+        capacity += if added_bytes > 0 { capacity } else { 0 };
+        let old = std::mem::replace(
+            &mut self.entries,
+            IndexMap::with_capacity_and_hasher(capacity, FxBuildHasher),
+        );
+        budget
+            .move_in_steps(old.into_iter().filter(|(_, value)| !value.is_nil()), &mut self.entries);
         Ok(())
     }
 

@@ -41,7 +41,7 @@ use crate::failure::{CommandFailure, CommandResult, fail};
 use crate::gateway_link::LONG_REQUEST;
 use crate::host::Hold;
 use crate::key_locks::{LOCK_RETRY_INTERVAL, LockRefusal};
-use crate::long_plan::{Finding, LongPlan, StagedString};
+use crate::long_plan::{Finding, LongPlan, ScriptLock, StagedString};
 use crate::observers::TxnObservers;
 use crate::request::{CommandFlag, CommandSpec, RequestContext};
 use crate::scan_progress::ScanProgress;
@@ -103,6 +103,13 @@ pub fn handle_yield(
         return fail(LONG_REQUEST);
     }
     if let Some(refusal) = refusal {
+        // A read need not keep its place in line, so it goes on as soon as the long script has ended.
+        if let Some(slot) = long.slot_of(refusal).filter(|_| command.has_flag(CommandFlag::Read)) {
+            let readers = watches.hash_of(&ScriptLock::Readers(slot).name());
+            long.locks.release_stalled(watches, now);
+            long.locks.claim_out_of_line(client, readers, now);
+            return hold_for_lock(context);
+        }
         return await_lock(context, refusal);
     }
     let Some((slot, plan)) = plan.map(|plan| *plan) else { return Err(CommandFailure::Yield) };
@@ -206,6 +213,11 @@ pub fn await_lock(context: &mut RequestContext, refusal: LockRefusal) -> Command
     let TxnObservers { long, watches, .. } = &mut context.shared.observers;
     long.locks.release_stalled(watches, now);
     long.locks.claim(context.client, refusal, now);
+    hold_for_lock(context)
+}
+
+fn hold_for_lock(context: &mut RequestContext) -> CommandResult {
+    let now = context.host.now();
     if context.host.hold(Hold::Lock(now + LOCK_RETRY_INTERVAL)) {
         Err(CommandFailure::Wait)
     } else {

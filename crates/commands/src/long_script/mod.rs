@@ -29,7 +29,7 @@ use crate::failure::{CommandFailure, CommandResult, exceed, fail};
 use crate::fork_link::{ForkLink, Holder};
 use crate::fork_outcome::{ForkBase, ForkOutcome};
 use crate::gateway_link::LONG_REQUEST;
-use crate::long_plan::{Finding, Remains, RunningScript};
+use crate::long_plan::{Finding, Remains, RunningScript, ScriptLock};
 use crate::long_request::{self, OrdinaryRun};
 use crate::observers::TxnObservers;
 use crate::request::{CommandSpec, KeySpec, RequestContext};
@@ -158,8 +158,9 @@ fn begin_in(
         (context.client, context.host.now(), fingerprint_of(context, args));
     let TxnObservers { long, watches, changes, .. } = &mut context.shared.observers;
     // The slot comes first, so that a crowd on one slot takes only one place in the line for the node.
-    let names =
-        Vec::from_iter(slot.into_iter().map(Some).chain([None]).map(RunningScript::lock_name));
+    let slot_locks =
+        slot.into_iter().flat_map(|slot| [ScriptLock::Slot(slot), ScriptLock::Readers(slot)]);
+    let names = Vec::from_iter(slot_locks.chain([ScriptLock::Node]).map(ScriptLock::name));
     if !long.locks.acquire(client, names.iter().map(Vec::as_slice), watches, now) {
         let refusal = long.locks.take_refusal().expect("some lock was refused");
         return long_request::await_lock(context, refusal);

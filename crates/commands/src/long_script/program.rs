@@ -21,6 +21,8 @@ use crate::typed_keyspace::TypedKeyspace;
 
 /// A fork keeps this part of its memory in pages that it could fetch again.
 const CACHE_DIVISOR: usize = 6;
+/// A reply is copied in one step whenever its buffer doubles.
+const MAX_REPLY_BYTES: usize = 64 << 20;
 const KEYS_PER_ANNOUNCEMENT: usize = 256;
 
 const NEEDS_JOURNAL: &str = "ERR a script or transaction that changes so much needs cluster version 4, so finish the \
@@ -111,7 +113,7 @@ impl Program {
             let mut txn = CommandTxn {
                 keys: TypedKeyspace::new(&mut keys, &mut self.observers, &self.meter, None),
                 reply: ReplyWriter::new(&mut reply, self.protocol)
-                    .limited_to(self.meter.max_bytes()),
+                    .limited_to(self.meter.max_bytes().min(MAX_REPLY_BYTES)),
                 meter: &self.meter,
                 slot: self.slot,
                 wanted_slot: None,

@@ -214,6 +214,18 @@ fn nobody_sees_a_long_script_half_done_and_other_slots_of_its_lane_are_served() 
 }
 
 #[test]
+fn a_read_that_has_waited_for_one_long_script_goes_before_the_next() {
+    let (mut clients, read) = (forking_node(), b"get k\r\n");
+    let script = long("return redis.call('incr', KEYS[1])");
+    run_sliced(&mut clients, &script, |clients| {
+        assert_eq!(clients.offer(1, read), StepResult::Waiting)
+    });
+    assert_eq!(clients.offer(0, format!("{script}\r\n").as_bytes()), StepResult::Waiting);
+    assert_eq!(clients.other_asks("get k"), "1");
+    assert_eq!(clients.ask(&script), "2");
+}
+
+#[test]
 fn a_long_script_that_fails_keeps_its_writes_as_in_redis() {
     let mut clients = forking_node();
     assert_contains(clients.ask(&long(&format!("{FILL} error('late')"))), "late");

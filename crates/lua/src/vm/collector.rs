@@ -4,7 +4,7 @@
 //! reachable from its stack.
 
 use super::{Closure, Upvalue, Vm};
-use crate::budget::StopReason;
+use crate::budget::{MAX_MOVED_BYTES, StopReason};
 use crate::library::Library;
 use crate::value::{ClosureId, TableId, Value};
 
@@ -17,6 +17,13 @@ pub struct FreePlaces {
     pub captures: Vec<Vec<usize>>,
 }
 
+/// A table or a closure.
+#[derive(Clone, Copy)]
+enum Object {
+    Table(u32),
+    Closure(u32),
+}
+
 /// What is known to be reachable.
 struct Marks {
     /// Indexed from [`Library::GLOBALS`] on.
@@ -24,25 +31,36 @@ struct Marks {
     closures: Vec<bool>,
     upvalues: Vec<bool>,
     /// The marked tables and closures whose contents have yet to be marked.
-    pending: Vec<Value>,
+    pending: Vec<Object>,
 }
 
 impl Marks {
     fn add(&mut self, value: &Value) {
-        let mark = match *value {
+        let (mark, object) = match *value {
             Value::Table(TableId(id)) if id >= Library::GLOBALS.0 => {
-                &mut self.tables[id - Library::GLOBALS.0]
+                (&mut self.tables[id - Library::GLOBALS.0], Object::Table(id as u32))
             }
-            Value::Closure(ClosureId(id)) => &mut self.closures[id],
+            Value::Closure(ClosureId(id)) => (&mut self.closures[id], Object::Closure(id as u32)),
             _ => return,
         };
         if !std::mem::replace(mark, true) {
-            self.pending.push(value.clone());
+            self.pending.push(object);
         }
     }
 }
 
 impl Vm<'_> {
+    /// Frees what a run holds at its end. If that is much, the host may rest meanwhile.
+    #[inline]
+    pub fn dismantle(&mut self) {
+        if self.heap.budget.held_bytes() > MAX_MOVED_BYTES {
+            self.heap.budget.drop_in_steps(std::mem::take(&mut self.upvalues));
+            self.heap.budget.drop_in_steps(std::mem::take(&mut self.closures));
+            self.heap.budget.drop_in_steps(std::mem::take(&mut self.captured));
+            self.heap.dismantle();
+        }
+    }
+
     #[cold]
     pub(super) fn collect_garbage(&mut self) -> Result<(), StopReason> {
         let marks = self.mark()?;
@@ -57,7 +75,8 @@ impl Vm<'_> {
             tables: vec![false; self.heap.table_count()],
             closures: vec![false; self.closures.len()],
             upvalues: vec![false; self.upvalues.len()],
-            pending: Vec::new(),
+            // Pages that are never used take no memory, and to grow would be one long step.
+            pending: Vec::with_capacity(self.heap.table_count() + self.closures.len()),
         };
         let fixed =
             [Library::GLOBALS, Library::KEYS, Library::ARGV].into_iter().chain(self.json_settings);
@@ -69,27 +88,28 @@ impl Vm<'_> {
         for &(_, upvalue) in &self.open_upvalues {
             marks.upvalues[upvalue] = true;
         }
-        while let Some(value) = marks.pending.pop() {
-            self.mark_contents(&value, &mut marks)?;
+        while let Some(object) = marks.pending.pop() {
+            self.mark_contents(object, &mut marks)?;
         }
         Ok(marks)
     }
 
-    fn mark_contents(&mut self, value: &Value, marks: &mut Marks) -> Result<(), StopReason> {
+    fn mark_contents(&mut self, object: Object, marks: &mut Marks) -> Result<(), StopReason> {
         self.heap.budget.spend(2)?;
-        match *value {
-            Value::Table(id) => {
-                let (table, budget) = self.heap.read(id);
+        match object {
+            Object::Table(id) => {
+                let (table, budget) = self.heap.read(TableId(id as usize));
                 table.metatable.into_iter().for_each(|it| marks.add(&it.into()));
                 for value in table.values() {
                     budget.spend(1)?;
                     marks.add(value);
                 }
             }
-            Value::Closure(ClosureId(id)) => match self.closures[id] {
+            Object::Closure(id) => match self.closures[id as usize] {
                 Closure::Free => unreachable!("no value names a closure that has been freed"),
                 Closure::Bound(_, state) => marks.add(&state.into()),
                 Closure::Lua { function, captured } => {
+                    self.heap.budget.spend(function.captures.len())?;
                     for &upvalue in &self.captured[captured..][..function.captures.len()] {
                         marks.upvalues[upvalue] = true;
                         if let Upvalue::Closed(value) = &self.upvalues[upvalue] {
@@ -98,7 +118,6 @@ impl Vm<'_> {
                     }
                 }
             },
-            _ => unreachable!("nothing else has contents"),
         }
         Ok(())
     }
@@ -119,11 +138,12 @@ impl Vm<'_> {
             }
         }
         free.upvalues.clear();
-        for (id, upvalue) in upvalues.iter_mut().enumerate().filter(|(id, _)| !marks.upvalues[*id])
-        {
+        for (id, upvalue) in upvalues.iter_mut().enumerate() {
             heap.budget.spend(1)?;
-            *upvalue = Upvalue::Closed(Value::Nil);
-            heap.budget.push(&mut free.upvalues, id)?;
+            if !marks.upvalues[id] {
+                *upvalue = Upvalue::Closed(Value::Nil);
+                heap.budget.push(&mut free.upvalues, id)?;
+            }
         }
         Ok(())
     }
