@@ -166,6 +166,12 @@ impl CommandEngine {
         }
     }
 
+    /// The client whose long script is running, if any is.
+    #[inline]
+    pub fn long_script_client(&self) -> Option<ClientId> {
+        self.shared.observers.long.script_client()
+    }
+
     /// Whether [`Self::wind_down_scripts`] has anything to do.
     #[inline]
     pub fn has_abandoned_scripts(&self) -> bool {

@@ -108,6 +108,11 @@ impl LongRequestState {
         self.script = Some(script);
     }
 
+    #[inline]
+    pub fn script_client(&self) -> Option<ClientId> {
+        self.script.as_ref().map(|script| script.client)
+    }
+
     /// The link to the running long script, if there is one.
     pub fn script_link(&self) -> Option<Rc<ForkLink>> {
         self.script.as_ref()?.link.upgrade()

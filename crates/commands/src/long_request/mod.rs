@@ -105,6 +105,9 @@ pub fn handle_yield(
     if let Some(refusal) = refusal {
         // A read need not keep its place in line, so it goes on as soon as the long script has ended.
         if let Some(slot) = long.slot_of(refusal).filter(|_| command.has_flag(CommandFlag::Read)) {
+            if context.shared.sessions[&client].is_broken {
+                return fail(UNWANTED_READ);
+            }
             let readers = watches.hash_of(&ScriptLock::Readers(slot).name());
             long.locks.release_stalled(watches, now);
             long.locks.claim_out_of_line(client, readers, now);

@@ -32,7 +32,7 @@ use crate::gateway_link::LONG_REQUEST;
 use crate::long_plan::{Finding, Remains, RunningScript, ScriptLock};
 use crate::long_request::{self, OrdinaryRun};
 use crate::observers::TxnObservers;
-use crate::request::{CommandSpec, KeySpec, RequestContext};
+use crate::request::{CommandFlag, CommandSpec, KeySpec, RequestContext};
 use crate::runaways;
 use crate::slot::slot_of;
 use crate::unusual::Unusual;
@@ -115,7 +115,9 @@ pub fn is_called_for(
 ) -> bool {
     let is_script =
         command.categories.contains(Category::Scripting) && command.keys == KeySpec::SCRIPT;
-    if !context.meter.has_outgrown_turn() || !(is_script || command.name == "exec") {
+    let is_for_nobody = command.has_flag(CommandFlag::Read) && context.session().is_broken;
+    if !context.meter.has_outgrown_turn() || !(is_script || command.name == "exec") || is_for_nobody
+    {
         return false;
     }
     let fingerprint = fingerprint_of(context, args);

@@ -1,6 +1,7 @@
 //! Keeps the writes that wait behind a long request in their order of arrival (journal/2151).
 
 use cluster::MonoTime;
+use commands::ClientId;
 
 use super::conn::ClientConn;
 use super::{ClientConns, NodeContext, RequestRunner, WaitReason};
@@ -38,6 +39,17 @@ impl ClientConn {
 }
 
 impl ClientConns {
+    /// Gives a long script a slice in every turn. At the back of the queue it would get one only when all the requests
+    /// that wait for it had looked at their lock again, so that the more waited, the longer they would have to.
+    #[cold]
+    pub(super) fn put_script_first(&mut self, client: ClientId) {
+        let conn = self.conn_ids.get(&client);
+        let place = self.woken.iter().position(|it| Some(it) == conn);
+        if let Some(conn) = place.and_then(|place| self.woken.remove(place)) {
+            self.woken.push_front(conn);
+        }
+    }
+
     /// Runs the requests whose keys have become free. Each calls the next, so a whole line goes in one slice. If each
     /// waited for its timer, new writes could join the line of a hot key faster than it moves.
     ///
