@@ -43,6 +43,7 @@ A test by someone who did not write the packages found two more, both of which l
 
 - **A repeated read saw a later write of its pipeline.** `LRANGE` and `LTRIM` gave an empty list and trimmed it. I had seen this, and had only put it in the guide. A write now waits for the earlier reads of its hash tag, at a round trip each.
   Failing the read would still lose the jobs. Wrapping reads in `MULTI` gives them receipts, but makes them writes, and go-redis cannot unwrap the reply. With ioredis and Lettuce, only calls of one turn or one thread wait, so that a hot key's independent callers do not.
+  My first mend took each command's first word for its key, and so missed `XREAD`, `LMPOP` and a gateway's `MGET`. A script that names no key had no ticket either, and redis-py could repeat it.
 - **A new id for each blocking call pinned its receipt for two minutes.** At 1,000 jobs a second they pushed out fresh receipts, and 39 calls got `UNCERTAIN`. Ids are now used again, so each pop frees the last.
 
 ## The result

@@ -1,7 +1,7 @@
 // Sends a client's commands, and sends them again, in their first order, until each has ended.
 
 const ioredis = require("ioredis");
-const { Call, endOvertaken, Issuer, PATIENCE_MS, STAND_IN, TRY_TIMEOUT_MS, tagOf } = require("./tickets.js");
+const { Call, endOvertaken, Issuer, isWide, PATIENCE_MS, STAND_IN, TRY_TIMEOUT_MS, tagOf } = require("./tickets.js");
 const { startTries } = require("./tries.js");
 
 /** @typedef {ioredis.Command} Command */
@@ -39,6 +39,7 @@ const { startTries } = require("./tries.js");
  */
 
 const CLOCK_LIFETIME_MS = 60_000;
+const ANY_TAG = Symbol();
 const OK = Buffer.from("OK");
 const QUEUED = Buffer.from("QUEUED");
 
@@ -58,12 +59,14 @@ function isForLibrary({ name }, pipeline) {
 function stagesOf(requests) {
   /** @type {Request[][]} */
   const stages = [[]];
-  /** @type {Map<string, { stage: number, isRead: boolean }>} */
+  /** @type {Map<string | undefined, { stage: number, isRead: boolean }>} */
   const latest = new Map();
+  const isAnyWide = requests.some(({ call }) => call.isWide);
   for (const request of requests) {
-    const { tag, isRead } = request.call;
+    const { isRead } = request.call;
+    const tag = isAnyWide ? "" : request.call.tag;
     let stage = stages.length - 1;
-    if (tag !== undefined) {
+    if (request.call.tag !== undefined) {
       const before = latest.get(tag);
       stage = (before?.stage ?? 0) + Number(Boolean(before?.isRead) && !isRead);
       latest.set(tag, { stage, isRead });
@@ -93,10 +96,11 @@ class Sender {
   /** @type {{ timer: NodeJS.Timeout, dueAt: number } | undefined} */
   #wakeUp;
   #isAwaitingRead = false;
+  #isHoldingAll = false;
   /**
    * The batches that the application's running code has made, by the tags that they read. A write of any later code
    * is concurrent with those reads, and need not wait for them.
-   * @type {Map<string | undefined, Batch[]>}
+   * @type {Map<unknown, Batch[]>}
    */
   #recentReads = new Map();
   #sequence = 0;
@@ -152,12 +156,16 @@ class Sender {
       return this.#requestOf(new ioredis.Command("unwatch", [], {}, () => {}), false);
     }
     if (this.#open || name === "multi") {
-      if (!isInPipeline) command.resolve(this.#open ? QUEUED : OK);
-      this.#open ??= [];
-      this.#open.push(command);
+      const reply = this.#open ? QUEUED : OK;
+      const open = this.#open ?? [];
+      this.#open = open;
+      open.push(command);
+      // If the EXEC comes in the same pipeline, the command gets its real reply. Otherwise its caller may wait for it.
+      if (isInPipeline) queueMicrotask(() => this.#open === open && command.resolve(reply));
+      else command.resolve(reply);
       return undefined;
     }
-    const call = new Call(tagOf(name, command.args), name);
+    const call = new Call(tagOf(name, command.args), name, isWide(name, command.args));
     const request = { call, commands: [command], slot: this.#servers.slotOf(command) };
     if (name === "watch") this.#watches.push(request);
     if (name === "unwatch") {
@@ -175,7 +183,8 @@ class Sender {
     const watches = this.#watches.filter((watch) => watch.slot === slot).map((watch) => watch.call);
     this.#watches = this.#watches.filter((watch) => watch.slot !== slot);
     const tag = keyed ? tagOf(keyed.name.toLowerCase(), keyed.args) : watches[0]?.tag;
-    return { call: new Call(tag, "exec", watches), commands, slot };
+    const hasAnyTag = commands.some((it) => isWide(it.name.toLowerCase(), it.args));
+    return { call: new Call(tag, "exec", hasAnyTag, watches), commands, slot };
   }
 
   /** @param {Request[]} requests */
@@ -183,17 +192,20 @@ class Sender {
     const batch = this.#batchOf(requests);
     if (this.#clock !== "being read" && performance.now() >= this.#nextReading) this.#readClock();
     for (const { call } of requests.filter(({ call }) => !call.isRead)) {
-      for (const reader of this.#recentReads.get(call.tag) ?? []) {
+      const tags = call.isWide ? this.#recentReads.keys() : [call.tag, ANY_TAG];
+      for (const reader of [...tags].flatMap((tag) => this.#recentReads.get(tag) ?? [])) {
         reader.isAwaited = true;
         batch.awaited.add(reader);
       }
+      // Later writes of this tag wait behind this one.
       this.#recentReads.delete(call.tag);
     }
     for (const { call } of requests.filter(({ call }) => call.isRead)) {
       if (this.#recentReads.size === 0) queueMicrotask(() => this.#forgetReads());
-      const readers = this.#recentReads.get(call.tag) ?? [];
-      readers.push(batch);
-      this.#recentReads.set(call.tag, readers);
+      const tag = call.isWide ? ANY_TAG : call.tag;
+      const readers = this.#recentReads.get(tag) ?? [];
+      if (readers.at(-1) !== batch) readers.push(batch);
+      this.#recentReads.set(tag, readers);
     }
     this.#tryOrHold(batch);
   }
@@ -205,12 +217,13 @@ class Sender {
 
   /** @param {Batch} batch */
   #tryOrHold(batch) {
-    const awaitsRead = [...batch.awaited].some((reader) => !reader.hasEnded);
-    this.#isAwaitingRead ||= awaitsRead;
+    const calls = batch.requests.map(({ call }) => call);
     // A message must not overtake the write that it tells of.
-    const isBehind = batch.requests.some(({ call }) =>
-      call.tag === undefined ? this.#isAwaitingRead : this.#backlogTags.has(call.tag),
-    );
+    const hasAnyTag = calls.some((call) => call.tag === undefined || call.isWide);
+    const awaitsRead = [...batch.awaited].some((reader) => !reader.hasEnded) || (hasAnyTag && this.#isAwaitingRead);
+    const isBehind = this.#isHoldingAll || calls.some((call) => this.#backlogTags.has(call.tag));
+    this.#isAwaitingRead ||= awaitsRead;
+    this.#isHoldingAll ||= awaitsRead && calls.some((call) => call.isWide);
     if (awaitsRead || isBehind || (this.#clock === "being read" && batch.round === 0)) this.#hold(batch);
     else this.#try(batch);
   }
@@ -253,6 +266,7 @@ class Sender {
     this.#backlog = [];
     this.#backlogTags.clear();
     this.#isAwaitingRead = false;
+    this.#isHoldingAll = false;
     for (const batch of backlog) this.#tryOrHold(batch);
   }
 
@@ -315,6 +329,8 @@ class Sender {
       // A transaction that was discarded has the reason in the reply to one of its commands.
       if (error?.message.startsWith("EXECABORT")) error = errors.find(Boolean);
       call.replied(error);
+      // A script that names no key learns its slot from a redirection.
+      if (/^(MOVED|ASK) /.test(error?.message)) request.slot = Number(error.message.split(" ")[1]);
       request.asked = error && this.#servers.follow(error);
     }
     // A WATCH that was sent again could land after a read that it should guard. So it counts as made and then lost:

@@ -23,6 +23,8 @@ const READS = new Set(
   xrange xread xrevrange zcard zcount zdiff zinter zintercard zlexcount zmscore zrandmember zrange
   zrangebylex zrangebyscore zrank zrevrange zrevrangebylex zrevrangebyscore zrevrank zscan zscore zunion`.split(/\s+/),
 );
+const KEY_IS_SECOND = /^(object|xinfo|xgroup|bitop|[lz]mpop|zunion|zinter|zdiff|[sz]intercard)$/;
+const MANY_KEYS = /^(mget|mset|del|unlink|exists|touch)$/;
 const SCRIPT = /^(eval|evalsha|fcall)(_ro)?$/;
 
 // Each of these says that one try has not run, and nothing of an earlier try.
@@ -54,10 +56,20 @@ class Series {
  * @type {(name: string, args: unknown[]) => string | undefined}
  */
 function tagOf(name, args) {
-  const position = SCRIPT.test(name) ? 2 : 0;
-  if (args.length <= position || KEYLESS.test(name) || (position === 2 && String(args[1]) === "0")) return undefined;
+  if (args.length === 0 || KEYLESS.test(name)) return undefined;
+  let position = KEY_IS_SECOND.test(name) ? 1 : 0;
+  if (SCRIPT.test(name) || name === "blmpop" || name === "bzmpop") position = 2;
+  if (name.startsWith("xread")) position = args.findIndex((word) => String(word).toLowerCase() === "streams") + 1;
   const key = String(args[position]);
   return /^[^{]*\{([^}]+)\}/.exec(key)?.[1] ?? key;
+}
+
+/**
+ * Whether it may use keys of any tag. A gateway takes some commands with keys of many, and a script may name none.
+ * @type {(name: string, args: unknown[]) => boolean}
+ */
+function isWide(name, args) {
+  return args.length > 1 && (MANY_KEYS.test(name) || (SCRIPT.test(name) && String(args[1]) === "0"));
 }
 
 /** One command or one transaction, with all its tries. */
@@ -80,13 +92,15 @@ class Call {
   /**
    * @param {string | undefined} tag
    * @param {string} name
+   * @param {boolean} hasAnyTag
    * @param {Call[]} watches The WATCHes without which a transaction must not run.
    */
-  constructor(tag, name, watches = []) {
+  constructor(tag, name, hasAnyTag = false, watches = []) {
     this.tag = tag;
     this.isByHash = name.startsWith("evalsha");
     this.mayBlock = BLOCKING.test(name);
     this.isRead = READS.has(name);
+    this.isWide = hasAnyTag;
     this.watches = watches;
   }
 
@@ -139,7 +153,8 @@ class Call {
       this.state = "given up";
     } else if (text.startsWith("NOSCRIPT") && this.isByHash && this.mayHaveRun) {
       this.missingScript = error;
-      this.state = "needs try";
+      // The stand-in could not find the receipt of a script that names no key.
+      this.#tryAgainIf(!this.isWide);
     } else if (text.startsWith("NOTRUN") && this.missingScript) {
       this.cause = this.missingScript;
       this.#settle("given up");
@@ -253,6 +268,7 @@ module.exports = {
   CONNECT_TIMEOUT_MS,
   endOvertaken,
   Issuer,
+  isWide,
   PATIENCE_MS,
   STAND_IN,
   TRY_TIMEOUT_MS,

@@ -111,11 +111,14 @@ func isTransaction(cmds []redis.Cmder) bool {
 func callsOf(cmds []redis.Cmder) []*tickets.Call {
 	calls := make([]*tickets.Call, len(cmds))
 	for index, cmd := range cmds {
-		words := make([]string, min(4, len(cmd.Args())))
+		words := make([]string, len(cmd.Args()))
 		for position := range words {
 			switch word := cmd.Args()[position].(type) {
 			case string:
 				words[position] = word
+			case []byte:
+				// A long one is a value, and not worth a copy.
+				words[position] = string(word[:min(len(word), 256)])
 			case int, int64:
 				words[position] = fmt.Sprint(word)
 			}

@@ -1,3 +1,4 @@
+import io.lettuce.core.LMPopArgs;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisFuture;
 import io.lettuce.core.RedisNoScriptException;
@@ -19,6 +20,7 @@ import java.util.logging.Logger;
 import java.util.stream.Collectors;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.UnifiedJedis;
+import redis.clients.jedis.args.ListDirection;
 import redis.clients.jedis.exceptions.JedisNoScriptException;
 import stripewell.StripewellJedis;
 import stripewell.StripewellLettuce;
@@ -31,6 +33,7 @@ import stripewell.UncertainException;
  */
 public class Player {
   static final String PURCHASE = "redis.call('DECRBY', KEYS[2], 60) return redis.call('INCR', KEYS[1])";
+  static final String KEYLESS = "return redis.call('INCR', ARGV[1])";
   static final String PURCHASE_HASH = io.lettuce.core.codec.Base16.digest(PURCHASE.getBytes());
 
   // Lettuce logs each new connection. The field keeps the level from being collected.
@@ -95,6 +98,15 @@ public class Player {
             pipeline.sync();
             return responses.stream().map(it -> it.get()).toList();
           }
+        case "keyless":
+          return List.of(client.eval(KEYLESS, 0, own));
+        case "drain":
+          try (var pipeline = client.pipelined()) {
+            var length = pipeline.llen(own);
+            pipeline.lmpop(ListDirection.LEFT, own);
+            pipeline.sync();
+            return List.of(length.get());
+          }
         case "peek":
           try (var pipeline = client.pipelined()) {
             var seen = pipeline.get(own);
@@ -157,6 +169,12 @@ public class Player {
         case "pipeline":
           var futures = List.of(async.incr(own), async.incr(own));
           return futures.stream().map(Player::await).toList();
+        case "keyless":
+          return List.of(sync.<Long>eval(KEYLESS, ScriptOutputType.INTEGER, new String[0], own));
+        case "drain":
+          var length = async.llen(own);
+          await(async.lmpop(LMPopArgs.Builder.left(), own));
+          return List.of(await(length));
         case "peek":
           var seen = async.get(own);
           var count = async.incr(own);

@@ -10,7 +10,7 @@ from redis.client import EMPTY_RESPONSE, NEVER_DECODE
 from redis.exceptions import ExecAbortError, NoScriptError
 
 from ._servers import Address, Link
-from ._tickets import Call, reply_text, tag_of, text_of
+from ._tickets import Call, is_wide, reply_text, tag_of, text_of
 
 # The position of each blocking command's timeout, in seconds.
 TIMEOUT_POSITIONS = {"BLMPOP": 1, "BZMPOP": 1} | dict.fromkeys(
@@ -55,7 +55,7 @@ class Command(Request):
         self.name = self.words[0].upper()
         is_by_hash = self.name.startswith("EVALSHA") and len(self.words) > 1
         self.script = scripts.get(text_of(self.words[1])) if is_by_hash else None
-        self.call = Call(tag_of(self.words), self.name.lower())
+        self.call = Call(tag_of(self.words), self.name.lower(), is_wide(self.words))
 
     def send_script_whole(self) -> None:
         if self.script is not None:
@@ -105,7 +105,7 @@ class Transaction(Request):
         # redis-py marks a command that it expects the server to refuse, such as MGET with no key.
         self.sent = [command for command in queued if EMPTY_RESPONSE not in command.options]
         tags = [call.tag for call in (*(command.call for command in queued), *watches) if call.tag is not None]
-        self.call = Call(tags[0] if tags else None, "exec", watches)
+        self.call = Call(tags[0] if tags else None, "exec", False, watches)
         for command in queued:
             command.send_script_whole()
 

@@ -100,7 +100,8 @@ class Sender:
 
     async def transaction(self, queued: Sequence[Queued], watches: Watches) -> list[Any]:
         commands = [Command(args, options, self.scripts) for args, options in queued]
-        slots = {await self.servers.slot_of(it.args) for it in commands if it.call.tag is not None}
+        keyed = [it for it in commands if it.call.tag is not None and not (it.call.is_wide and "EVAL" in it.name)]
+        slots = {await self.servers.slot_of(it.args) for it in keyed}
         if watches.slot is not None:
             slots.add(watches.slot)
         if len(slots) > 1:
@@ -216,6 +217,8 @@ class Exchange:
                     await read_reply(self.link)
                 await request.receive(self.link)
                 self.answered += 1
+                # A script that names no key learns its slot from a redirection.
+                request.slot = getattr(request.reply, "slot_id", request.slot)
                 request.asked = await self.servers.follow(request.reply)
         except Exception as error:
             # Whatever has gone wrong, the requests may have run.

@@ -38,6 +38,8 @@ READS = frozenset(
     zrevrangebylex zrevrangebyscore zrevrank zscan zscore zunion
     """.split()  # noqa: SIM905
 )
+KEY_IS_SECOND = re.compile("object|xinfo|xgroup|bitop|[lz]mpop|zunion|zinter|zdiff|[sz]intercard")
+MANY_KEYS = re.compile("mget|mset|del|unlink|exists|touch")
 SCRIPT = re.compile("(eval|evalsha|fcall)(_ro)?")
 
 # Each of these says that one try has not run, and nothing of an earlier try.
@@ -80,12 +82,22 @@ def text_of(word: Any) -> str:
 def tag_of(words: Sequence[Any]) -> str | None:
     """The hash tag of a command's first key, or None if the command can have no receipt."""
     name = text_of(words[0]).lower()
-    position = 3 if SCRIPT.fullmatch(name) else 1
-    if len(words) <= position or KEYLESS.fullmatch(name) or (position == 3 and text_of(words[2]) == "0"):
+    if len(words) < 2 or KEYLESS.fullmatch(name):
         return None
-    key = text_of(words[position])
+    position = 2 if KEY_IS_SECOND.fullmatch(name) else 1
+    if SCRIPT.fullmatch(name) or name in ("blmpop", "bzmpop"):
+        position = 3
+    elif name.startswith("xread"):
+        position = next((index + 1 for index, word in enumerate(words) if text_of(word).lower() == "streams"), 1)
+    key = text_of(words[min(position, len(words) - 1)])
     tag, closer, _ = key.partition("{")[2].partition("}")
     return tag if tag and closer else key
+
+
+def is_wide(words: Sequence[Any]) -> bool:
+    """Whether it may use keys of any tag. A gateway takes some commands with many, and a script may name no key."""
+    name = text_of(words[0]).lower()
+    return len(words) > 2 and bool(MANY_KEYS.fullmatch(name) or (SCRIPT.fullmatch(name) and text_of(words[2]) == "0"))
 
 
 def reply_text(error: BaseException) -> str | None:
@@ -99,11 +111,12 @@ def reply_text(error: BaseException) -> str | None:
 class Call:
     """One command or one transaction, with all its tries."""
 
-    def __init__(self, tag: str | None, name: str, watches: Sequence["Call"] = ()) -> None:
+    def __init__(self, tag: str | None, name: str, is_wide: bool, watches: Sequence["Call"] = ()) -> None:
         self.tag = tag
         self.is_by_hash = name.startswith("evalsha")
         self.may_block = bool(BLOCKING.fullmatch(name))
         self.is_read = name in READS
+        self.is_wide = is_wide
         self.watches = watches
         self.series: Series | None = None
         self.number = 0
@@ -165,7 +178,8 @@ class Call:
             self.state = State.GIVEN_UP
         elif text.startswith("NOSCRIPT") and self.is_by_hash and self.may_have_run:
             self.missing_script = error
-            self.state = State.NEEDS_TRY
+            # The stand-in could not find the receipt of a script that names no key.
+            self._try_again_if(not self.is_wide)
         elif text.startswith("NOTRUN") and self.missing_script is not None:
             self.cause = self.missing_script
             self._settle(State.GIVEN_UP)
@@ -199,14 +213,16 @@ def stages_of(calls: Sequence[Call]) -> list[list[int]]:
     A read that is sent again must not see a later write of its pipeline. So such a write goes in a later stage.
     """
     stages: list[list[int]] = [[]]
+    is_any_wide = any(call.is_wide for call in calls)
     latest: dict[str, int] = {}
     is_reading: dict[str, bool] = {}
     for position, call in enumerate(calls):
         stage = len(stages) - 1
         if call.tag is not None:
-            stage = latest.get(call.tag, 0) + (is_reading.get(call.tag, False) and not call.is_read)
-            latest[call.tag] = stage
-            is_reading[call.tag] = call.is_read
+            tag = "" if is_any_wide else call.tag
+            stage = latest.get(tag, 0) + (is_reading.get(tag, False) and not call.is_read)
+            latest[tag] = stage
+            is_reading[tag] = call.is_read
         if stage == len(stages):
             stages.append([])
         stages[stage].append(position)

@@ -40,6 +40,11 @@ async def play(move: str, own: str, shared: str) -> list[int]:
             return [await outcome(client.delete(own, shared))]
         case "pipeline" | "multi":
             return list(await outcome(client.pipeline(transaction=move == "multi").incr(own).incr(own).execute()))
+        case "keyless":
+            return [await outcome(client.eval("return redis.call('INCR', ARGV[1])", 0, own))]
+        case "drain":
+            pipeline = client.pipeline(transaction=False).llen(own).lmpop(1, own, direction="LEFT")
+            return [(await outcome(pipeline.execute()))[0]]
         case "peek":
             seen, count = await outcome(client.pipeline(transaction=False).get(own).incr(own).execute())
             return [int(seen or 0), count]

@@ -20,6 +20,8 @@ import (
 	"stripewell/clients/packages/go/valkeygo"
 )
 
+const keyless = "return redis.call('INCR', ARGV[1])"
+
 const purchase = "redis.call('DECRBY', KEYS[2], 60) return redis.call('INCR', KEYS[1])"
 
 var (
@@ -83,8 +85,14 @@ func withGoRedis(mode string, addresses []string) playFunc {
 			if popped, err = client.BLPop(ctx, 0, own).Result(); err == nil {
 				number, err = strconv.ParseInt(popped[1], 10, 64)
 			}
-		case "delete":
-			number, err = client.Del(ctx, own, shared).Result()
+		case "keyless":
+			number, err = client.Eval(ctx, keyless, nil, own).Int64()
+		case "drain":
+			pipe := client.Pipeline()
+			first = pipe.LLen(ctx, own)
+			pipe.LMPop(ctx, "left", 1, own)
+			_, err = pipe.Exec(ctx)
+			number = first.Val()
 		case "pipeline":
 			_, err = client.Pipelined(ctx, twice)
 			return []int64{first.Val(), second.Val()}, err
@@ -147,6 +155,11 @@ func withValkeyGo(mode string, addresses []string) playFunc {
 		case "pop":
 			popped, err := client.Do(ctx, client.B().Blpop().Key(own).Timeout(0).Build()).ToArray()
 			return numbersOfReplies(popped[min(1, len(popped)):], err)
+		case "keyless":
+			return numbersOf(client.Do(ctx, client.B().Eval().Script(keyless).Numkeys(0).Arg(own).Build()))
+		case "drain":
+			pop := client.B().Lmpop().Numkeys(1).Key(own).Left().Build()
+			return numbersOf(client.DoMulti(ctx, client.B().Llen().Key(own).Build(), pop)[0])
 		case "pipeline":
 			return numbersOf(client.DoMulti(ctx, count(), count())...)
 		case "peek":

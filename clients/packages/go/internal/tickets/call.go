@@ -29,8 +29,10 @@ var (
 	// These have no key, and so no receipt. Neither has a command with no argument.
 	keyless = regexp.MustCompile(`^(acl|auth|client|cluster|clusterscan|command|config|debug|echo|flushall|flushdb|` +
 		`function|hello|info|keys|latency|memory|once|ping|s?publish|pubsub|scan|script|select|slowlog|wait|.*subscribe)$`)
-	blocking = regexp.MustCompile(`^(bl(pop|move|mpop)|brpop(lpush)?|bz(pop(min|max)|mpop)|xread(group)?)$`)
-	script   = regexp.MustCompile(`^(eval|evalsha|fcall)(_ro)?$`)
+	blocking    = regexp.MustCompile(`^(bl(pop|move|mpop)|brpop(lpush)?|bz(pop(min|max)|mpop)|xread(group)?)$`)
+	keyIsSecond = regexp.MustCompile(`^(object|xinfo|xgroup|bitop|[lz]mpop|zunion|zinter|zdiff|[sz]intercard)$`)
+	manyKeys    = regexp.MustCompile(`^(mget|mset|del|unlink|exists|touch)$`)
+	script      = regexp.MustCompile(`^(eval|evalsha|fcall)(_ro)?$`)
 
 	// Each of these says that one try has not run, and nothing of an earlier try. valkey-go strips the code ERR.
 	passingRefusal = regexp.MustCompile(`^(MOVED|ASK|TRYAGAIN|CLUSTERDOWN|NOREPLICAS|LOADING)\b`)
@@ -67,8 +69,10 @@ type Call struct {
 	isByHash bool
 	mayBlock bool
 	isRead   bool
-	series   *series
-	ticket   string
+	// Whether it may use keys of any tag. A gateway takes some commands with keys of many, and a script may name none.
+	isWide bool
+	series *series
+	ticket string
 
 	state      state
 	mayHaveRun bool
@@ -80,25 +84,33 @@ type Call struct {
 	isAhead bool
 }
 
-// NewCall makes the call of a command, of whose words it needs the first four.
+// NewCall makes the call of a command.
 func NewCall(words []string) *Call {
 	if len(words) < 2 {
 		return &Call{}
 	}
-	name, key := strings.ToLower(words[0]), words[1]
-	if script.MatchString(name) {
-		if len(words) < 4 || words[2] == "0" {
-			return &Call{}
-		}
-		key = words[3]
-	}
-	return &Call{
+	name := strings.ToLower(words[0])
+	call := &Call{
 		HasTicket: !keyless.MatchString(name),
-		tag:       hashTag(key),
 		isByHash:  strings.HasPrefix(name, "evalsha"),
 		mayBlock:  blocking.MatchString(name),
 		isRead:    slices.Contains(reads, name),
+		isWide:    len(words) > 2 && manyKeys.MatchString(name),
 	}
+	position := 1
+	switch {
+	case script.MatchString(name) && (len(words) < 3 || words[2] == "0"):
+		call.isWide = true
+		return call
+	case script.MatchString(name) || name == "blmpop" || name == "bzmpop":
+		position = 3
+	case strings.HasPrefix(name, "xread"):
+		position = slices.IndexFunc(words, func(word string) bool { return strings.EqualFold(word, "streams") }) + 1
+	case keyIsSecond.MatchString(name):
+		position = 2
+	}
+	call.tag = hashTag(words[min(position, len(words)-1)])
+	return call
 }
 
 // NewTransaction makes the call of a transaction from those of its commands.
@@ -186,7 +198,8 @@ func (it *Call) Replied(reply error) {
 		it.state = givenUp
 	case strings.HasPrefix(text, "NOSCRIPT") && it.isByHash && it.mayHaveRun:
 		it.missingScript = reply
-		it.state = needsTry
+		// The stand-in could not find the receipt of a script that names no key.
+		it.tryAgainIf(!it.isWide)
 	case strings.HasPrefix(text, "NOTRUN") && it.missingScript != nil:
 		it.cause = it.missingScript
 		it.settle(givenUp)

@@ -46,7 +46,8 @@ type series struct {
 // NewIssuer takes a function that sends TIME. The local clock stands in only while that fails.
 func NewIssuer(readClock func(context.Context) (time.Time, error)) *Issuer {
 	now := time.Now()
-	return &Issuer{readClock: readClock, series: &series{client: rand.Uint64()}, clusterMicros: now.UnixMicro(), anchor: now}
+	first := &series{client: rand.Uint64()}
+	return &Issuer{readClock: readClock, series: first, clusterMicros: now.UnixMicro(), anchor: now}
 }
 
 // Run tries the calls of one pipeline until each has ended. The function try sends the calls that it is given, in
@@ -67,15 +68,19 @@ func stagesOf(calls []*Call) [][]*Call {
 		return [][]*Call{calls}
 	}
 	stages := [][]*Call{nil}
+	isAnyWide := slices.ContainsFunc(calls, func(call *Call) bool { return call.isWide })
 	latest, isReading := map[string]int{}, map[string]bool{}
 	for _, call := range calls {
 		stage := len(stages) - 1
-		if call.HasTicket {
-			if isReading[call.tag] && !call.isRead {
-				latest[call.tag]++
+		if tag := call.tag; call.HasTicket {
+			if isAnyWide {
+				tag = ""
 			}
-			isReading[call.tag] = call.isRead
-			stage = latest[call.tag]
+			if isReading[tag] && !call.isRead {
+				latest[tag]++
+			}
+			isReading[tag] = call.isRead
+			stage = latest[tag]
 		}
 		if stage == len(stages) {
 			stages = append(stages, nil)

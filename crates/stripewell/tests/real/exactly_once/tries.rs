@@ -109,6 +109,7 @@ fn check_package(library: &str, mode: Mode) -> Result<()> {
     let mut table = Table::set(library, mode, forged)?;
     follows_the_clock_of_the_cluster(&mut table, forged).context("the clock")?;
     repeats_each_kind_of_request(&mut table).context("repeats")?;
+    finds_keys_in_any_position(&mut table).context("keys")?;
     loses_no_watch(&mut table).context("watches")?;
     settles_a_script_that_the_next_node_lacks(&mut table).context("scripts")?;
     renumbers_only_what_has_not_run(&mut table).context("new numbers")?;
@@ -144,6 +145,16 @@ fn repeats_each_kind_of_request(table: &mut Table) -> Result<()> {
     let steps = [&[FallSilent], &refusals[..], &[Answer("-CLUSTERDOWN: x"), Pass]].concat();
     let tickets = table.play(Move::Count, &steps, &[Fate::Done])?;
     ensure!(tickets.iter().all(|it| *it == tickets[0]), "{tickets:?}");
+    Ok(())
+}
+
+/// `keyless` is a script that takes its key as an argument. `drain` is a pipeline of `LLEN` and `LMPOP`.
+fn finds_keys_in_any_position(table: &mut Table) -> Result<()> {
+    table.direct.call(&["RPUSH", "jobs", "a"])?;
+    for line in ["0 keyless counted -", "0 drain jobs -"] {
+        let (answer, tickets) = table.ask(line, &[LoseReply, FallSilent])?;
+        ensure!(answer == "ok 1" && tickets.len() == 2, "`{line}` gave `{answer}`, {tickets:?}");
+    }
     Ok(())
 }
 

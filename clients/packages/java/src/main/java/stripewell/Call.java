@@ -40,6 +40,7 @@ final class Call {
   final String tag;
 
   final boolean isRead;
+  final boolean isWide;
   final boolean mayBlock;
   private final boolean isByHash;
   private final List<Call> watches;
@@ -63,6 +64,7 @@ final class Call {
     tag = words.tag();
     isByHash = words.name().startsWith("evalsha");
     isRead = words.isRead();
+    isWide = words.isWide();
     mayBlock = words.blocksForMillis() > 0;
     watches = List.of();
   }
@@ -73,6 +75,7 @@ final class Call {
     tag = tags.findFirst().orElse(watches.isEmpty() ? null : watches.get(0).tag);
     isByHash = false;
     isRead = false;
+    isWide = queued.stream().anyMatch(Words::isWide);
     mayBlock = false;
     this.watches = List.copyOf(watches);
   }
@@ -129,7 +132,8 @@ final class Call {
       state = State.GIVEN_UP;
     } else if (text.startsWith("NOSCRIPT") && isByHash && mayHaveRun) {
       missingScript = error;
-      state = State.NEEDS_TRY;
+      // The stand-in could not find the receipt of a script that names no key.
+      tryAgainIf(!isWide);
     } else if (text.startsWith("NOTRUN") && missingScript != null) {
       cause = missingScript;
       settle(State.GIVEN_UP);

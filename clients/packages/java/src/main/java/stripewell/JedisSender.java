@@ -78,12 +78,13 @@ final class JedisSender implements CommandExecutor {
   /** A read that is sent again must not see a later write of its pipeline. So such a write goes in a later stage. */
   private static List<List<JedisRequest>> stagesOf(List<JedisRequest> requests) {
     var stages = new ArrayList<List<JedisRequest>>(List.of(new ArrayList<>()));
+    var isAnyWide = requests.stream().anyMatch(request -> request.call.isWide);
     var latest = new HashMap<String, Integer>();
     var isReading = new HashMap<String, Boolean>();
     for (var request : requests) {
-      var tag = request.call.tag;
+      var tag = isAnyWide ? "" : request.call.tag;
       var stage = stages.size() - 1;
-      if (tag != null) {
+      if (request.call.tag != null) {
         var followsRead = isReading.getOrDefault(tag, false) && !request.call.isRead;
         stage = latest.merge(tag, followsRead ? 1 : 0, Integer::sum);
         isReading.put(tag, request.call.isRead);

@@ -50,7 +50,7 @@ final class LettuceSender {
     /** The reads that must end before this is sent, since one that was sent again would see this write. */
     List<Request> awaited = List.of();
 
-    Reader reader;
+    Thread reader;
     volatile boolean isAwaited;
     volatile boolean hasEnded;
 
@@ -58,9 +58,6 @@ final class LettuceSender {
       return commands.get(commands.size() - 1);
     }
   }
-
-  /** The reads of other threads are concurrent with a write, so it need not wait for them. */
-  private record Reader(Thread thread, String tag) {}
 
   private final RedisChannelHandler<?, ?> connection;
   private final Routes routes;
@@ -73,8 +70,12 @@ final class LettuceSender {
   private final TreeMap<Long, Request> backlog = new TreeMap<>();
 
   private final Set<String> backlogTags = new HashSet<>();
-  private final Map<Reader, Set<Request>> openReads = new ConcurrentHashMap<>();
+
+  /** The reads of other threads are concurrent with a write, so it need not wait for them. */
+  private final Map<Thread, Set<Request>> openReads = new ConcurrentHashMap<>();
+
   private boolean isAwaitingRead;
+  private boolean isHoldingAll;
   private long sequence;
   private boolean isAwaitingClock;
   private boolean isWakeUpSet;
@@ -168,8 +169,8 @@ final class LettuceSender {
     if (request.last() instanceof CompleteableCommand<?> awaited) {
       awaited.onComplete((value, error) -> routes.issuer.abandon(request.call));
     }
-    request.reader = new Reader(Thread.currentThread(), request.call.tag);
-    openReads.compute(request.reader, (reader, reads) -> noteIn(reads, request));
+    request.reader = Thread.currentThread();
+    openReads.compute(request.reader, (reader, reads) -> noteIn(reads == null ? new HashSet<>() : reads, request));
     if (mustWait(request)) {
       hold(request);
     } else {
@@ -177,26 +178,29 @@ final class LettuceSender {
     }
   }
 
-  /** A write takes the open reads over, and later writes wait behind it. */
   private static Set<Request> noteIn(Set<Request> reads, Request request) {
-    if (!request.call.isRead) {
-      request.awaited = reads == null ? List.of() : List.copyOf(reads);
+    var call = request.call;
+    if (call.isRead) {
+      reads.add(request);
+    } else if (call.tag != null) {
+      var shared = reads.stream().filter(read -> call.isWide || read.call.isWide || call.tag.equals(read.call.tag));
+      request.awaited = shared.toList();
       request.awaited.forEach(read -> read.isAwaited = true);
-      return null;
     }
-    var all = reads == null ? new HashSet<Request>() : reads;
-    all.add(request);
-    return all;
+    return reads.isEmpty() ? null : reads;
   }
 
   private boolean mustWait(Request request) {
-    if (request.awaited.stream().anyMatch(read -> !read.hasEnded)) {
-      isAwaitingRead = true;
-      return true;
-    }
+    var call = request.call;
     // A message must not overtake the write that it tells of.
-    var isBehind = request.call.tag == null ? isAwaitingRead : backlogTags.contains(request.call.tag);
-    return isBehind || (isAwaitingClock && !request.hasBeenTried);
+    var hasAnyTag = call.tag == null || call.isWide;
+    if (request.awaited.stream().anyMatch(read -> !read.hasEnded) || (hasAnyTag && isAwaitingRead)) {
+      isAwaitingRead = true;
+      isHoldingAll |= call.isWide;
+    } else if (!isHoldingAll && !backlogTags.contains(call.tag)) {
+      return isAwaitingClock && !request.hasBeenTried;
+    }
+    return true;
   }
 
   private void end(Request request) {
@@ -240,6 +244,7 @@ final class LettuceSender {
     backlog.clear();
     backlogTags.clear();
     isAwaitingRead = false;
+    isHoldingAll = false;
     isWakeUpSet = false;
     for (var request : requests) {
       if (request.last().isDone()) {

@@ -14,6 +14,9 @@ record Words(List<byte[]> all) {
       Pattern.compile(
           "acl|auth|client|cluster|clusterscan|command|config|debug|echo|flushall|flushdb|function|hello|info|keys"
               + "|latency|memory|once|ping|s?publish|pubsub|scan|script|select|slowlog|wait|.*subscribe");
+  private static final Pattern KEY_IS_SECOND =
+      Pattern.compile("object|xinfo|xgroup|bitop|[lz]mpop|zunion|zinter|zdiff|[sz]intercard");
+  private static final Pattern MANY_KEYS = Pattern.compile("mget|mset|del|unlink|exists|touch");
   private static final Pattern SCRIPT = Pattern.compile("(eval|evalsha|fcall)(_ro)?");
 
   // These leave no receipt, so a repeat reads again.
@@ -37,6 +40,13 @@ record Words(List<byte[]> all) {
     return text(0).toLowerCase(Locale.ROOT);
   }
 
+  /** Whether it may use keys of any tag. A gateway takes some commands with many, and a script may name no key. */
+  boolean isWide() {
+    var name = name();
+    return all.size() > 2
+        && (MANY_KEYS.matcher(name).matches() || (SCRIPT.matcher(name).matches() && text(2).equals("0")));
+  }
+
   boolean isRead() {
     return READS.contains(name());
   }
@@ -44,11 +54,17 @@ record Words(List<byte[]> all) {
   /** The hash tag of the first key, or null if the command can have no receipt. */
   String tag() {
     var name = name();
-    var position = SCRIPT.matcher(name).matches() ? 3 : 1;
-    if (all.size() <= position || KEYLESS.matcher(name).matches() || (position == 3 && text(2).equals("0"))) {
+    if (all.size() < 2 || KEYLESS.matcher(name).matches()) {
       return null;
     }
-    var key = text(position);
+    var position = KEY_IS_SECOND.matcher(name).matches() ? 2 : 1;
+    if (SCRIPT.matcher(name).matches() || name.equals("blmpop") || name.equals("bzmpop")) {
+      position = 3;
+    }
+    while (name.startsWith("xread") && position < all.size() && !text(position - 1).equalsIgnoreCase("streams")) {
+      position++;
+    }
+    var key = text(Math.min(position, all.size() - 1));
     var start = key.indexOf('{') + 1;
     var end = key.indexOf('}', start);
     return start > 0 && end > start ? key.substring(start, end) : key;
