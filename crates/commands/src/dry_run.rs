@@ -15,10 +15,11 @@ use crate::lookahead::{AUTHENTICATED_LIMITS, MAX_LOOKAHEAD_REQUESTS};
 use crate::meter::RequestMeter;
 use crate::random::SplitMix64;
 use crate::request::{
-    ClientId, CommandFlag, CommandHandler, CommandSpec, CommandTxn, KeySpec, MultiQueue,
-    SharedState, missing_right,
+    ClientId, ClientSession, CommandFlag, CommandHandler, CommandSpec, CommandTxn, KeySpec,
+    MultiQueue, SharedState, missing_right,
 };
 use crate::slot::slot_of;
+use crate::ticket::Ticket;
 use crate::typed_keyspace::TypedKeyspace;
 
 /// Runs a transaction on the lane of a slot, rolls it back, and returns whether to go on to the
@@ -87,7 +88,7 @@ impl CommandEngine {
             let Ok(Some(ParsedRequest { args, length })) = parsed else {
                 return ControlFlow::Continue(());
             };
-            let (args, mut flow) = (args.split_ticket().1, ControlFlow::Continue(()));
+            let ((ticket, args), mut flow) = (args.split_ticket(), ControlFlow::Continue(()));
             if !args.is_empty()
                 && let Ok(command) = COMMAND_TABLE.resolve(args)
             {
@@ -102,6 +103,16 @@ impl CommandEngine {
                         user.is_unrestricted
                             || matches!(missing_right(user, command, args, meter), Ok(None))
                     });
+                if let Some(Ticket { client, number, .. }) = ticket.and_then(Ticket::parse)
+                    && let Some(user) = session.map(ClientSession::user_name)
+                    && let Some(key) =
+                        command.keys_in(args).next().filter(|_| command.heeds_ticket())
+                {
+                    // The request's keys decide whether the dry run goes on.
+                    _ = dry_run(slot_of(key), &mut |keys| {
+                        keys.request_receipt(user, client, number)
+                    });
+                }
                 let session = session.filter(|_| cursor.bytes == 0);
                 let queue = session.and_then(|session| session.queue.as_ref());
                 let queued = queue.into_iter().flat_map(MultiQueue::iter);

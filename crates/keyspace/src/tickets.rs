@@ -69,6 +69,19 @@ impl Keyspace<'_> {
         self.change_receipts(now_us, |table| table.update(update))
     }
 
+    /// Has the pages decoded that the receipt of a client's request will use.
+    pub fn request_receipt(
+        &mut self,
+        user: &str,
+        client: u64,
+        number: u64,
+    ) -> Result<(), TxnAbort> {
+        let id = ReceiptId::new(user, client, number, self.hash_seed());
+        let mut heap = self.open()?.heap;
+        let table = ReceiptTable::open(&mut heap, 0)?;
+        table.find_latest(id).and(table.find_earlier(id)).map(drop)
+    }
+
     /// How high the numbers of the lane's tickets have gone. This reads all its receipts.
     pub fn used_ticket_numbers(&mut self) -> Result<UsedNumbers, TxnAbort> {
         ReceiptTable::open(&mut self.open()?.heap, 0)?.used_numbers()

@@ -40,6 +40,8 @@ fn a_repeat_gets_the_first_reply_and_changes_nothing() {
     assert_eq!(ask_twice(clients, &format!("MULTI;{script} 0;{} EXEC", once(5))), "[5]");
     assert_eq!(clients.ask(&format!("{} INCR n", once(1).to_lowercase())), "1");
     assert_eq!((clients.ask("GET n"), clients.ask("DBSIZE")), ("5".into(), "1".into()));
+    let mut others = TestClients::new();
+    assert_eq!(clients.ask("MEMORY USAGE n"), others.ask("SET n 5;MEMORY USAGE n"));
     clients.ask("DEL n");
     assert_eq!((clients.ask("KEYS *"), clients.ask("RANDOMKEY")), ("[]".into(), "nil".into()));
     assert_eq!(clients.ask(&format!("{} INCR n", once(1))), "1");
