@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::memory::TxnAbort;
 use crate::operations::Keyspace;
-use crate::receipt_layout::{ClientMarks, ReceiptFloors, ReceiptId, StoredReply};
+use crate::receipt_layout::{ClientMarks, ReceiptFloors, ReceiptId, Slot, StoredReply};
 use crate::receipts::{Receipt, ReceiptTable, ReceiptUpdate};
 
 /// What one lane knows of one ticket, or its floors. Applying it only adds to what another lane knows, so copies
@@ -42,6 +42,19 @@ enum CopiedReply {
 }
 
 impl ReceiptCopy {
+    /// Whether this says only that the lane has no receipt of a ticket.
+    pub fn is_empty(&self) -> bool {
+        matches!(
+            self.content,
+            CopiedContent::Ticket { marks: None, reply: CopiedReply::Absent, .. }
+        )
+    }
+
+    /// Whether this says that a request has not run. A later copy must then tell what has become of it.
+    pub fn is_waiting(&self) -> bool {
+        matches!(self.content, CopiedContent::Ticket { reply: CopiedReply::Waiting, .. })
+    }
+
     /// About how much there is to send.
     pub fn size_bytes(&self) -> usize {
         const FIXED_BYTES: usize = 48;
@@ -70,14 +83,16 @@ impl Keyspace<'_> {
         Ok((table.used_slots(bucket)?.iter().map(|it| it.slot.id()).collect(), next))
     }
 
-    /// Copies what the lane knows of a ticket, which may be nothing.
+    /// Copies what the lane knows of a ticket, unless its client's marks or a floor make that needless.
     pub fn copy_receipt(&mut self, id: ReceiptId) -> Result<ReceiptCopy, TxnAbort> {
         let (now_us, mut heap) = (self.now_ms * 1000, self.open()?.heap);
         let table = ReceiptTable::open(&mut heap, now_us)?;
-        let latest = table.find_latest(id)?.map(|it| it.slot).filter(|slot| slot.id() == id);
-        let marks =
-            latest.map(|slot| slot.marks()).map(|it| (it.kept_from, it.is_forced, it.fence));
-        let slot = table.find_reply(id)?.map(|it| it.slot);
+        let latest = table.find_latest(id)?.map(|it| it.slot);
+        let all_marks = latest.map(|slot| slot.marks()).unwrap_or_default();
+        let is_needed = |slot: &Slot| !table.is_needless(slot, all_marks);
+        let marks = (latest.filter(|slot| slot.id() == id && is_needed(slot)))
+            .map(|_| (all_marks.kept_from, all_marks.is_forced, all_marks.fence));
+        let slot = table.find_reply(id)?.map(|it| it.slot).filter(is_needed);
         let reply = match slot.map(|it| it.reply()) {
             None => CopiedReply::Absent,
             Some(StoredReply::Waiting) => CopiedReply::Waiting,

@@ -37,7 +37,7 @@ impl ReceiptTable<'_, '_> {
 
     /// Whether the lane or the client, which has these marks, has no use for `slot`.
     #[inline]
-    pub(super) fn is_needless(&self, slot: &Slot, marks: ClientMarks) -> bool {
+    pub fn is_needless(&self, slot: &Slot, marks: ClientMarks) -> bool {
         let (number, is_pinned) = (slot.id().number, self.is_pinned(slot));
         (number <= self.root.floors.common && !is_pinned)
             || (number < marks.kept_from && slot.is_earlier() && !(marks.is_forced && is_pinned))

@@ -5,6 +5,7 @@ use controller::{AdminReply, AdminRequest, RestoreScope};
 use probes::Rule;
 
 use super::cluster;
+use super::full_queue::words;
 use crate::backup_scripts::backed_up_cluster_with;
 use crate::direct_client::DirectClient;
 use crate::faults::Fault;
@@ -101,6 +102,33 @@ fn a_receipt_and_a_fence_that_are_written_during_a_copy_reach_the_new_lane() {
         world.wait(100);
         world.count_once(&late, &key)
     });
+}
+
+/// Each write has a new receipt, and the window of a miniature link takes only a few at a time.
+#[test]
+fn a_reshape_ends_while_one_key_is_hot_with_tickets_and_keeps_their_receipts() {
+    let mut world = quiet_cluster(7);
+    let (key, oldest) = (world.key_at(0), unix_us(world.network.now));
+    let client = DirectClient::connect(&mut world, &key);
+    let ticket = |count: u64| format!("1.{:x}.{oldest:x}.0", oldest + count);
+    let is_closed = |world: &World| world.map().stripes.iter().any(|it| it.is_closed());
+    world.begin_reshape("4+2", 3);
+    let mut count = 0;
+    while !is_closed(&world) {
+        assert!(count < 10_000, "the copy never catches up");
+        let calls = (count..count + 20).map(|it| words(&format!("ONCE {} INCR {key}", ticket(it))));
+        client.send_pipeline(&mut world, calls);
+        count += 20;
+        let until = world.network.now + millis(1);
+        world.wait_until(|world| world.network.now >= until || is_closed(world));
+        client.take_replies(&mut world);
+    }
+    assert_eq!(world.map().settings.reshape.unwrap().setbacks, 0);
+    world.wait_until(|world| world.map().settings.reshape.is_none());
+    world.wait(100);
+    for sent in [0, count / 3, count / 2] {
+        assert_eq!(world.count_once(&ticket(sent), &key), format!(":{}\r\n", sent + 1));
+    }
 }
 
 #[test]

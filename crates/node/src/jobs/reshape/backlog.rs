@@ -117,7 +117,12 @@ impl CopyBacklog {
 
     /// The memory that the list of changes takes.
     pub fn stale_bytes(&self) -> usize {
-        self.stale_bytes + self.sequences.size_bytes() + self.receipts.stale_bytes()
+        self.stale_bytes + self.sequences.size_bytes()
+    }
+
+    /// The same for the receipts, which have a bound of their own.
+    pub fn receipt_bytes(&self) -> usize {
+        self.receipts.size_bytes()
     }
 
     pub fn has_stale_keys(&self) -> bool {
@@ -125,11 +130,6 @@ impl CopyBacklog {
             || !self.stale.is_empty()
             || !self.unfinished_stale.is_empty()
             || self.receipts.has_stale()
-            || self.owes_floors()
-    }
-
-    fn owes_floors(&self) -> bool {
-        self.is_closed && self.receipts.lacks_only_floors()
     }
 
     pub fn is_amid_a_stale_key(&self) -> bool {
@@ -194,6 +194,7 @@ impl CopyBacklog {
     /// No client changes the lane any more, so nothing is put off.
     pub fn close(&mut self) {
         self.is_closed = true;
+        self.receipts.close();
         std::mem::take(&mut self.deferred).into_iter().for_each(|key| self.mark_stale(key));
     }
 
@@ -206,11 +207,8 @@ impl CopyBacklog {
         if let Some(trim) = self.take_trim() {
             return Ok(Some(trim));
         }
-        if self.receipts.has_stale() {
+        if self.stale.is_empty() && self.unfinished_stale.is_empty() {
             return self.receipts.take_stale(lane, options);
-        }
-        if self.owes_floors() {
-            return self.receipts.take_floors(lane, options);
         }
         if self.stale.is_empty() {
             return take_next_piece(&mut self.unfinished_stale, lane, options);

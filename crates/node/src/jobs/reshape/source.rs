@@ -100,7 +100,7 @@ impl SourceCopy {
     }
 
     pub fn buffer_bytes(&self) -> usize {
-        self.backlog.stale_bytes()
+        self.backlog.stale_bytes() + self.backlog.receipt_bytes()
     }
 
     pub fn handle_saved(&mut self, bytes: usize, added_keys: i64) {

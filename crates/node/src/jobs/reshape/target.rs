@@ -6,6 +6,7 @@ use cluster::{CopyState, MonoTime, NodeId};
 use keyspace::{KeyCopy, Keyspace, TrainedDictionary, TxnAbort};
 
 use super::ROOM_TIMEOUT;
+use super::receipts::{BATCH_BYTES, BATCH_RECEIPTS};
 use crate::jobs::JobTable;
 use crate::lanes::{GateState, ReplyGate, TxnDenial};
 use crate::transport::{CopyFlow, PeerMessage, ReshapeMessage, SourceDictionary};
@@ -32,6 +33,16 @@ pub struct Inflow {
     /// Where the sweep of a trimmed sorted set goes on.
     sweep_rank: usize,
     has_failed: bool,
+}
+
+/// How many of the first `copies` go into one transaction: a key, or some receipts.
+fn batch_length(copies: &VecDeque<KeyCopy>) -> usize {
+    let mut bytes = 0;
+    let fits = |copy: &&KeyCopy| {
+        bytes += copy.size_bytes();
+        copy.is_receipt() && bytes <= BATCH_BYTES
+    };
+    copies.iter().take(BATCH_RECEIPTS).take_while(fits).count().max(1)
 }
 
 impl Inflow {
@@ -77,7 +88,15 @@ impl Inflow {
                 self.sweep_rank = rank;
                 return true;
             }
-            match swept.and_then(|_| lane.run_for_copy(options, |keys| keys.apply_copy(copy))) {
+            let batch = batch_length(&delivery.copies);
+            let apply = |keys: &mut Keyspace<'_>| {
+                delivery
+                    .copies
+                    .range(..batch)
+                    .map(|copy| keys.apply_copy(copy))
+                    .sum::<Result<i64, _>>()
+            };
+            match swept.and_then(|_| lane.run_for_copy(options, apply)) {
                 Ok(added_keys) => delivery.added_keys += added_keys,
                 // Other lanes give back what they have claimed beyond their needs.
                 Err(TxnDenial::Aborted(TxnAbort::Full)) => {
@@ -95,7 +114,7 @@ impl Inflow {
                 Err(_) => return false,
             }
             self.full_since = None;
-            delivery.copies.pop_front();
+            delivery.copies.drain(..batch);
             self.dictionary.take_if(|dictionary| {
                 let outcome =
                     lane.run_for_copy(options, |keys| Ok(keys.inherit_dictionary(dictionary)?));
