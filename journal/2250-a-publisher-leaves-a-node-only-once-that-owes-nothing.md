@@ -27,6 +27,6 @@ So the answer now lists the nodes. The next message at another node is preceded 
 
 **Cost.** A message that stays at one node waits for nothing. One that changes nodes waits for the question, unless that has been answered meanwhile. A gap closes all subscribers of the owed node, whatever their channels. A crash closes the clients that published at that node in its last 5 ms or so. While a failed member is in the map, any node's end closes its publishers, even a planned one. Not counting members that are called dead would spare those, but a firewall can make a living node look dead.
 
-**Left.** A script counts only if the gateway sees the name of the command in it. To count every unknown digest would add a question to the calls of clients that never publish. The exact cure is for the node to mark the reply of a request that has published.
+**Which scripts count.** At first only those in which the gateway saw the command's name, which left out a digest that it had not seen loaded. To count every such digest would add a question to the calls of clients that never publish. Only the node knows. So every other script is stamped `QUIET`, and its node rolls it back with `UNDECLARED` when it reaches `PUBLISH`. The gateway then sends it again as a publisher. That costs such a script two runs, and no other anything. A watched transaction cannot be sent again, so the gateway remembers its scripts for the client's next try.
 
 **Tests.** `a_gateway_publishes_nothing_past_messages_that_have_ended_with_their_node`, `a_gateway_takes_no_new_process_for_the_one_that_owes_a_client_s_messages` and `no_transaction_s_message_arrives_behind_a_later_one_from_another_node`.

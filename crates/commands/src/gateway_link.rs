@@ -22,7 +22,8 @@
 //!   its own, and yet obeys and raises its client's `oldest` and `fence`.
 //! - `OWED` asks which nodes have yet to get a message that this one has answered. `GAP` has such nodes close their
 //!   subscribers, before they get any later message of this one (journal/2250).
-//! - `STAMP` gives the [`PublisherStamp`] of the messages that the next request publishes.
+//! - `STAMP` gives the [`PublisherStamp`] of the messages that the next request publishes. After the word `QUIET`, that
+//!   request is rolled back and refused if it would publish any.
 //! - Every user may read the map, and send the gateway's own pings.
 
 use std::collections::BTreeSet;
@@ -40,6 +41,8 @@ pub(crate) const SKIPPED: &str = "SKIPPED an earlier request for this slot was r
 pub(crate) const LONG_REQUEST: &str = "LONGREQUEST send this request on a link of its own";
 pub(crate) const WATCH_IN_DOUBT: &str =
     "WATCHDOUBT a watch on another link may be this transaction's";
+pub(crate) const UNDECLARED: &str =
+    "UNDECLARED this request publishes, and was sent as one that does not";
 pub(crate) const LEAVING: &str = "LEAVING this node is stopping, and has sent its last message";
 
 /// An error of a node after which nothing has changed, and another try may succeed.
@@ -61,6 +64,8 @@ pub enum Refusal {
     Leaving,
     /// The transaction may have left a broken watch on another link, unless the client of that link is soon heard of.
     WatchInDoubt,
+    /// The request would publish, though its stamp says that it does not.
+    Undeclared,
 }
 
 impl Refusal {
@@ -75,6 +80,7 @@ impl Refusal {
             b"LONGREQUEST" => Self::LongRequest,
             b"LEAVING" => Self::Leaving,
             b"WATCHDOUBT" => Self::WatchInDoubt,
+            b"UNDECLARED" => Self::Undeclared,
             _ => return None,
         })
     }
@@ -107,6 +113,8 @@ pub struct PublisherStamp {
 pub struct GatewayLink {
     pub id: GatewayLinkId,
     pub stamp: Option<PublisherStamp>,
+    /// Whether that stamp came with `QUIET`.
+    pub is_quiet: bool,
     /// The client and the number of the last `SHARE`.
     pub share: Option<(u64, u64)>,
     /// Whether it carries the requests of several clients.

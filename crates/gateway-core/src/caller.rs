@@ -553,6 +553,13 @@ impl Caller {
                 Some(Lesson::AcceptedNumber(number)) => {
                     self.nodes.ticket_clock.handle_refusal(node, number, self.nodes.clock.now());
                 }
+                // A watched transaction cannot be sent again, so its client's next try must be declared.
+                Some(Lesson::Publishes) if matches!(part.kind, PartKind::Transaction { .. }) => {
+                    frames::for_each_request(&part.request, |args| {
+                        self.nodes.gateway.scripts.note_publisher(args)
+                    });
+                }
+                Some(Lesson::Publishes) => {}
                 Some(Lesson::LoggedOut) => self.must_close = true,
             }
         }

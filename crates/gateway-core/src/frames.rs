@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use commands::GatewayLinkId;
 use resp::{
-    BadReply, ParseLimits, ParseProgress, ReplyWriter, RequestArgs, RequestParser, RespReply,
-    RespVersion, encode_request, parse_integer,
+    BadReply, ParseLimits, ParseProgress, ParsedRequest, ReplyWriter, RequestArgs, RequestParser,
+    RespReply, RespVersion, encode_request, parse_integer,
 };
 
 use crate::random::RandomNumbers;
@@ -31,10 +31,24 @@ impl OwnPing {
 
 /// Reads a client's request once more.
 pub fn with_args<T>(request: &[u8], read: impl FnOnce(RequestArgs<'_>) -> T) -> T {
+    with_first_request(request, |parsed| read(parsed.args))
+}
+
+/// The same for each of a transaction's requests.
+pub fn for_each_request(mut requests: &[u8], mut read: impl FnMut(RequestArgs<'_>)) {
+    while !requests.is_empty() {
+        requests = &requests[with_first_request(requests, |parsed| {
+            read(parsed.args);
+            parsed.length
+        })..];
+    }
+}
+
+fn with_first_request<T>(requests: &[u8], read: impl FnOnce(ParsedRequest<'_>) -> T) -> T {
     let (mut parser, limits) =
         (RequestParser::default(), ParseLimits { bytes: u32::MAX, words: u32::MAX });
-    let parsed = parser.parse(request, &mut ParseProgress::default(), limits).ok().flatten();
-    read(parsed.expect("it has been parsed before").args)
+    let parsed = parser.parse(requests, &mut ParseProgress::default(), limits).ok().flatten();
+    read(parsed.expect("it has been parsed before"))
 }
 
 /// One of the requests of `commands/src/gateway_link.rs`.

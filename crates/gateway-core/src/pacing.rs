@@ -48,13 +48,19 @@ enum SlotUse {
 pub fn choose_parts(parts: &mut [Part], pace: Pace, has_tickets: bool) -> Vec<usize> {
     let waits_for_reads =
         |part: &Part| has_tickets && part.takes_ticket && follows_rule(Rule::GatewayReadsFirst);
+    // Messages of two nodes have no order. A wave has such only if its scripts were not expected to publish.
+    let mut message_slots =
+        parts.iter().filter(|it| it.is_open() && it.has_message).map(|it| it.slot);
+    let message_slot = message_slots.next();
     let may_hold = pace == Pace::OneInEachSlot
+        || message_slots.any(|slot| Some(slot) != message_slot)
         || parts.iter().skip_while(|part| !part.is_repeatable).any(waits_for_reads);
     let (mut uses, mut chosen) = (FxHashMap::default(), Vec::with_capacity(parts.len()));
     for (index, part) in parts.iter_mut().enumerate().filter(|(_, part)| part.is_open()) {
         if may_hold {
             let earlier = uses.get(&part.slot).copied();
             let is_held = match earlier {
+                _ if part.has_message && Some(part.slot) != message_slot => true,
                 None => false,
                 Some(_) if pace == Pace::OneInEachSlot => true,
                 Some(SlotUse::Writes) => false,

@@ -60,7 +60,7 @@ pub struct Part {
     pub is_harmless_twice: bool,
     /// Whether it publishes with no key, and so must go where its client's earlier messages went.
     pub is_message: bool,
-    /// Whether it is known to publish, with or without a key.
+    /// Whether it is expected to publish, with or without a key. If not, its node refuses it rather than let it.
     pub has_message: bool,
     /// Whether it must not go over a shared link, as when a node has found it too long for one.
     pub needs_own_link: bool,
@@ -165,6 +165,8 @@ pub enum Lesson {
     /// The link may be inside a transaction, and must carry nothing more.
     LinkInDoubt,
     LoggedOut,
+    /// A script of the part has been about to publish.
+    Publishes,
     /// The node has refused a ticket's number, and would take this one.
     AcceptedNumber(u64),
 }
@@ -208,13 +210,14 @@ impl Part {
         };
         let publishing = Publishing::of(route, args, scripts);
         // A receipt cannot tell whether a message has reached its subscribers.
-        let has_message = publishing == Publishing::Likely
-            && (kind == PartKind::Plain || calls_publish(args, scripts));
+        let has_message = (publishing == Publishing::Likely
+            && (kind == PartKind::Plain || calls_publish(args, scripts)))
+            || (kind != PartKind::Plain && scripts.has_published(args));
         let is_repeatable = route.is_repeatable || (is_reading_script(route) && !has_message);
         let fits = has_room_for_ticket(&request, args.len());
         Self {
             kind,
-            publishing,
+            publishing: if has_message { Publishing::Likely } else { publishing },
             has_message,
             is_message: route.name == "publish",
             takes_ticket: !is_repeatable
@@ -287,7 +290,12 @@ impl Part {
     /// Appends the requests that go before its own in a try at `now`.
     pub fn write_preface(&self, now: MonoTime, requests: &mut Vec<u8>) {
         if let Some(&PublisherStamp { gateway, connection, serial }) = self.stamp.as_deref() {
-            requests.extend(frames::gateway_request("STAMP", &[gateway, connection, serial]));
+            let numbers = [gateway, connection, serial].map(|number| number.to_string());
+            let words = ["STRIPEWELL", "GATEWAY", "STAMP"]
+                .into_iter()
+                .chain(numbers.iter().map(|it| &**it));
+            let words = Vec::from_iter(words.chain((!self.has_message).then_some("QUIET")));
+            resp::encode_request(requests, &words);
         }
         if let Some(since) = self.marked_since {
             requests.extend(frames::gateway_request("MARK", &[(now - since).as_millis() as i64]));
@@ -426,6 +434,16 @@ impl Part {
             Refusal::WatchInDoubt => {
                 self.may_have_lost_watch = true;
                 self.end(LOST_WATCH_ERROR, NextTry::Later);
+            }
+            Refusal::Undeclared => {
+                self.has_message = true;
+                self.publishing = Publishing::Likely;
+                self.is_repeatable = false;
+                // An earlier try that is still on its way might not publish, and so could run.
+                self.takes_ticket = self.is_in_doubt;
+                self.ticket.take_if(|ticket| !ticket.is_clients && !self.is_in_doubt);
+                self.end(UNSETTLED, NextTry::AtOwner);
+                return Some(Lesson::Publishes);
             }
             Refusal::Skipped => self.end(UNSETTLED, NextTry::Behind),
             Refusal::LongRequest => {

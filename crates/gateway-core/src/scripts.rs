@@ -1,7 +1,7 @@
 //! The bodies of the scripts that the nodes may have accepted. A client of one server expects `EVALSHA` to work
 //! for any key from then on, so the gateway sends the body to a node that lacks it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Mutex, MutexGuard};
 
 use bytes::Bytes;
@@ -14,6 +14,7 @@ use crate::frames::{self, with_args};
 const MAX_BYTES: usize = 16 << 20;
 /// About what one takes besides its body.
 const OVERHEAD_BYTES: usize = 256;
+const MAX_PUBLISHERS: usize = 1024;
 
 #[derive(Default)]
 pub struct ScriptBodies(Mutex<ScriptTable>);
@@ -23,6 +24,8 @@ struct ScriptTable {
     by_digest: BTreeMap<Vec<u8>, Bytes>,
     oldest_first: VecDeque<Vec<u8>>,
     bytes: usize,
+    /// The digests of the scripts that have been found to publish in a transaction.
+    publishers: BTreeSet<Vec<u8>>,
 }
 
 impl ScriptBodies {
@@ -55,7 +58,7 @@ impl ScriptBodies {
         if body.len() > commands::MAX_SCRIPT_BYTES {
             return;
         }
-        let digest = sha1_smol::Sha1::from(body).digest().to_string().into_bytes();
+        let digest = digest_of(body);
         let mut table = self.table();
         if table.by_digest.contains_key(&digest) {
             return;
@@ -76,6 +79,22 @@ impl ScriptBodies {
         self.get(digest).is_none_or(|body| names_publish(&body))
     }
 
+    /// Notes the script of a request, if it has one.
+    pub fn note_publisher(&self, args: RequestArgs<'_>) {
+        if let Some(digest) = script_in(args) {
+            let publishers = &mut self.table().publishers;
+            if publishers.len() >= MAX_PUBLISHERS {
+                publishers.clear();
+            }
+            publishers.insert(digest);
+        }
+    }
+
+    pub fn has_published(&self, args: RequestArgs<'_>) -> bool {
+        let has_any = !self.table().publishers.is_empty();
+        has_any && script_in(args).is_some_and(|digest| self.table().publishers.contains(&digest))
+    }
+
     pub fn clear(&self) {
         *self.table() = ScriptTable::default();
     }
@@ -85,8 +104,23 @@ impl ScriptBodies {
     }
 }
 
+fn digest_of(body: &[u8]) -> Vec<u8> {
+    sha1_smol::Sha1::from(body).digest().to_string().into_bytes()
+}
+
+/// The digest of the script that a request runs, if it runs one.
+fn script_in(args: RequestArgs<'_>) -> Option<Vec<u8>> {
+    match &*args[0].to_ascii_lowercase() {
+        b"eval" | b"eval_ro" => Some(digest_of(&args[1])),
+        b"evalsha" | b"evalsha_ro" if args[1].len() == 2 * sha1_smol::DIGEST_LENGTH => {
+            Some(args[1].to_ascii_lowercase())
+        }
+        _ => None,
+    }
+}
+
 /// Whether the script of an `EVAL` or an `EVALSHA` has the name of that command as a whole string, in its body or among
-/// its arguments.
+/// its arguments. This only spares a first try that its node would refuse.
 pub fn calls_publish(args: RequestArgs<'_>, scripts: &ScriptBodies) -> bool {
     let is_name = |word: &[u8]| {
         word.eq_ignore_ascii_case(b"publish") || word.eq_ignore_ascii_case(b"spublish")

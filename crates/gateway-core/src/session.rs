@@ -553,7 +553,8 @@ impl Wave {
                 let mut unchecked =
                     self.parts[self.parts.iter().rposition(is_message).unwrap_or(0)..].iter();
                 unchecked.all(|part| {
-                    part.slot == route.slot || (part.is_repeatable && !is_message(part))
+                    part.slot == route.slot
+                        || (part.is_repeatable && part.publishing == Publishing::Never)
                 })
             }
             (Some(_), Some(_)) => true,

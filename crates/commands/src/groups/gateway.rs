@@ -52,7 +52,8 @@ pub fn gateway(context: &mut RequestContext, args: RequestArgs) -> CommandResult
         (Some(link), 4) if verb.is_keyword("mark") => {
             link.marked_client_since = Some(time_ago(&args[3], now)?);
         }
-        (Some(link), 6) if verb.is_keyword("stamp") => {
+        (Some(link), 6 | 7) if verb.is_keyword("stamp") => {
+            link.is_quiet = args.get(6).is_some_and(|word| word.is_keyword("quiet"));
             let [gateway, connection, serial] = [3, 4, 5].map(|index| args[index].integer());
             link.stamp = Some(PublisherStamp {
                 gateway: gateway?,
@@ -150,10 +151,17 @@ pub fn is_gateways_own(session: &ClientSession, command: &CommandSpec, args: Req
     command.name == "cluster|slots" || (command.name == "ping" && is_own_ping())
 }
 
-/// Whether the request would overtake an earlier one of its batch, which has been refused.
+/// Call this before each attempt at a request on a gateway's link. Returns whether the request must be skipped, since it
+/// would overtake an earlier one of its batch that has been refused.
 #[cold]
-pub fn must_skip(session: &ClientSession, command: &CommandSpec, args: RequestArgs) -> bool {
-    session.gateway_link.as_ref().is_some_and(|link| {
+pub fn begin_gateway_request(
+    context: &mut RequestContext,
+    command: &CommandSpec,
+    args: RequestArgs,
+) -> bool {
+    let is_quiet = context.session().gateway_link.as_ref().is_some_and(|link| link.is_quiet);
+    context.shared.observers.pubsub.is_quiet = is_quiet;
+    context.session().gateway_link.as_ref().is_some_and(|link| {
         !link.refused_slots.is_empty()
             && command.name != "asking"
             && command.slot(args).is_ok_and(|slot| link.refused_slots.contains(&slot))
@@ -198,6 +206,7 @@ pub fn handle_outcome_for_gateway(
     args: RequestArgs,
     outcome: &CommandResult,
 ) {
+    context.shared.observers.pubsub.is_quiet = false;
     let (ticket, session) = (context.ticket, context.session());
     let Some(link) = &mut session.gateway_link else { return };
     let error = match outcome {

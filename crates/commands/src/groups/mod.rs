@@ -44,8 +44,8 @@ use std::sync::LazyLock;
 pub use blocking::run_blocking;
 pub use client::withhold_reply;
 pub use gateway::{
-    charge_gateway_link, handle_outcome_for_gateway, is_gateways_own, must_leave_shared_link,
-    must_skip,
+    begin_gateway_request, charge_gateway_link, handle_outcome_for_gateway, is_gateways_own,
+    must_leave_shared_link,
 };
 pub use import::{CLEARED_POSITION, PIECE_WORD, has_command, keys_of_write, slot_of_write};
 pub use pause::is_held_by_pause;

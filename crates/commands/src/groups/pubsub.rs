@@ -104,6 +104,9 @@ fn publish(txn: &mut CommandTxn, args: RequestArgs, origin: MessageOrigin) -> Co
     txn.meter.charge_memory(MESSAGE_OVERHEAD_BYTES + channel.len() + payload.len())?;
     let message = Message::new(origin, channel, payload);
     let pubsub = &mut txn.keys.observers.pubsub;
+    if pubsub.is_quiet {
+        return exceed(crate::gateway_link::UNDECLARED);
+    }
     let mut subscribers = 0;
     let matching_ns =
         pubsub.subscriptions.match_channel(message.kind(), channel, |_, _| subscribers += 1);

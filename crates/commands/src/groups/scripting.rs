@@ -95,7 +95,8 @@ fn run(digest: ScriptDigest, call: ScriptCall<'_>, txn: &mut CommandTxn) -> Comm
             Ok(())
         }
         Err(CommandFailure::Reply(error)) => fail(format!("{SCRIPT_ERROR_PREFIX}{error}")),
-        Err(CommandFailure::LimitExceeded(error)) => {
+        // No script can catch or forge that refusal.
+        Err(CommandFailure::LimitExceeded(error)) if error != crate::gateway_link::UNDECLARED => {
             exceed(format!("{SCRIPT_ERROR_PREFIX}{error}"))
         }
         Err(failure) => Err(failure),

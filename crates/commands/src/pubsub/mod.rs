@@ -35,6 +35,8 @@ pub struct PubSubState {
     /// The messages of the running transaction. They are published only if it commits.
     uncommitted: Vec<Message>,
     uncommitted_bytes: usize,
+    /// Whether the running request is a gateway's, which expects it to publish nothing.
+    pub is_quiet: bool,
     /// `None` unless they announce something.
     key_event_flags: Option<KeyEventFlags>,
     /// The keys that the running command has written, while events are announced.

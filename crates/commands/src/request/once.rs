@@ -41,6 +41,7 @@ const REFUSALS: &[&str] = &[
     "SKIPPED ",
     "LONGREQUEST ",
     "LEAVING ",
+    crate::gateway_link::UNDECLARED,
     crate::gateway_link::WATCH_IN_DOUBT,
 ];
 

@@ -1,6 +1,5 @@
 //! Messages through a gateway keep their order, and a subscriber that could miss some is closed.
 
-use testkit::known_bug::{Outcome, expect_failure};
 use testkit::{LinkMode, ProcessId};
 
 use super::*;
@@ -294,12 +293,31 @@ fn no_transaction_s_message_arrives_behind_a_later_one_from_another_node() -> Re
 }
 
 #[test]
-fn known_bug_a_message_that_a_gateway_cannot_foresee_passes_one_that_is_held_up() -> Result<()> {
+fn no_message_of_a_script_that_hides_its_call_passes_one_that_is_held_up() -> Result<()> {
     let delivered = publish_past_a_cut("EVAL_RO \"redis.call('pub'..'lish',unpack(ARGV))\" 0")?;
-    ensure!(!delivered.contains("earlier"), "it has got {delivered}");
-    expect_failure(|| {
-        Ok(if delivered.is_empty() { Outcome::Held } else { Outcome::Shown(delivered) })
-    })
+    ensure!(delivered.is_empty(), "it has got {delivered}");
+    Ok(())
+}
+
+#[test]
+fn a_script_that_hides_its_call_writes_once_and_publishes_once_and_in_order() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let (mut publisher, mut subscriber) = (gateway.client()?, gateway.client()?);
+    subscriber.call(&["SUBSCRIBE", "news"])?;
+    let script = "\"local count = redis.call('incr',KEYS[1]) redis.pcall('pub'..'lish','news',KEYS[1]) return count\"";
+    let calls = Vec::from_iter((0..40).map(|key| format!("EVAL {script} 1 {key}")));
+    let replies = pipeline(&mut publisher, &calls.join(", "))?;
+    ensure!(replies.iter().all(|reply| reply.ends_with(r":1\r\n")), "{replies:?}");
+    // The first try loses its watch.
+    let watched = format!("WATCH 40, MULTI, EVAL {script} 1 40, EXEC");
+    ensure!(pipeline(&mut publisher, &watched)?[3].ends_with(r"*-1\r\n"));
+    ensure!(pipeline(&mut publisher, &watched)?[3].ends_with(r":1\r\n"));
+    for key in 0..=40 {
+        let message = subscriber.exchange(b"")?;
+        ensure!(message.ends_with(format!("\n{key}\r\n").as_bytes()), "{}", message.escape_ascii());
+    }
+    Ok(())
 }
 
 /// Has one connection publish by this `command` in transactions at two nodes, of which the first cannot reach the
