@@ -11,7 +11,7 @@
 //! - **A relay keeps no state.** It passes a message on, or else answers that the connection has ended. So to lose a
 //!   relay is only to lose a connection.
 //! - **Both hops are direct.** Nothing is sent on a link that is itself on a detour, so detours form no loop.
-//! - **A detour has a window.** Each end has at most `NodeLimits::window_bytes` on their way. So a long frame never
+//! - **A detour has a window.** Each end has at most 512 KiB on their way. So a long frame never
 //!   piles up at the relay, and delays the relay's own messages by no more than that.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -208,8 +208,13 @@ impl Transport {
         }
     }
 
+    /// A detour carries this much in a round trip of both its hops, which is 170 MB/s between zones 1.5 ms apart.
+    fn detour_window_bytes(&self) -> usize {
+        4 * self.limits.window_bytes
+    }
+
     fn flush_detour(&mut self, id: DetourId, detour: &mut Detour, outbox: &mut Outbox) {
-        let window_bytes = self.limits.window_bytes;
+        let window_bytes = self.detour_window_bytes();
         if detour.received - detour.announced >= window_bytes as u64 / 4 {
             detour.announced = detour.received;
             let credit = DetourSignal::Credit { id, received: detour.received };
@@ -253,7 +258,7 @@ impl Transport {
         actions: &mut ActionQueue,
     ) {
         let DetourMessage { from, to, signal } = message;
-        let most_bytes = outbox.budget.backlog_bytes.max(2 * self.limits.window_bytes);
+        let most_bytes = outbox.budget.backlog_bytes.max(2 * self.detour_window_bytes());
         let has_room = match signal {
             // A relay that is nearly full leaves new detours to others.
             DetourSignal::Seek => outbox.relayed_bytes() <= most_bytes / 2,

@@ -18,9 +18,9 @@ fn cut(cluster: &TestCluster, senders: Range<usize>, receivers: Range<usize>) {
     }
 }
 
-/// Waits until each of these nodes has saved a value that is many times a detour's window.
+/// Waits until each of these nodes has saved a value that is several times a detour's window.
 fn await_large_writes(cluster: &TestCluster, nodes: Range<usize>) -> anyhow::Result<()> {
-    let value = "v".repeat(1 << 20);
+    let value = "v".repeat(2 << 20);
     nodes.into_iter().try_for_each(|node| {
         wait_for("a large write to be saved", TEST_TIMEOUT, || {
             let mut client = RawClient::connect(cluster.address(node))?;
