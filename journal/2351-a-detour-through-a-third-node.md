@@ -31,7 +31,7 @@ A link already outlives its connections, resends on each new one, and ignores re
 - **When to look.** An idle peer acknowledges at its next tick, so a silence means something only after 150 ms. A stall is reported at 250 ms. The search fits in between, and the controller never hears of a link that it mends. It is not waited for either, so a dead host is replaced as early as before.
 - **Evidence, not a timeout.** The peer answers the search both ways, and the detour is opened only if the direct answer does not come within 4 ms and a usual wait of the other. A paused peer and a queue that both paths share cause no detour.
 - **Whom to ask.** Eight nodes of the peer's pod to which there is a direct connection, which are mostly the stripe's other holders. After 250 ms, or at once for a spare, more are dialled. A relay with no link to the peer dials it, and queues nothing. Queuing the question there would have made the relay's own link stall and search, and so on across the pod.
-- **A relay keeps no state.** The ends number their bytes and grant each other a window of 512 KiB. A relay that cannot pass bytes on, or holds its ledger's share of them, says that the connection has ended.
+- **A relay keeps no state.** The ends number their bytes and acknowledge them. The relay writes a window of 64 to 512 KiB into each acknowledgement, by the room that it has left. A relay that cannot pass bytes on, or holds three times its share of them, says that the connection has ended.
 - **One hop.** Nothing is sent on a link that is itself on a detour, which rules out loops. A pair that only a longer path joins is blamed as before.
 - **The wait is not held against anyone.** A detour restarts the timer of the open question. Otherwise three cut links would look like three hiccups, and lengthen the pod's timeouts just when a death costs most.
 - **Going back** is by a new dial, after a second. A path that lets handshakes through and drops long packets would flap, so that wait doubles up to 16 s.
@@ -53,7 +53,7 @@ In the cut between zones, etcd 3.4 lost its leader now and then, for over a seco
 - A detour's id was first marked by the index of a slab, which only clients were thought to use. Accepted peers get one too. So some real connections were taken for detours and never written to. The detours then mended those links, and 1,000 seeds nearly all passed. Only a script that expected no detour after a pause showed it. A mechanism that heals faults also hides bugs, and needs a test that it stays idle.
 - The first search set a timer for every wait. Idle links often owe an acknowledgement for 100 ms, so calm nodes woke for nothing. Four scripts that depend on exact timing showed that. Only an open question has a timer now, and the tick sees to the rest.
 - With rounds 50 ms apart, a spare that a controller had asked to probe across the cut found no relay in time. It has no links, so it must dial a relay, and the relay must dial the peer. Two such witnesses had a living node called silent. Rounds now begin 25 ms apart, and a node with few links dials at once.
-- The window was 128 KiB at first, and 1 KiB in the simulator. Two seeds of 3,000 then needed over a second for a burst of writes to large collections, with 22 ms for a round trip of both hops. It is four times that now.
+- The window was 128 KiB at first, and 1 KiB in the simulator. Two seeds of 3,000 then needed over a second for a burst of writes to large collections, with 22 ms for a round trip of both hops. A fixed window of four times that was worse. Two busy detours then filled a small relay, which ended them, and they sent all their bytes again: one seed had 300 such refusals in a second. So the relay now sets the window, and ends a detour only as a last resort.
 - The simulator's check first allowed 3 s for a death during a cut. That is the controller's longest wait in a pod with hiccups, with nothing left for the vote, and one seed of 1,500 met it. It allows 3.5 s.
 - Five scripts and two tests of real processes cut one link in order to keep two nodes apart, and the detour joined them. So do the seeds' scripted scenarios. Those now run with no relays, as a cluster does beside release 0.3.0, and so does one other seed in five.
 

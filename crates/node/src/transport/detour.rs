@@ -11,10 +11,11 @@
 //! - **A relay keeps no state.** It passes a message on, or else answers that the connection has ended. So to lose a
 //!   relay is only to lose a connection.
 //! - **Both hops are direct.** Nothing is sent on a link that is itself on a detour, so detours form no loop.
-//! - **A detour has a window.** Each end has at most 512 KiB on their way. So a long frame never
-//!   piles up at the relay, and delays the relay's own messages by no more than that.
+//! - **The relay sets the window.** Each end has 64 to 512 KiB on their way, by how much room the relay has left. So a
+//!   long frame never piles up there, and a relay with many busy detours slows them all down.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 
 use cluster::{ClusterMap, MonoTime, NodeId};
 use probes::{RarePath, reach};
@@ -25,6 +26,10 @@ use super::{Outbox, PeerMessage, Transport};
 use crate::io::ActionQueue;
 use crate::{CloseReason, ConnId};
 
+/// A relay holds at most this many times its share of unacknowledged bytes. The ledger allows its own bytes as much,
+/// since each of those lies in two logs as well.
+const MAX_SHARES: usize = 3;
+
 /// The detours that end at this node.
 #[derive(Default)]
 pub struct Detours {
@@ -34,7 +39,7 @@ pub struct Detours {
     arrivals: VecDeque<(ConnId, Vec<u8>)>,
 }
 
-/// Invariant: `credited <= sent <= credited + window`, and `announced <= received`.
+/// Invariant: `credited <= sent`, and `announced <= received`.
 struct Detour {
     conn: ConnId,
     peer: NodeId,
@@ -42,6 +47,8 @@ struct Detour {
     sent: u64,
     /// How much of `sent` the peer is known to have.
     credited: u64,
+    /// What the relay last allowed beyond `credited`. The least window is always allowed.
+    window_bytes: usize,
     received: u64,
     /// How much of `received` the peer has been told of.
     announced: u64,
@@ -63,6 +70,7 @@ impl Detours {
             relay,
             sent: 0,
             credited: 0,
+            window_bytes: 0,
             received: 0,
             announced: 0,
             active_at: now,
@@ -119,9 +127,10 @@ impl Transport {
                     }
                 }
             }
-            DetourSignal::Credit { id, received } => {
+            DetourSignal::Credit { id, received, window_bytes } => {
                 if let Some(detour) = self.detours.get_mut(id, from, sender) {
                     detour.credited = received.clamp(detour.credited, detour.sent);
+                    detour.window_bytes = window_bytes as usize;
                 }
             }
             DetourSignal::Close(id) => self.close_detour(id, from, sender, outbox, actions),
@@ -208,20 +217,21 @@ impl Transport {
         }
     }
 
-    /// A detour carries this much in a round trip of both its hops, which is 170 MB/s between zones 1.5 ms apart.
-    fn detour_window_bytes(&self) -> usize {
-        4 * self.limits.window_bytes
+    /// The bounds of a window. The widest carries 170 MB/s between zones that are 1.5 ms apart.
+    fn detour_windows(&self) -> RangeInclusive<usize> {
+        self.limits.least_granted_bytes()..=4 * self.limits.window_bytes
     }
 
     fn flush_detour(&mut self, id: DetourId, detour: &mut Detour, outbox: &mut Outbox) {
-        let window_bytes = self.detour_window_bytes();
-        if detour.received - detour.announced >= window_bytes as u64 / 4 {
+        let (least_window, widest_window) = self.detour_windows().into_inner();
+        let window_bytes = detour.window_bytes.clamp(least_window, widest_window);
+        if detour.received - detour.announced >= least_window as u64 / 2 {
             detour.announced = detour.received;
-            let credit = DetourSignal::Credit { id, received: detour.received };
+            let credit = DetourSignal::Credit { id, received: detour.received, window_bytes: 0 };
             self.send_through(detour.relay, detour.peer, credit, outbox);
         }
         loop {
-            let room = window_bytes - (detour.sent - detour.credited) as usize;
+            let room = window_bytes.saturating_sub((detour.sent - detour.credited) as usize);
             let output = self.output(detour.conn, outbox);
             let bytes = output[..output.len().min(room).min(self.limits.frame_bytes)].to_vec();
             if bytes.is_empty() {
@@ -252,18 +262,25 @@ impl Transport {
     /// Acts as the relay of a message.
     fn pass_on(
         &mut self,
-        message: DetourMessage<'_>,
+        mut message: DetourMessage<'_>,
         map: &ClusterMap,
         outbox: &mut Outbox,
         actions: &mut ActionQueue,
     ) {
         let DetourMessage { from, to, signal } = message;
-        let most_bytes = outbox.budget.backlog_bytes.max(2 * self.detour_window_bytes());
-        let has_room = match signal {
-            // A relay that is nearly full leaves new detours to others.
-            DetourSignal::Seek => outbox.relayed_bytes() <= most_bytes / 2,
-            DetourSignal::Data { .. } => outbox.relayed_bytes() <= most_bytes,
-            DetourSignal::Found | DetourSignal::Credit { .. } | DetourSignal::Close(_) => true,
+        let (least_window, widest_window) = self.detour_windows().into_inner();
+        let share_bytes = outbox.budget.backlog_bytes.max(2 * widest_window);
+        let has_room = match &mut message.signal {
+            // A relay that is full leaves new detours to others.
+            DetourSignal::Seek => outbox.relayed_bytes() <= share_bytes,
+            // To end a detour has all its bytes sent again, so that is left for when the windows have not sufficed.
+            DetourSignal::Data { .. } => outbox.relayed_bytes() <= MAX_SHARES * share_bytes,
+            DetourSignal::Credit { window_bytes, .. } => {
+                let free_bytes = share_bytes.saturating_sub(outbox.relayed_bytes());
+                *window_bytes = (free_bytes / 2).clamp(least_window, widest_window) as u32;
+                true
+            }
+            DetourSignal::Found | DetourSignal::Close(_) => true,
         };
         if has_room && self.has_direct_path(to, outbox) {
             return outbox.send_relayed(to, &PeerMessage::Detour(message));

@@ -30,8 +30,8 @@ pub enum DetourSignal<'a> {
         #[serde(with = "serde_bytes")]
         bytes: &'a [u8],
     },
-    /// The sender has received so many bytes of a connection.
-    Credit { id: DetourId, received: u64 },
+    /// The sender has received so many bytes of a connection. The relay fills in how many more may be on their way.
+    Credit { id: DetourId, received: u64, window_bytes: u32 },
     /// The connection has ended. A relay sends this in the name of an end that it cannot reach.
     Close(DetourId),
 }
