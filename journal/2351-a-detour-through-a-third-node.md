@@ -46,6 +46,7 @@ Real processes in network namespaces, with the same load, on three shared cores.
 |two zones, 1.5 ms apart|100%|0.22 s|100%|4.2 and 6.3 ms|
 
 No node was replaced in either. A host that then lost its power cost its own keys the clients' timeout of 1 s, as it does with no cut. The links went back 1.3 and 2.6 s after the network was mended.
+Eight clients that wrote values of 2 MiB across a cut of four hosts from four, with one host left as the relay, got 139 writes in 6 s against 195 in calm, and no error. With only packets of over 300 bytes dropped, 3 of 24,000 requests timed out. Both were run with a fixed window of 512 KiB.
 In the cut between zones, etcd 3.4 lost its leader now and then, for over a second. That is its own answer to such a cut when `--pre-vote` is off, and delays only a failover.
 
 ## What went wrong on the way
@@ -55,8 +56,11 @@ In the cut between zones, etcd 3.4 lost its leader now and then, for over a seco
 - With rounds 50 ms apart, a spare that a controller had asked to probe across the cut found no relay in time. It has no links, so it must dial a relay, and the relay must dial the peer. Two such witnesses had a living node called silent. Rounds now begin 25 ms apart, and a node with few links dials at once.
 - The window was 128 KiB at first, and 1 KiB in the simulator. Two seeds of 3,000 then needed over a second for a burst of writes to large collections, with 22 ms for a round trip of both hops. A fixed window of four times that was worse. Two busy detours then filled a small relay, which ended them, and they sent all their bytes again: one seed had 300 such refusals in a second. So the relay now sets the window, and ends a detour only as a last resort.
 - The simulator's check first allowed 3 s for a death during a cut. That is the controller's longest wait in a pod with hiccups, with nothing left for the vote, and one seed of 1,500 met it. It allows 3.5 s.
+- That check also wanted an answer within a second to writes that must be refused anyway, after a death with no spare host. A node may hold those for 1.5 s, and did behind a long script's lock, in two seeds of 3,000. They are no longer sent.
 - Five scripts and two tests of real processes cut one link in order to keep two nodes apart, and the detour joined them. So do the seeds' scripted scenarios. Those now run with no relays, as a cluster does beside release 0.3.0, and so does one other seed in five.
 
 ## What is not mended
+
+A firewall that refuses, and also parts a node from a controller, makes that node look dead before any search has begun. Its lanes are replaced, and given back once a controller hears it. To wait for a search would slow every failover after a crash.
 
 A link that is slow or lossy, but not silent for 150 ms, stays direct. A link between a node and a controller has its own relays, which begin only after 2 s.

@@ -59,8 +59,11 @@ impl World {
         self.run_until(self.network.now + wait)?;
         let mut requests =
             Vec::from_iter((0..self.workload.keys.len()).map(|i| (KeyId(i), Op::Get)));
+        let map = self.map();
         for key in self.workload.current().to_vec() {
-            if self.workload.takes_writes(key) {
+            // After a death with no spare host a write is refused, cut or no cut, and may be held for longer first.
+            let lane = map.lane_of(self.workload.keys[key.0].slot);
+            if self.workload.takes_writes(key) && map.stripe(lane.stripe).takes_writes(lane.place) {
                 requests.push((key, self.workload.pick_write(key, self.network.now)));
             }
         }
