@@ -35,6 +35,7 @@ Each mend was checked by running the same case again.
 - A pipeline that reads and writes one slot by turns needs a round trip for each pair. 2,000 pairs took 0.39 s through a gateway, against 0.03 s.
 - Deep pipelines in one slot ran at about half the control's rate. Scripts and transactions that publish, sent one by one to different slots, took over twice as long.
 - After 15 s with no owner, as when a lone controller is frozen too, a gateway says `UNCERTAIN`.
+- A script or transaction that publishes has no ticket at a gateway. Six clients got `UNCERTAIN` 26 times in seven faults.
 - A flush closes a gateway's worker whose wait has outlasted a failover. No job is lost.
 - After a flush, hundreds of clients with fast clocks make nearly all others renumber once. One such client does that to one in a hundred.
 
@@ -45,6 +46,8 @@ Each mend was checked by running the same case again.
 |Counters, scripts, transactions, watches, divided commands and queues through a gateway: kills, freezes, cuts, resets, two wiped nodes, a restart of all, drains and reshapes|No wrong answer and no `UNCERTAIN` in runs of over a million calls.|
 |Random pipelines of reads and writes, also with three nodes frozen|Every reply and every refusal was true, in 2.3 million.|
 |Every ticket sent again 300 calls later, through 12 reshapes and 4 kills|47,870 repeats got the same reply.|
+|The same in a lane that deep pipelines kept hot, through six slow copies|1,253 repeats got the same reply.|
+|Scripts whose `PUBLISH` a gateway cannot see, and which it therefore starts again|No double in 173,000 calls.|
 |Repeats of requests in slices, of long scripts, of errors, and of three tries at once|One run each.|
 |Repeats after flushes, restores to a time and of lost slots, with clocks a minute fast too|The first reply, or `UNCERTAIN forgotten`.|
 |One ticket from three users, and malformed tickets|Three receipts, and clear errors.|
