@@ -46,7 +46,8 @@ Real processes in network namespaces, with the same load, on three shared cores.
 |two zones, 1.5 ms apart|100%|0.22 s|100%|4.2 and 6.3 ms|
 
 No node was replaced in either. A host that then lost its power cost its own keys the clients' timeout of 1 s, as it does with no cut. The links went back 1.3 and 2.6 s after the network was mended.
-Eight clients that wrote values of 2 MiB across a cut of four hosts from four, with one host left as the relay, got 139 writes in 6 s against 195 in calm, and no error. With only packets of over 300 bytes dropped, 3 of 24,000 requests timed out. Both were run with a fixed window of 512 KiB.
+Eight clients that wrote values of 2 MiB across a cut of four hosts from four, with one host left as the relay, got 163 writes in 6 s against 209 in calm, and no error. With a fixed window of 512 KiB that was 139 against 195, in one run each. With only packets of over 300 bytes dropped, 3 of 24,000 requests timed out.
+In a cluster with three hosts and the controller still on release 0.3.0, three upgraded hosts were cut from three, and every request was good. A further cut between an old host and a new one was blamed as before.
 In the cut between zones, etcd 3.4 lost its leader now and then, for over a second. That is its own answer to such a cut when `--pre-vote` is off, and delays only a failover.
 
 ## What went wrong on the way
