@@ -48,6 +48,15 @@ A test by someone who did not write the packages found two more, both of which l
 
 ## The result
 
-`cargo xtask exactly-once` gave 924,000 answers in 200 faults, with no wrong answer and no `UNCERTAIN`.
+Each run is `cargo xtask exactly-once`: 200 faults from seed 1, with 21 applications of four callers, on four cores of a busy machine. The build had no LTO.
+
+|build|answers|wrong|`UNCERTAIN`|true refusals|longest wait|
+|---|---|---|---|---|---|
+|before the reads were held back|923,687|0|0|11|5.9 s|
+|c105cd63, with a read before a write among the moves|932,945|0|0|10|5.4 s|
+|e4f704bc|935,235|0|0|14|5.3 s|
+
+The first run passed with both of the tester's bugs in it, since no move read before it wrote, or blocked. A fault test finds only what its workload asks.
+The refusals were pipelines at the nodes whose second command had run before their first. The longest waits are those of clients that were cut off for up to 5 s. The libraries with no package were never cut off from their gateway, since nothing could make them exact then.
 
 The proxies of this test hold a cut client's bytes and deliver them after its reset, which is harsher than a network. They do not drop packets, so TCP's own timers are not exercised. The packages' cost in CPU was not measured.
