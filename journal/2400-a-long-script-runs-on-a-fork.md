@@ -66,7 +66,26 @@ One long script runs at a time on a node. Sharing the thread would finish none s
 
 - **Expiry.** A script that removes a key's expiry and adds one member sends only that member. Had the lane reclaimed the key meanwhile, the others would be lost. So nothing but a request's own keys expires under a snapshot or a journal.
 - **Reads in line.** At first every request for a contested slot took its turn in order of arrival. A `GET` then waited for 190 endless scripts. Only writes need that order.
+- **A crowd that starved the script.** Each request that waits looks at its lock every 4 ms, and the script had its slice only after them all. With 8,600 waiters, 100 ms of work took minutes. The script now goes first in each turn.
+- **A closed lane.** A reshape's source still serves reads once it is closed, but keeps no snapshot, and a script that asked for one there met an assertion. It now waits for the switch.
 - **A reshape that could not read.** At first the mark stopped a reshape's copy too, whose list of changes then overflowed. It now reads through the journal, and only its seal waits.
 - **The commit's own turn.** `EXEC` went over its queue three times before it began, which took about 45 ms for 150,000 commands. The queue now keeps its slot and its fingerprint as it grows.
 - **A collector that pinned too much.** To be safe from values that native functions hold, it first took all that was older than a callback for reachable. A comparison in `table.sort` then leaked everything. Only `sort` holds values across a callback, so it now puts them on the stack.
 - **`TIME`.** It stands still in a script of Valkey 9.1, so a loop that waits for it never ends there. It moves in Redis 7.0, which is the version that nodes report, so it moves on a fork.
+
+## Measured
+
+Each is one script, on a shared machine, so the ratios count and not the times. "Applied" is when the slot was served again.
+
+|script|Valkey 9.1|answered|applied|
+|---|---|---|---|
+|release 80,000 lapsed permits, as Redisson does|0.10 s|0.12 s|0.13 s|
+|trim 50,000 finished jobs, as BullMQ does|0.21 s|1.3 s|1.4 s|
+|600,000 `INCR` of one key|0.44 s|0.7 s|0.7 s|
+|300,000 `SET` of new keys|0.76 s|4.1 s|5.9 s|
+|50 million rounds of arithmetic|0.58 s|3.3 s|3.3 s|
+|`SUNIONSTORE` of a million members|not measured|11.7 s|13.5 s|
+
+No turn took over 27 ms, and no write to another slot of the lane took over 35 ms. With the owner killed in the middle, BullMQ trimmed 50,000 finished jobs in 2.2 s with no error, and Redisson granted 21 of 21 permits after 50,000 had lapsed.
+
+The weak spot is a large result. It is built on the fork, written to the journal and then applied, so each member is stored three times.

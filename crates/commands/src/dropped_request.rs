@@ -32,9 +32,10 @@ impl DroppedRequest {
 impl CommandEngine {
     /// The rest of the request in a client's `input`, if that is incomplete and the client would hear of a refusal.
     pub fn droppable_request(&self, client: ClientId, input: &[u8]) -> Option<DroppedRequest> {
-        let mut skipper = RequestSkipper::default();
-        let hears_replies = self.shared.sessions[&client].reply_mode == ReplyMode::On;
-        if !hears_replies || (skipper.skip(input) != Ok(None)) {
+        // This is asked of every client in one turn, which has no time to read all their input again (journal/2401).
+        let session = &self.shared.sessions[&client];
+        let (mut skipper, unread) = RequestSkipper::after(session.progress, input);
+        if (session.reply_mode != ReplyMode::On) || (skipper.skip(unread) != Ok(None)) {
             return None;
         }
         // Our own requests may depend on those before them, so none may run behind one that was left out.

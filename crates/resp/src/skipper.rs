@@ -1,6 +1,6 @@
 //! Finding the end of a request without keeping its bytes.
 
-use crate::request::{BadRequest, MAX_HEADER_BYTES, header};
+use crate::request::{BadRequest, MAX_HEADER_BYTES, ParseProgress, header};
 
 /// Passes over one request, which is not inline, as it arrives.
 #[derive(Debug, Default)]
@@ -14,6 +14,16 @@ pub struct RequestSkipper {
 }
 
 impl RequestSkipper {
+    /// A skipper that begins where a parser has got to in `input`, and the bytes that it has yet to take.
+    pub fn after(progress: ParseProgress, input: &[u8]) -> (Self, &[u8]) {
+        match progress.words_left {
+            0 => (Self::default(), input),
+            words => {
+                (Self { words_left: Some(words), ..Self::default() }, &input[progress.offset..])
+            }
+        }
+    }
+
     /// Takes the next bytes. If the request ends in them, returns those that follow it.
     pub fn skip<'a>(&mut self, mut input: &'a [u8]) -> Result<Option<&'a [u8]>, BadRequest> {
         loop {
@@ -51,6 +61,20 @@ impl RequestSkipper {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{ParseLimits, RequestParser};
+
+    #[test]
+    fn the_words_that_a_parser_has_passed_are_not_read_again() {
+        let input = b"*3\r\n$3\r\nSET\r\n$0\r\n\r\n$10\r\n*1\r\n$1\r\nab\r\nNEXT";
+        let limits = ParseLimits { bytes: 100, words: 100 };
+        for length in 0..input.len() - "NEXT".len() {
+            let (mut parser, mut progress) = (RequestParser::default(), ParseProgress::default());
+            assert!(parser.parse(&input[..length], &mut progress, limits).unwrap().is_none());
+            let (mut skipper, unread) = RequestSkipper::after(progress, input);
+            assert!(length < 19 || unread.starts_with(b"$10"), "after {length}");
+            assert_eq!(skipper.skip(unread), Ok(Some(&b"NEXT"[..])), "after {length}");
+        }
+    }
 
     #[test]
     fn the_end_is_found_however_the_request_is_cut() {

@@ -8,10 +8,11 @@ use crate::operations::Keyspace;
 
 impl Keyspace<'_> {
     /// Takes a snapshot, in place of any other that the lane has. The transaction must have changed nothing.
+    /// A lane that a reshape has closed keeps no snapshot, and counts as busy.
     pub fn take_snapshot(&mut self, most_bytes: usize) -> Result<Rc<Snapshot>, TxnAbort> {
         self.open()?;
         let length = self.memory.length();
-        let link = self.memory.snapshot_link().expect("a lane that serves requests has a link");
+        let link = self.memory.snapshot_link().ok_or(TxnAbort::Busy)?;
         Ok(link.begin(length, self.superblock, self.now_ms, most_bytes))
     }
 

@@ -122,7 +122,11 @@ impl LaneHandle<'_> {
         }
         let (unix_ms, superblock) = (data.unix_ms(options), data.superblock);
         let mut memory = LaneMemory::begin(&mut data.owner, &mut data.free_map, buffers, io);
-        memory.run(superblock, unix_ms, work).map_err(|abort| memory.deny(abort))?;
+        memory.run(superblock, unix_ms, work).map_err(|abort| match abort {
+            // A long script, and a read that meets a journal, wait for the switch as a write does.
+            TxnAbort::Busy => TxnDenial::Closed,
+            _ => memory.deny(abort),
+        })?;
         let is_read = !memory.transaction.has_changes() && only_reads(memory.accesses);
         memory.confirm_reads()?;
         drop(memory);

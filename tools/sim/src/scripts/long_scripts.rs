@@ -91,6 +91,20 @@ fn an_heir_applies_the_journal_of_a_script_that_was_answered_and_then_runs_the_n
 }
 
 #[test]
+fn a_count_of_the_keys_has_all_of_a_long_script_that_was_answered() {
+    let (mut world, key) = cluster_after_one_run(|_| {});
+    let client = DirectClient::connect(&mut world, &key);
+    let count = |world: &mut World| {
+        client.send_and_forget(world, &["DBSIZE"]);
+        await_reply(world, client)[1..].parse::<usize>().unwrap()
+    };
+    let before = count(&mut world);
+    let script = send(&mut world, ADVANCE, &format!("{key}-other"));
+    assert_eq!(await_reply(&mut world, script), ":1");
+    assert_eq!(count(&mut world), before + KEYS + 1);
+}
+
+#[test]
 fn a_reshape_has_all_of_a_long_script_at_whatever_moment_that_runs() {
     for delay_ms in [0, 10, 25, 50, 75, 100, 150, 200, 300] {
         let (mut world, key) = cluster_after_one_run(|_| {});
@@ -103,6 +117,20 @@ fn a_reshape_has_all_of_a_long_script_at_whatever_moment_that_runs() {
         assert_eq!(replies.find(|it| !it.starts_with("-MOVED")).as_deref(), Some(":2"));
         world.wait_until(|it| it.map().settings.reshape.is_none());
         assert_eq!(read(&mut world, &key), ":2");
+    }
+}
+
+/// A closed lane still serves reads, so such a script gets as far as to ask for a snapshot.
+#[test]
+fn long_scripts_that_only_read_are_served_all_through_a_reshape() {
+    let (mut world, key) = cluster_after_one_run(|_| {});
+    let script = format!("local ballast = ('-'):rep(300000) {READ}");
+    world.begin_reshape("4+2", 1);
+    world.wait_until(|it| it.map().settings.reshape.is_some());
+    while world.map().settings.reshape.is_some() {
+        let client = send(&mut world, &script, &key);
+        let reply = await_reply(&mut world, client);
+        assert!(reply == ":1" || reply.starts_with("-MOVED"), "{reply}");
     }
 }
 
