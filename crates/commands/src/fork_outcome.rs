@@ -23,6 +23,8 @@ pub struct ForkRun {
     pub error: Option<Cow<'static, str>>,
     /// All the changes, if they are so few that they need no journal.
     pub only_batch: Option<JournalBatch>,
+    /// The latest expiry that has kept a write from storing anything, as it had passed already.
+    pub passed_deadline_ms: Option<u64>,
     pub messages: Vec<Message>,
     /// The coroutine's own observers, whose notes the node's take over.
     pub tracker: InvalidationTracker,

@@ -245,6 +245,20 @@ impl Keyspace<'_> {
         Ok(!is_last)
     }
 
+    /// Whether `batch` takes a key or a field for expired that this transaction does not. A lane that can save nothing
+    /// answers at a time that witnesses keep, which may be earlier than the fork's.
+    pub fn is_behind(&mut self, batch: &JournalBatch) -> Result<bool, ValueError> {
+        for effect in decode(&batch.encoded)? {
+            if let Effect::Expire { key, now_ms } = effect
+                && (self.now_ms < now_ms)
+                && self.next_expiry(&key[..])?.flatten().is_some_and(|at_ms| at_ms < now_ms)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Applies a [short](JournalBatch::is_short) batch at once, with no journal.
     pub fn apply_batch(&mut self, batch: &JournalBatch) -> Result<(), ValueError> {
         assert!(batch.is_short(), "a trim may take several transactions");

@@ -145,6 +145,7 @@ impl Program {
         };
         let outcome = run();
         changes.dismantle(&*self.link);
+        let passed_deadline_ms = self.fork.passed_deadline_ms();
         self.fork.dismantle();
         match (self.link.check_stop().and(outcome), wanted_slot) {
             (_, Some(slot)) => ProgramEnd::WantsSlot(slot),
@@ -154,6 +155,7 @@ impl Program {
                 node_reply_offsets,
                 error,
                 only_batch,
+                passed_deadline_ms,
                 messages: self.observers.pubsub.take_uncommitted(),
                 tracker: self.observers.tracker,
                 stats: self.observers.stats,

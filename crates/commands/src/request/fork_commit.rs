@@ -99,7 +99,14 @@ impl CommandTxn<'_, '_> {
             self.keys.allow_overdraft(false);
         }
         if let Some(batch) = &run.only_batch {
+            if self.keys.drafts().is_behind(batch)? {
+                base.is_stale.set(true);
+                return Err(CommandFailure::Yield);
+            }
             self.keys.drafts().apply_batch(batch)?;
+        }
+        if let Some(at_ms) = run.passed_deadline_ms {
+            self.keys.drafts().record_passed_deadline(at_ms);
         }
         let observers = &mut *self.keys.observers;
         base.watched_keys.as_args().iter().try_for_each(|key| observers.record_write(key))?;

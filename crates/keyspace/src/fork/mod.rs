@@ -49,6 +49,7 @@ pub struct Fork {
     /// The changes of the running command. Its later steps may still narrow them.
     log: Vec<KeyChange>,
     changes: ForkChanges,
+    passed_deadline_ms: Option<u64>,
     unreported_accesses: Cell<u32>,
 }
 
@@ -69,6 +70,7 @@ impl Fork {
             free_map: FreeMap::default(),
             log: Vec::new(),
             changes: ForkChanges::default(),
+            passed_deadline_ms: None,
             unreported_accesses: Cell::new(0),
         }
     }
@@ -83,6 +85,11 @@ impl Fork {
     pub fn take_changes(&mut self) -> ForkChanges {
         self.end_command();
         std::mem::take(&mut self.changes)
+    }
+
+    /// The latest time that has been given to [`TxnMemory::record_passed_deadline`].
+    pub fn passed_deadline_ms(&self) -> Option<u64> {
+        self.passed_deadline_ms
     }
 
     /// Frees its memory a little at a time, and reports in between.
@@ -141,6 +148,10 @@ impl TxnMemory for Fork {
 
     fn record_expiry(&mut self, key: &[u8], _: ExpiredItem) {
         self.changes.note_expiry(key);
+    }
+
+    fn record_passed_deadline(&mut self, at_ms: u64) {
+        self.passed_deadline_ms = self.passed_deadline_ms.max(Some(at_ms));
     }
 
     fn end_command(&mut self) {

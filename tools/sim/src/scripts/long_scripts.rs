@@ -8,7 +8,10 @@ use stripe::Geometry;
 
 use super::cluster;
 use super::long_requests::{await_reply, tag_of_first_lane};
+use crate::actor::ActorId;
 use crate::direct_client::DirectClient;
+use crate::faults::Fault;
+use crate::network::MachineState;
 use crate::process::BackupProfile;
 use crate::scenario::Scenario;
 use crate::time::{millis, unix_ms};
@@ -202,4 +205,41 @@ fn no_key_expires_under_a_long_script() {
     assert_eq!(members_after_a_script_that_outlasts_and_removes_an_expiry(None), ":2001");
     let bug = Some(Rule::SnapshotHoldsExpiry);
     assert_eq!(members_after_a_script_that_outlasts_and_removes_an_expiry(bug), ":1");
+}
+
+/// With a parity away and no spare host, the lane can save no deletion. One fast clock raises no floor, so a plain read
+/// still finds the key, and a long script must not have called it gone.
+#[test]
+fn a_long_script_calls_nothing_expired_that_witnesses_do_not() {
+    let cases = [("SET s x EX 50", "EXISTS s"), ("HSETEX s EX 50 FIELDS 1 f x", "HEXISTS s f")];
+    for (write, read) in cases {
+        let mut world = cluster("4+2", 6, |it| {
+            it.keeps_lanes = true;
+            it.skew = millis(0);
+        });
+        world.stop_clients().unwrap();
+        let client = DirectClient::connect(&mut world, "s");
+        let ask = |world: &mut World, start: &[&str], request: &str| {
+            client.send_and_forget(world, &[start, &Vec::from_iter(request.split(' '))].concat());
+            await_reply(world, client)
+        };
+        let script = "local ballast = ('-'):rep(300000) return redis.call(unpack(ARGV))";
+        let in_script = ["EVAL", script, "1", "s"];
+        ask(&mut world, &[], write);
+        world.inject(Fault::End(world.holder(5), MachineState::Stopped));
+        world.wait(2000);
+        assert_eq!(ask(&mut world, &in_script, read), ":1");
+
+        let ActorId::Node(owner) = client.owner else { unreachable!() };
+        world.processes.nodes.get_mut(&owner).unwrap().clock.skew_us = 60_000_000;
+        let reply = ask(&mut world, &in_script, read);
+        assert!(reply.starts_with("-TRYAGAIN"), "{reply}");
+        assert_eq!(ask(&mut world, &[], read), ":1");
+
+        world.processes.nodes.values_mut().for_each(|it| it.clock.skew_us = 60_000_000);
+        world.wait(10);
+        assert_eq!(ask(&mut world, &in_script, read), ":0");
+        world.processes.nodes.values_mut().for_each(|it| it.clock.skew_us = 0);
+        assert_eq!(ask(&mut world, &[], read), ":0");
+    }
 }
