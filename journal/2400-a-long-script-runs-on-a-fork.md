@@ -68,6 +68,7 @@ One long script runs at a time on a node. Sharing the thread would finish none s
 - **Reads in line.** At first every request for a contested slot took its turn in order of arrival. A `GET` then waited for 190 endless scripts. Only writes need that order.
 - **A crowd that starved the script.** Each request that waits looks at its lock every 4 ms, and the script had its slice only after them all. With 8,600 waiters, 100 ms of work took minutes. The script now goes first in each turn.
 - **An expired key came back.** A lane that can save nothing answers a read at a floor that witnesses keep, and rolls the deletion back. The fork had judged by the owner's clock, which may be ahead of that floor, so the script called a key gone that the next read found. The commit now fails if it runs before an expiry that the fork has seen.
+- **A line of timeouts.** Behind a journal that cannot be applied, each request waited its 1.5 s only once it was first in line. They now share one timeout.
 - **A closed lane.** A reshape's source still serves reads once it is closed, but keeps no snapshot, and a script that asked for one there met an assertion. It now waits for the switch.
 - **A reshape that could not read.** At first the mark stopped a reshape's copy too, whose list of changes then overflowed. It now reads through the journal, and only its seal waits.
 - **The commit's own turn.** `EXEC` went over its queue three times before it began, which took about 45 ms for 150,000 commands. The queue now keeps its slot and its fingerprint as it grows.

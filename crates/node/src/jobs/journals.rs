@@ -8,6 +8,7 @@ use cluster::{LaneId, MonoTime};
 use keyspace::TxnAbort;
 
 use crate::jobs::{Job, JobTable, TurnBudget};
+use crate::lanes::progress::JournalStall;
 use crate::lanes::{LaneTable, TxnDenial};
 use crate::load::NodeLoad;
 
@@ -35,10 +36,10 @@ impl JournalScheduler {
     fn advance(&self, table: &mut JobTable<'_>, id: LaneId) -> Option<Duration> {
         let (options, began_us) = (table.options, (self.stopwatch_us)());
         let mut lane = table.lane(id)?;
-        if lane.data().progress().journal_retry_at.is_some_and(|at| options.now < at) {
+        if lane.data().progress().journal_stall.is_some_and(|it| options.now < it.retry_at) {
             return None;
         }
-        lane.data_mut().progress_mut().journal_retry_at = None;
+        let stall = lane.data_mut().progress_mut().journal_stall.take();
         for _ in 0..MAX_STEPS_PER_TURN {
             match lane.advance_journal(options) {
                 Ok(true) if (self.stopwatch_us)() - began_us < SLICE_US => {}
@@ -50,8 +51,10 @@ impl JournalScheduler {
                     | TxnDenial::LinksBacklogged,
                 ) if !lane.data().is_halted() => return Some(RETRY_DELAY),
                 Err(_) => {
-                    let retry_at = options.now + REST_AFTER_FAILURE;
-                    lane.data_mut().progress_mut().journal_retry_at = Some(retry_at);
+                    lane.data_mut().progress_mut().journal_stall = Some(JournalStall {
+                        since: stall.map_or(options.now, |it| it.since),
+                        retry_at: options.now + REST_AFTER_FAILURE,
+                    });
                     return None;
                 }
             }

@@ -6,6 +6,13 @@ use backup::{LoadedLane, SlotSpan};
 use cluster::{BugStats, LaneId, LaneRestoreState, MonoTime};
 use keyspace::{AuditState, IndexWalk, KeyspaceUsage, MaintenanceState, RepackState};
 
+/// When a journal's steps began to fail, and when the next is tried.
+#[derive(Clone, Copy)]
+pub struct JournalStall {
+    pub since: MonoTime,
+    pub retry_at: MonoTime,
+}
+
 /// The jobs' own notes on one lane.
 #[derive(Default)]
 pub struct JobProgress {
@@ -17,8 +24,8 @@ pub struct JobProgress {
     pub maintenance_retry_at: Option<MonoTime>,
     /// The same for the audit, which goes on while the rest of maintenance rests.
     pub audit_retry_at: Option<MonoTime>,
-    /// Set while the lane has a journal that cannot be applied. It is tried again at this time.
-    pub journal_retry_at: Option<MonoTime>,
+    /// Set while the lane has a journal that cannot be applied.
+    pub journal_stall: Option<JournalStall>,
     /// Whether the lane is in the maintenance scheduler's queue.
     pub maintenance_due: bool,
     /// The keyspace's usage, as of the last report that could read it.

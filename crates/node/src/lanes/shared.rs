@@ -100,9 +100,9 @@ impl LaneTable {
         &self.resources.busy_lanes
     }
 
-    /// Whether the lane has a journal whose last step has failed, and did not merely have to wait.
-    pub fn is_journal_stuck(&self, lane: LaneId) -> bool {
-        self.data(lane).is_some_and(|data| data.progress().journal_retry_at.is_some())
+    /// Since when every step of the lane's journal has failed, and did not merely have to wait.
+    pub fn journal_stuck_since(&self, lane: LaneId) -> Option<cluster::MonoTime> {
+        Some(self.data(lane)?.progress().journal_stall?.since)
     }
 
     pub fn busy_lanes_mut(&mut self) -> &mut VecDeque<LaneId> {

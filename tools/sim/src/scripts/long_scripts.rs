@@ -243,3 +243,23 @@ fn a_long_script_calls_nothing_expired_that_witnesses_do_not() {
         assert_eq!(ask(&mut world, &[], read), ":0");
     }
 }
+
+/// With no spare host, a stand-in takes the lane, and has no room to apply the journal. The slot's requests wait in
+/// line, and must not each wait for a whole timeout.
+#[test]
+fn a_crowd_behind_a_journal_that_cannot_be_applied_is_refused_all_at_once() {
+    let mut world = cluster("3+2", 5, |it| it.network.latency = millis(1));
+    world.stop_clients().unwrap();
+    let key = format!("{}round", tag_of_first_lane(&world));
+    let client = send(&mut world, ADVANCE, &key);
+    assert_eq!(await_reply(&mut world, client), ":1");
+    world.kill(&[0]);
+    world.wait_until(|it| it.holder(0) != client.owner);
+    let crowd = [READ, ADVANCE].repeat(5).into_iter().map(|it| send(&mut world, it, &key));
+    let crowd = Vec::from_iter(crowd);
+    world.wait(3_000);
+    for client in crowd {
+        let reply = client.take_replies(&mut world);
+        assert!(reply.starts_with("-TRYAGAIN"), "{reply}");
+    }
+}

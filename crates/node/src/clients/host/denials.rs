@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use client_guard::RequestNote;
+use cluster::timeouts::REQUEST_HOLD_TIMEOUT;
 use cluster::{ClusterMap, ImportPhase, LaneId, LaneRoute, MemberState, NodeId, Stripe};
 use commands::{Hold, HostError, NodeView, Scheduler};
 use keyspace::TxnAbort;
@@ -132,11 +133,16 @@ impl RequestAttempt<'_, '_, '_> {
             ),
             TxnDenial::Aborted(TxnAbort::Panicked) => HostError::Refused(PANICKED_ERROR),
             // A long script ends by itself, and so does its journal unless the lane can take no write.
-            TxnDenial::Aborted(TxnAbort::Busy)
-                if !self.node.lanes.is_journal_stuck(lane)
-                    && self.hold(Hold::Lock(now + BUSY_RETRY_DELAY)) =>
-            {
-                HostError::Wait
+            TxnDenial::Aborted(TxnAbort::Busy) => {
+                match self.node.lanes.journal_stuck_since(lane) {
+                    None if self.hold(Hold::Lock(now + BUSY_RETRY_DELAY)) => {
+                        return HostError::Wait;
+                    }
+                    None => {}
+                    // The slot's requests come here one by one, so they must share one timeout.
+                    Some(since) => self.terms.is_overdue |= now - since >= REQUEST_HOLD_TIMEOUT,
+                }
+                self.hold_for_recovery(WakeCondition::after(denial, lane, now), map)
             }
             TxnDenial::Late => self.ask_again(),
             TxnDenial::BeyondCache => HostError::Refused(BEYOND_CACHE_ERROR),
