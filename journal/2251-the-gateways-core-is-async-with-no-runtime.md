@@ -18,6 +18,19 @@ The gateway's logic is a crate with no socket, clock or thread, whose sessions s
 
 The 88 real tests of the gateway passed on the new core unchanged, at the first run.
 
+**Cost.** These are the gateway's microseconds of CPU for a request, with one thread, 50 clients and 100-byte values. The two builds took turns on a busy machine. 0.3.0 had link-time optimization and the new build had none, so the core's own share of the difference is not known.
+
+|request|0.3.0, median (worst)|new|
+|---|---|---|
+|`GET`, no pipeline, 5 runs|11.3 (12.8)|11.6 (12.3)|
+|`GET`, pipelines of 16, 5 runs|1.53 (1.65)|1.93 (1.98)|
+|`SET` with no ticket, pipelines of 16, 5 runs|1.75 (1.85)|2.00 (2.20)|
+|`INCR` with a ticket, no pipeline, 4 runs|24.0 (25.0)|24.4 (29.0)|
+|`INCR` with a ticket, pipelines of 16, 4 runs|2.3 (2.5)|3.6 (3.8)|
+
+So pipelines cost more than they did. The suspects are one more copy of the input, a larger `Part`, and a further allocation for each try. The profile is flat: the kernel has 37%, and no function of the gateway over 5%.
+With tickets, `redis-benchmark`'s `SET` ran at a third of its former rate. That misleads: it writes the same value again, which without a receipt changes nothing, and so waits for no parity.
+
 **For later speed.** The real driver is about 500 lines, and can be replaced by one on `io_uring` or plain `epoll` without a change to the core. A request still allocates its part, its reply and a channel for each shipment. Those are in `caller.rs` and `link.rs`.
 
 **In the simulator,** one seed in eleven has a gateway with three pipelining clients. Nobody shares their keys, so each reply has exactly one right value. Besides the nodes' faults, its links are reset, its replies lost, and it is paused. A script also plays two failures at a time, and allows no error at all. It catches both planted bugs.

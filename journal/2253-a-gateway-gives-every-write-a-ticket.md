@@ -17,9 +17,9 @@ A lane saves its writes in order, so the ones that survive are a prefix, and sen
 |Answer the read with `TRYAGAIN`, as before.|An error at every failure.|
 |Give the read a receipt.|Each such read becomes a write, as long as its value.|
 |End the wave at a write behind a read of its slot.|Built first, since it changes nothing below the session. 2,000 pairs of `GET` and `SET` on different keys then took 1.02 s in place of 0.07 s: a round trip for each pair.|
-|Hold back only that slot's later parts, for a further try of the same call.|Chosen. Those pairs take two rounds for each wave.|
+|Hold back only that slot's later parts, for a further try of the same call.|Chosen. Those pairs take two rounds for each wave: 0.048 s, against 0.045 s with no tickets.|
 
-A pipeline that turns from reading to writing one slot n times still takes n + 1 round trips. A wave ends after eight such turns, or 128 writes, in one slot. Without the second bound, eight clients with 1,000 writes each in flight outran a small lane's receipts.
+A pipeline that turns from reading to writing one slot n times still takes n + 1 round trips: 2,000 such pairs on one key took 0.39 s in place of 0.03 s. A wave ends after eight such turns, or 128 writes, in one slot. Without the second bound, eight clients with 1,000 writes each in flight outran a small lane's receipts.
 
 **A refused write can run in the second try, behind a later one that ran in the first.** A batch skipped only behind the refusals that the gateway retries, and not behind `OOM`. It now skips behind every error that leaves no receipt. A full node would then make a long pipeline quadratic, so after such a skip each try sends one part for each slot.
 A `fence` on each write would have had the node enforce the order. But a fence covers a lane, so it would also shut out refused writes of other slots.
