@@ -195,3 +195,42 @@ fn a_write_with_a_ticket_meets_no_guard() {
     assert_eq!(exchange(&mut world, old, &request, 200), ":3");
     assert_eq!(exchange(&mut world, old, "INCR @a", 200), "-ASK");
 }
+
+#[test]
+fn a_read_behind_a_healthy_write_does_not_wait_for_another_client_s_stuck_one() {
+    let mut world = cluster("3+2", 8, |it| (it.controllers, it.layout.stripes) = (1, 24));
+    let map = world.map();
+    let (stuck_key, victim) =
+        (format!("{{{}}}a", world.key_at(0)), map.stripes[0].placed().last().unwrap().1.node);
+    let lane_of = |key: &String| map.lane_of(commands::slot_of(key.as_bytes()));
+    let is_healthy_neighbour = |key: &String| {
+        let lane = lane_of(key);
+        (map.owner(lane).node == map.owner(lane_of(&stuck_key)).node)
+            && map.stripe(lane.stripe).placed().all(|(_, holder)| holder.node != victim)
+    };
+    let healthy_key = (0..10_000).map(|it| format!("k{it}")).find(is_healthy_neighbour).unwrap();
+    let [writer, reader] = [(); 2].map(|()| connect(&mut world, "any"));
+    let (write, pipeline) = ("INCR @a", format!("INCR {healthy_key}; GET @a"));
+    assert_eq!(exchange(&mut world, writer, write, 100), ":1");
+    assert_eq!(exchange(&mut world, reader, &pipeline, 100), ":1 $1 1");
+    stall_parity(&mut world, 3000);
+    assert_eq!(exchange(&mut world, writer, write, 600), "");
+    assert_eq!(exchange(&mut world, reader, &pipeline, 100), ":2 $1 1");
+    // The writer itself must not be shown the value from before its write.
+    assert_eq!(exchange(&mut world, writer, "GET @a", 3000), ":2 $1 2");
+}
+
+/// Each read is behind one that has seen the unsaved write, and so may not look back.
+#[test]
+fn reads_of_a_stuck_write_do_not_hold_each_other_up_without_end() {
+    let mut world = calm_cluster();
+    let [writer, other] = [(); 2].map(|()| connect(&mut world, "any"));
+    assert_eq!(exchange(&mut world, writer, "INCR @a; INCR @b", 50), ":1 :1");
+    stall_parity(&mut world, 9000);
+    exchange(&mut world, writer, "INCR @a", 500);
+    exchange(&mut world, other, "INCR @b", 0);
+    for _ in 0..12 {
+        exchange(&mut world, writer, "GET @a", 500);
+    }
+    assert_eq!(exchange(&mut world, writer, "GET @a; PING", 20), "$1 1 +PONG");
+}

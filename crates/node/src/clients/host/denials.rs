@@ -112,15 +112,6 @@ impl RequestAttempt<'_, '_, '_> {
         if needs_others {
             self.terms.is_overdue |= self.stuck_lanes.is_overdue(lane, self.node);
         }
-        let error = self.error_for(lane, denial, map);
-        if needs_others && (error == HostError::Wait) {
-            self.stuck_lanes.handle_hold(lane, now);
-        }
-        error
-    }
-
-    fn error_for(&mut self, lane: LaneId, denial: TxnDenial, map: &ClusterMap) -> HostError {
-        let now = self.node.txn_options.now;
         match denial {
             TxnDenial::NotServing => self.redirect(lane, map),
             TxnDenial::Aborted(TxnAbort::WrongSuperblock | TxnAbort::DamagedValue) => {

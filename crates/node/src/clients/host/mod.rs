@@ -7,6 +7,8 @@ mod guards;
 mod scheduler;
 mod view;
 
+use std::collections::VecDeque;
+
 use client_guard::{ConnGuard, GuardedRequest, NodeGuard};
 use cluster::{ClusterMap, HashSlot, LaneId, MonoTime, NodeId};
 use commands::{CommandHost, Hold, HostError, NodeView, Scheduler, TxnBody};
@@ -16,7 +18,7 @@ pub use self::denials::next_node_after;
 use self::errors::*;
 use super::messaging::Messaging;
 use super::overload::AdmissionCheck;
-use super::stuck_lanes::StuckLanes;
+use super::stuck_lanes::{StuckLanes, look_back_behind};
 use super::{ClientStats, StopPhase, WakeCondition};
 use crate::NodeSettings;
 use crate::control::ControllerConns;
@@ -53,9 +55,12 @@ pub struct RequestAttempt<'a, 'p, 'i> {
     pub stats: &'a mut ClientStats,
     /// What the reply must wait for.
     pub gates: &'a mut Vec<ReplyGate>,
+    /// What the connection's earlier replies wait for. It is given only while some lane may be stuck, and if only those
+    /// replies keep the request from looking back.
+    pub held_gates: Option<&'a VecDeque<ReplyGate>>,
     /// The lanes that writes are queued for.
     pub backlogged: &'a FxHashSet<LaneId>,
-    pub stuck_lanes: &'a mut StuckLanes,
+    pub stuck_lanes: &'a StuckLanes,
     pub messaging: &'a mut Messaging,
     pub stop_phase: StopPhase,
     /// `None` while the node keeps up with its clients.
@@ -155,6 +160,9 @@ impl RequestAttempt<'_, '_, '_> {
         {
             return Err(self.await_probe(lane));
         }
+        let look_back = self
+            .held_gates
+            .map_or(self.terms.look_back, |gates| look_back_behind(gates, lane, self.node));
         let may_not_write = may_be_late || self.request.may_be_abandoned;
         let NodeContext { lanes, holding, txn_options, .. } = &mut *self.node;
         if self.outcome.is_write && !self.terms.is_overdue && self.backlogged.contains(&lane) {
@@ -163,11 +171,7 @@ impl RequestAttempt<'_, '_, '_> {
             let denial = lanes.backpressure(lane).unwrap_or(TxnDenial::LinksBacklogged);
             return Err(self.deny(lane, denial, map));
         }
-        let options = TxnOptions {
-            look_back: self.terms.look_back,
-            may_be_late: may_not_write,
-            ..*txn_options
-        };
+        let options = TxnOptions { look_back, may_be_late: may_not_write, ..*txn_options };
         let (arrived, now) = (self.terms.arrived, options.now);
         let admitted = match lanes.lane(lane).filter(|it| it.data().admission().admits(now)) {
             Some(handle) => Ok(handle),
@@ -188,6 +192,15 @@ impl RequestAttempt<'_, '_, '_> {
                     && !holding.lease_covers(lane, passed.max(arrived), now) =>
             {
                 Err(self.deny_and_count(lane, TxnDenial::NoLease, map))
+            }
+            // Its reply would wait in vain, and keep the next read of the lane from looking back, and so on without end.
+            Ok(Some(gate))
+                if !gate.wrote
+                    && (self.outcome.is_write || self.held_gates.is_some())
+                    && self.stuck_lanes.is_overdue(lane, self.node) =>
+            {
+                self.stats.refusals += 1;
+                Err(HostError::Refused(HOLD_TIMEOUT_ERROR))
             }
             Ok(gate) => {
                 self.outcome.has_used_keys = true;
@@ -300,6 +313,7 @@ impl CommandHost for RequestAttempt<'_, '_, '_> {
 
     fn forbid_look_back(&mut self) {
         self.terms.look_back = LookBack::Never;
+        self.held_gates = None;
     }
 
     fn expect_write(&mut self) {

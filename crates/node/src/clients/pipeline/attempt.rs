@@ -35,12 +35,15 @@ impl RequestPipeline {
         let (before, now) = (self.replies.len(), node.txn_options.now);
         let request = self.guarded_request(input, &turn, runner, node);
         let terms = self.terms(&turn, runner, now);
+        let is_behind_gates = self.may_meet_stuck_lane(runner);
+        let (out, held_gates) = self.replies.tail_and_gates();
         let mut attempt = RequestAttempt {
             node,
             stats: &mut runner.stats,
             gates: &mut runner.gates,
+            held_gates: is_behind_gates.then_some(held_gates),
             backlogged: &runner.backlogged,
-            stuck_lanes: &mut runner.stuck_lanes,
+            stuck_lanes: &runner.stuck_lanes,
             messaging: &mut runner.messaging,
             stop_phase: runner.stop_phase,
             admission: turn.check.as_mut().map(|check| (&runner.admission, check)),
@@ -50,7 +53,7 @@ impl RequestPipeline {
             terms,
             outcome: AttemptOutcome::default(),
         };
-        let step = runner.engine.step(self.client, input, &mut attempt, self.replies.tail_mut());
+        let step = runner.engine.step(self.client, input, &mut attempt, out);
         let RequestAttempt { request, terms, outcome, .. } = attempt;
         self.holds.early_bytes = terms.early_bytes;
 

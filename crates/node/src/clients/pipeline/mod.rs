@@ -360,4 +360,11 @@ impl RequestPipeline {
             _ => LookBack::Never,
         }
     }
+
+    /// Whether held replies would keep a read from looking back past writes that will not be saved soon. Only the
+    /// general way asks whether those replies have anything to do with the read's lane.
+    #[inline]
+    fn may_meet_stuck_lane(&self, runner: &RequestRunner) -> bool {
+        runner.stuck_lanes.may_have_any() && (self.replies.held_count() > 0)
+    }
 }

@@ -186,7 +186,7 @@ impl RequestPipeline {
         runner: &mut RequestRunner,
         node: &mut NodeContext<'_>,
     ) -> Option<usize> {
-        if !probes::takes_shortcuts() {
+        if !probes::takes_shortcuts() || self.may_meet_stuck_lane(runner) {
             return None;
         }
         let (before, now) = (self.replies.len(), node.txn_options.now);
