@@ -31,6 +31,19 @@ Only then, or if the node ends the connection itself, are the hashes of its writ
 
 **A wrong first guess** was to use the flag that already said "may have given up". The driver sets that for every connection that closes 0.2 s after its last request, because unread input may lie behind the close. An idle ioredis that exited would still have lost its mark. The evidence needs an unanswered request, or input that turns up behind the close.
 
+## In faults
+
+These are calls that ran twice or were undone, with go-redis, redis-py and ioredis at their defaults, and 20 callers each on the failing node. Counts are bursty. No watch was lost in any run.
+
+|fault, and how many|0.3.0|now|Valkey|
+|---|---|---|---|
+|`kill -9`, 5|36|13|0|
+|5 s pause, 5|5|0|19|
+|8 s partition, 5|17|9|164|
+|planned restart, 5|0|0|0|
+|clients alone cut off for 8 s, 3|0|0|96|
+|outages of 1.2 to 3 s, 8, with 0.3.0's guide for redis-py|0|0|77|
+
 ## What is given up
 
 - A write that an outage of under about a second has held up runs late, as in Redis, unless copies of it arrive. A close with a reset prevents that.

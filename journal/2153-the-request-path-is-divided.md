@@ -35,4 +35,6 @@ Only a hangup, a kill and a change of the users alter a session from outside, an
 
 The simulator's digests were compared over 1,050 seeds. At first all differed, which looked like a wrong step. But heartbeats carry the size of the clients' buffers, which includes the size of a connection's struct, and padding had made that 24 bytes larger. With that one number set back, all were equal.
 
-**Not done.** `DataLane` has 20 fields, and `LaneHandle::attempt` 100 lines. Both belong to the write path, which is to be rebuilt. The marks of lost watches stay in `commands`, since they are bytes of a lane.
+**Cost.** Together with tickets and long scripts, which came in at the same time, a request's instructions rose by at most 0.6% at 16 deep, and by 0.4 to 1.6% at 1 deep. This change was not counted by itself.
+
+**Not done.** The guards have hardly fewer lines than before. `DataLane` has over 20 fields, and `LaneHandle::attempt` over 100 lines. Both belong to the write path, which is to be rebuilt. The marks of lost watches stay in `commands`, since they are bytes of a lane.
