@@ -123,6 +123,9 @@ fn a_late_write_does_not_undo_a_later_one() {
         clients.ask(&format!("{} SET k old", once_with(2, 5, 3, 0, &[]))),
         "SUPERSEDED",
     );
+    assert_eq!(clients.ask(&format!("{} DEL {{k}}absent", once_with(3, 7, 3, 5, &[]))), "0");
+    let late = clients.ask(&format!("{} SET {{k}}absent old", once_with(3, 5, 3, 0, &[])));
+    assert_contains(late, "SUPERSEDED");
     // A fence frees no receipt, and requests above it may cross.
     assert_eq!(clients.ask(&format!("{} INCR {{k}}n", once_with(2, 4, 3, 0, &[]))), "1");
     assert_eq!(clients.ask(&format!("{} GETDEL k", once_with(2, 6, 3, 0, &[]))), "new");

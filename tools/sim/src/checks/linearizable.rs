@@ -69,6 +69,8 @@ struct OrderSearch<'a> {
     answered: Vec<AnsweredCall<'a>>,
     /// Each with the answered calls that it may not follow.
     unknown: Vec<(&'a RecordedCall, Vec<usize>)>,
+    /// The answered calls that some other call may not follow.
+    bounds: FxHashSet<usize>,
     /// The maximum error of any wall clock.
     skew: Duration,
 }
@@ -128,7 +130,9 @@ impl<'a> OrderSearch<'a> {
             }
         }
         assert!(unknown.len() <= 64, "clients leave a key alone once much about it is unknown");
-        Self { answered, unknown, skew }
+        let lists = answered.iter().map(|it| &it.precedes).chain(unknown.iter().map(|it| &it.1));
+        let bounds = lists.flatten().copied().collect();
+        Self { answered, unknown, bounds, skew }
     }
 
     /// The calls that may come next: those made before any call outside `prefix` returned. Sorted
@@ -149,8 +153,10 @@ impl<'a> OrderSearch<'a> {
 
     /// Pushes each possible extension of `prefix`, with the likeliest on top.
     fn extend(&self, prefix: &OrderPrefix, ready: &[usize], stack: &mut Vec<OrderPrefix>) {
-        // A read that fits now changes nothing, so no other choice needs to be tried.
-        let is_read = |&&i: &&usize| self.answered[i].call.op.only_read(self.answered[i].answer);
+        // A read that fits now changes nothing, so no other choice needs to be tried, unless it shuts out another call.
+        let is_read = |&&i: &&usize| {
+            self.answered[i].call.op.only_read(self.answered[i].answer) && !self.bounds.contains(&i)
+        };
         if let Some(longer) = ready.iter().filter(is_read).find_map(|&i| self.with(prefix, i)) {
             return stack.push(longer);
         }

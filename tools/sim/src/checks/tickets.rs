@@ -17,8 +17,9 @@ pub struct CallTicket {
 pub fn fencing_writes(calls: &[RecordedCall], index: usize) -> Vec<usize> {
     let Some(own) = calls[index].ticket else { return Vec::new() };
     let shuts_out = |call: &RecordedCall| {
-        // The search places a call that has changed nothing as early as it can, so that can bound no other.
-        matches!(&call.outcome, CallOutcome::Answered(answer, _) if !call.op.only_read(answer))
+        // A call that was answered before another was made precedes it anyway.
+        !matches!(calls[index].outcome, CallOutcome::Answered(_, at) if at < call.made)
+            && matches!(call.outcome, CallOutcome::Answered(..))
             && call.ticket.is_some_and(|it| {
                 it.client == own.client && (own.number < it.oldest || own.number <= it.fence)
             })
