@@ -59,7 +59,12 @@ pub fn run_seed(
     let memory_bytes = random.pick(&[128, 256, 1024, 1024, 8192]) << 20;
     // A draw would change the attacks of every seed, so the number decides.
     let has_state_dirs = seed % 6 >= 4;
-    let shape = ClusterShape { memory_bytes, stripes: random.pick(&[2, 8, 160]), has_state_dirs };
+    let shape = ClusterShape {
+        memory_bytes,
+        stripes: random.pick(&[2, 8, 160]),
+        has_state_dirs,
+        stops_scripts_early: true,
+    };
     log(&format!("{shape:?}"));
     let mut cluster = InProcessCluster::form(shape)?;
     cluster.max_turn = Duration::from_millis(options.max_turn_ms);

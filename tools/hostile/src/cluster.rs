@@ -36,6 +36,9 @@ pub struct ClusterShape {
     pub stripes: u16,
     /// Whether the nodes run with `--state-dir`.
     pub has_state_dirs: bool,
+    /// Whether a script is taken for endless after 100 ms, and not after seconds. Such a script holds its slot until it is
+    /// stopped, and the fuzzer's attacks have hundreds.
+    pub stops_scripts_early: bool,
 }
 
 /// A cluster whose nodes' turns are all checked for time and memory.

@@ -11,6 +11,7 @@ fn cluster(memory_mib: u64) -> anyhow::Result<InProcessCluster> {
         memory_bytes: memory_mib << 20,
         stripes: 2,
         has_state_dirs: false,
+        stops_scripts_early: false,
     })
 }
 
@@ -87,5 +88,26 @@ fn writes_that_wait_for_a_congested_lane_do_not_run_until_it_has_room() -> anyho
     assert_eq!(replies.concat(), b"+OK\r\n".repeat(WRITERS));
     let rolled_back = probes::take_reached()[probes::RarePath::RolledBack as usize];
     assert!(rolled_back < WRITERS as u64 / 4, "{rolled_back} writes ran in vain");
+    Ok(())
+}
+
+/// The fuzzer stops its scripts too early for any to grow large. These run until they have all the memory that they may.
+#[test]
+fn scripts_that_grow_until_they_are_stopped_stretch_no_turn() -> anyhow::Result<()> {
+    let mut cluster = cluster(1024)?;
+    cluster.max_turn = cluster::timeouts::MAX_TURN;
+    for step in [
+        "t[i] = i",
+        "t['k' .. i] = i",
+        "t[i] = {i, {}} local garbage = {i, {}}",
+        "t = {t, function() return i end}",
+        "redis.call('set', KEYS[1] .. i, ('v'):rep(1000))",
+    ] {
+        let script = format!("local t = {{}} for i = 1, 1e15 do {step} end");
+        let reply = cluster.call(KEY, &[Request::of("EVAL").with(script).with("1").with(KEY)])?;
+        let reply = String::from_utf8(reply)?;
+        assert!(reply.starts_with('-') && reply.contains("memory"), "{step}: {reply}");
+    }
+    assert_eq!(cluster.call(KEY, &[Request::of("EXISTS {t}1")])?, b":0\r\n");
     Ok(())
 }

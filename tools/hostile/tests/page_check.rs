@@ -15,6 +15,7 @@ fn cluster_with_lane_of(mib: u64) -> InProcessCluster {
         memory_bytes: 64 << 30,
         stripes: 2,
         has_state_dirs: false,
+        stops_scripts_early: false,
     })
     .unwrap();
     for index in 0..mib {

@@ -263,3 +263,17 @@ fn a_crowd_behind_a_journal_that_cannot_be_applied_is_refused_all_at_once() {
         assert!(reply.starts_with("-TRYAGAIN"), "{reply}");
     }
 }
+
+/// Reads would have to look through the part of the journal that is left. Seed 1000000000374 has met this.
+#[test]
+#[should_panic(expected = "the slot is not served")]
+fn known_bug_a_slot_cannot_be_read_if_its_journal_is_left_in_a_stripe_that_refuses_writes() {
+    let mut world = cluster("3+2", 5, |it| it.network.latency = millis(1));
+    world.stop_clients().unwrap();
+    let key = format!("{}round", tag_of_first_lane(&world));
+    let client = send(&mut world, ADVANCE, &key);
+    assert_eq!(await_reply(&mut world, client), ":1");
+    world.kill(&[0]);
+    world.wait(2_000);
+    assert_eq!(read(&mut world, &key), ":1", "the slot is not served");
+}
