@@ -18,6 +18,13 @@ const REQUEST_TIMEOUT: Duration = millis(1000);
 /// A pod that has had hiccups waits 3 s for a silent node, by a clock that may be slow. The vote comes after that.
 const TIME_TO_REPLACE: Duration = millis(3500);
 
+/// The nodes that have died since the links were cut.
+#[derive(Clone, Copy, PartialEq)]
+enum Deaths {
+    None,
+    One,
+}
+
 impl World {
     /// Cuts some links of a recovered cluster, and has every key read and written meanwhile. Half the time a node
     /// then dies, which may be a relay or an end of a broken link, and every key must be served again.
@@ -39,11 +46,11 @@ impl World {
         for fault in partial_cut(&self.scenario, &map, span, &mut self.rng) {
             self.inject(fault);
         }
-        self.serve_every_key_after(TIME_TO_ADAPT)?;
+        self.serve_every_key_after(TIME_TO_ADAPT, Deaths::None)?;
         if let Some(victim) = victim {
             let power = self.rng.pick(&[MachineState::Stopped, MachineState::PoweredOff]);
             self.inject(Fault::End(ActorId::Node(victim), power));
-            self.serve_every_key_after(TIME_TO_REPLACE)?;
+            self.serve_every_key_after(TIME_TO_REPLACE, Deaths::One)?;
         }
         self.set_load_level(LoadLevel::Trickle);
         self.run_until(ends)?;
@@ -55,7 +62,7 @@ impl World {
         self.audit_queues()
     }
 
-    fn serve_every_key_after(&mut self, wait: Duration) -> Result<(), Violation> {
+    fn serve_every_key_after(&mut self, wait: Duration, deaths: Deaths) -> Result<(), Violation> {
         self.run_until(self.network.now + wait)?;
         let mut requests =
             Vec::from_iter((0..self.workload.keys.len()).map(|i| (KeyId(i), Op::Get)));
@@ -63,7 +70,9 @@ impl World {
         for key in self.workload.current().to_vec() {
             // After a death with no spare host a write is refused, cut or no cut, and may be held for longer first.
             let lane = map.lane_of(self.workload.keys[key.0].slot);
-            if self.workload.takes_writes(key) && map.stripe(lane.stripe).takes_writes(lane.place) {
+            let is_excused =
+                deaths == Deaths::One && !map.stripe(lane.stripe).takes_writes(lane.place);
+            if self.workload.takes_writes(key) && !is_excused {
                 requests.push((key, self.workload.pick_write(key, self.network.now)));
             }
         }
