@@ -36,6 +36,8 @@ const MAX_PIPELINE_BYTES: usize = 64 << 20;
 const LINGER_TIME: Duration = Duration::from_secs(2);
 /// TCP doubles what it sends in each round trip, so a few of them bring a long pipeline.
 const MAX_PROBE_ROUNDS: usize = 8;
+/// A round that brings this much is part of a long pipeline, and is not counted.
+const BULK_INPUT_BYTES: usize = 1 << 10;
 /// How long a client that has hung up gets to acknowledge its replies, and how often the kernel is asked.
 const LAST_ACKNOWLEDGEMENT_TIME: Duration = Duration::from_secs(2);
 const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_millis(1);
@@ -264,14 +266,21 @@ impl ClientIo {
     /// Has the input acknowledged at once, and waits for a hangup that the client's kernel may have kept back.
     pub async fn probe(&mut self) -> Result<(), Dropped> {
         let ends_at = self.clock.now() + MAX_PROBE_TIME;
-        for _ in 0..MAX_PROBE_ROUNDS {
+        let mut rounds_left = MAX_PROBE_ROUNDS;
+        while (rounds_left > 0) && !self.has_hung_up() && (self.clock.now() < ends_at) {
             let round_trip = self.path.acknowledge();
             let until = ends_at.min(self.clock.now() + 2 * round_trip + ACKNOWLEDGE_SLACK);
             let input_bytes = self.input_bytes;
             self.read_until(until).await?;
+            // The driver reads a little in each turn, so a round can end while the socket is full. Such a round
+            // has timed the gateway and not the network, and does not count.
+            if (self.input_bytes < MAX_PIPELINE_BYTES) && self.path.has_unread_input() {
+                continue;
+            }
             // A hangup would be behind any further input.
-            if self.has_hung_up() || self.input_bytes == input_bytes {
-                break;
+            match self.input_bytes.saturating_sub(input_bytes) {
+                0 => break,
+                count => rounds_left -= usize::from(count < BULK_INPUT_BYTES),
             }
         }
         self.hangup.handle_probe_end();

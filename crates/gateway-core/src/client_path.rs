@@ -35,6 +35,9 @@ pub trait ClientPath {
     /// Acknowledges the input at once, and returns the connection's shortest round trip.
     fn acknowledge(&self) -> Duration;
 
+    /// Whether input, or its end, has arrived that the driver has yet to pass on.
+    fn has_unread_input(&self) -> bool;
+
     /// Whether some bytes that were written may not have arrived.
     fn has_unacknowledged_output(&self) -> bool;
 

@@ -1,6 +1,7 @@
 //! What the kernel knows of a client's connection.
 
 use std::cell::RefCell;
+use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -78,6 +79,11 @@ impl ClientPath for KernelPath {
             _ = SockRef::from(&socket).set_tcp_quickack(true);
             tcp_info(&socket).map(|info| shortest_round_trip(&info)).unwrap_or_default()
         })
+    }
+
+    fn has_unread_input(&self) -> bool {
+        // The socket does not block, and gives its end as a length of zero.
+        self.with_socket(|socket| SockRef::from(&socket).peek(&mut [MaybeUninit::uninit()]).is_ok())
     }
 
     fn has_unacknowledged_output(&self) -> bool {

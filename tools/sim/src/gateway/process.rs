@@ -172,6 +172,10 @@ impl ClientPath for UnseenPath {
         Duration::ZERO
     }
 
+    fn has_unread_input(&self) -> bool {
+        false
+    }
+
     fn has_unacknowledged_output(&self) -> bool {
         false
     }
