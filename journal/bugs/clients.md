@@ -123,7 +123,7 @@
 - [1932 A gateway popped for a client that had gone](../1932-a-gateway-popped-for-a-client-that-had-gone.md). A blocking pop of a client that has hung up runs only if that client has acknowledged its earlier replies, and none of its requests was held up.
 - [1933 An event came late after its lane had returned](../1933-an-event-came-late-after-its-lane-had-returned.md). An event is compared with the latest version that its slot has been announced in, whichever node did so.
 - [1935 A proxy that loses the reply to EXEC](../1935-a-proxy-that-loses-the-reply-to-exec.md). No gateway can tell ioredis's repeat of a watched transaction from another client's, once a proxy has acknowledged the reply. *Open.*
-- [1936 A transaction outwaited its left watch](../1936-a-transaction-outwaited-its-left-watch.md). A gateway keeps a left watch for as long as a transaction that came in time can still be tried.
+- [1936 A transaction outwaited its left watch](../1936-a-transaction-outwaited-its-left-watch.md). A gateway keeps a left watch for as long as a transaction that came in time can still be tried. *Replaced by [2252](../2252-a-gateways-guards-need-a-fault.md).*
 - [1937 A transaction with no key ran without its watch](../1937-a-transaction-with-no-key-ran-without-its-watch.md). A node looks for a lost watch in the slot that a script turns out to use, but a transaction that uses no key is still not checked. *Open.*
 - [1938 A gateway forgot a script whose first run failed](../1938-a-gateway-forgot-a-script-whose-first-run-failed.md). A gateway keeps each script of a transaction that has compiled, whatever it has returned.
 - [1939 Events ended with their owner while no controller ran](../1939-events-ended-with-their-owner-while-no-controller-ran.md). A node's own link to an owner now shows its silence too.
@@ -136,3 +136,5 @@
 - [1961 A cache outlasted a switch](../1961-a-cache-outlasted-a-switch.md). A node now drops its clients' caches when a reshape closes one of its lanes, and not only when it hears of the switch.
 - [2052 A dark sender's gap was never told](../2052-a-dark-senders-gap-was-never-told.md). A witness now tells of a gap once the sender has been out of its reach for 3 s, whatever the map says.
 - [2053 A deaf subscriber stayed open while a link was down](../2053-a-deaf-subscriber-stayed-open-while-a-link-was-down.md). A subscription that a living home could not be told of is now closed within 3 s of its answer.
+- [2062 A probe timed the gateway, and not the network](../2062-a-probe-timed-the-gateway.md). A gateway's probe now goes on while the socket has unread input, since its new core reads only a little in each turn.
+- [2401 A node that was short of buffers read all its input again](../2401-a-full-node-read-all-its-input-again.md). To choose which arriving requests to refuse, a node went over every word that any client had sent so far, in one turn.

@@ -56,5 +56,15 @@
 - [2150 A guard needs a fault](../2150-a-guard-needs-a-fault.md). A guard against late and repeated writes acts only where the node has itself seen a fault, and the withheld acknowledgement is deleted.
 - [2151 Writes behind a lock run in order](../2151-writes-behind-a-lock-run-in-order.md). A write that waits for a lock is never dropped: it claims its key, and later writes wait for it.
 - [2152 When a path is seen to work](../2152-when-a-path-is-seen-to-work.md). Doubt of a client's path ends when input has come over it, or at a close that its kernel has sent unasked, and not at an answered keepalive.
+- [2153 The request path is divided](../2153-the-request-path-is-divided.md). The guards have a crate of their own, waiting has one enum, and a read's short way rests on two words of bits.
+- [2154 A stuck lane has one deadline](../2154-a-stuck-lane-has-one-deadline.md). Once a lane has been stuck for 1.5 s, its writes are refused at once, so that they stall no healthy read behind them.
 - [2200 Where receipts are kept](../2200-where-receipts-are-kept.md). Receipts are in a hidden hash table of fixed slots in each lane, in which most writes overwrite one slot.
-- [2250 A publisher leaves a node only once that owes nothing](../2250-a-publisher-leaves-a-node-only-once-that-owes-nothing.md). A gateway asks a node whether its answered messages have been delivered, and until then lets their publishers reach no other process.
+- [2201 Every answer has a receipt](../2201-every-answer-has-a-receipt.md). A request with a ticket gets either a refusal, which says only that this try did nothing, or the reply that its lane's receipt has.
+- [2203 Tickets after a lane is replaced](../2203-tickets-after-a-lane-is-replaced.md). A flush and a restore leave floors that come from the old receipts and need no clock, and only a lost lane goes by the hosts' median clock.
+- [2250 A publisher leaves a node only once that owes nothing](../2250-a-publisher-leaves-a-node-only-once-that-owes-nothing.md). A gateway asks a node which nodes it owes answered messages, and has those close their subscribers before the same connection publishes elsewhere.
+- [2251 The gateway's core is async, with no runtime](../2251-the-gateways-core-is-async-with-no-runtime.md). The gateway's logic is a crate with no socket, clock or thread, whose sessions stay `async` functions on an executor of its own, and the simulator runs it.
+- [2252 A gateway's guards need a fault](../2252-a-gateways-guards-need-a-fault.md). A client that leaves a gateway in calm gives its watch up, and one that leaves behind a long request has all its writes run.
+- [2253 A gateway gives every write a ticket](../2253-a-gateway-gives-every-write-a-ticket.md). A gateway sends a write of unknown fate again with the same ticket, and keeps a pipeline's order through such tries.
+- [2254 A gateway is a cluster of one node](../2254-a-gateway-is-a-cluster-of-one-node.md). A gateway answers `CLUSTER SLOTS` and its kin with its own address, so that a cluster client with no hook for tickets gets the gateway's.
+- [2300 The client packages own the tries](../2300-the-packages-own-the-tries.md). Each package makes one try at a time through its library and judges it by one rule, since a hook that only adds a ticket cannot know whether an earlier try has run.
+- [2400 A long script runs on a fork of its lane](../2400-a-long-script-runs-on-a-fork.md). A script or a transaction that passes a limit of one turn runs again in a coroutine, on a private copy of its lane, and commits through a journal in the lane's own bytes.

@@ -36,3 +36,5 @@
 - [1458 Writes in two zones cannot outlast one of them](../1458-no-memory-can-outlast-two-zones.md). No design keeps every key through a second zone's loss under `lost-rack rebuild` within the promised memory, and the partial ones save too little. *Open.*
 - [1605 Why a zone that was away cannot help](../1605-two-zones-that-write-cannot-outlast-one.md). Under `lost-rack rebuild`, no design within the promised memory keeps every key through a second zone's loss, and the best partial one would save almost nothing. *Open.*
 - [2350 Blame halts no stripe](../2350-blame-halts-no-stripe.md). A holder that the controller still hears never counts towards a halt, so a stripe with more blamed holders than it can replace goes on serving what it can.
+- [2351 A detour through a third node](../2351-a-detour-through-a-third-node.md). A link that falls silent opens one more connection through a node that reaches its peer, so a partial cut is mended in 0.16 s below every protocol, with no verdict.
+- [2352 A restart with no controller](../2352-a-restart-with-no-controller.md). This is a design, and is not built: a restarted node would take its lanes back by a version of the map that its peers vote on, as they already do to reopen a reshape's slots. *Open.*

@@ -28,3 +28,4 @@
 - [1419 What is left of room and overload](../1419-what-is-left-of-room-and-overload.md). A shaped link did not show the overload in which requests wait for tens of seconds, and three kinds of full pod can still lack room for a repair. *Open.*
 - [1853 A long string needs room beside the old](../1853-a-long-string-needs-room-beside-the-old.md). Overwriting a string of over 1 MiB takes room for both strings, and that stays a known issue.
 - [2020 A payload is sorted in windows](../2020-a-payload-is-sorted-in-windows.md). `RESTORE` reads a payload several times if it cannot hold all the members at once, so a small node takes back what it has dumped.
+- [2202 One budget for a node's receipts](../2202-one-budget-for-a-node-s-receipts.md). The lanes of a node share one budget for buckets of receipts and one for long replies, since a bound for each lane was both too large and too small.

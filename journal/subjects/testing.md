@@ -38,3 +38,6 @@
 - [1379 The recorded check at a gateway](../1379-the-recorded-check-at-a-gateway.md). The recorded check also plays its game through a gateway, and counts an error in a planned stop as a breach while a host is spare.
 - [1556 Seven tests that had become looser](../1556-seven-looser-tests.md). Of seven loosenings since 0.1.0, five are undone, one cost no strictness, and one stays as the price of two designs.
 - [1763 A verdict on thirty looser tests](../1763-a-verdict-on-thirty-looser-tests.md). Of thirty places where a test or a checker became less strict between 0.1.0 and 0.2.0, this says which are strict again, and why the others stay.
+- [2061 A test command for laptops](../2061-a-test-command-for-laptops.md). `cargo xtask test` runs the test programs that need only CPU and little of it, and `cargo xtask ci` runs the rest.
+- [2450 A separate check of tickets, detours and long scripts](../2450-a-separate-check-of-tickets-detours-and-long-scripts.md). A recorded check by someone who wrote none of the code (a model) found no lost, stale or doubled write, and three lesser bugs that are now mended.
+- [2460 An attempt to break tickets and the gateway](../2460-an-attempt-to-break-tickets.md). Someone who did not write tickets, the gateway's core or the packages tried to break them on real processes: no ticket ever ran twice, and the faults lay in the limits, in the reads beside a write, and in what used to need no write.

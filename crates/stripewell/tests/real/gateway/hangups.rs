@@ -2,12 +2,14 @@
 
 use std::io::Read;
 use std::net::Shutdown;
+use std::sync::OnceLock;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
+use testkit::known_bug::{self, Outcome};
 
 use super::*;
 
@@ -128,9 +130,27 @@ fn a_gateway_runs_all_the_writes_of_a_client_that_leaves_behind_a_long_request()
 #[test]
 fn a_gateway_passes_a_hangup_behind_a_long_request_on_with_all_the_writes_of_its_slot() -> Result<()>
 {
-    static LEFT_INPUT: std::sync::OnceLock<Vec<u8>> = std::sync::OnceLock::new();
+    let input = input_left_behind_a_lock(1)?;
+    ensure!(input.ends_with(b"old\r\n"), "{}", input.escape_ascii());
+    Ok(())
+}
+
+/// The node can keep a write in order only if it has that write when its client hangs up.
+#[test]
+fn known_bug_a_gateway_keeps_a_write_far_down_a_pipeline_from_its_node() -> Result<()> {
+    known_bug::expect_failure(|| {
+        let is_passed_on = input_left_behind_a_lock(2000)?.ends_with(b"old\r\n");
+        Ok(if is_passed_on { Outcome::Held } else { Outcome::Shown("the node lacks it".into()) })
+    })
+}
+
+/// What a node has been sent by the time it hears of a hangup. The client has sent so many reads of a locked key, and
+/// then a write of `old`.
+fn input_left_behind_a_lock(reads: usize) -> Result<Vec<u8>> {
+    // The node's threads outlive the test.
+    let left_input: &'static OnceLock<Vec<u8>> = Box::leak(Box::default());
     // This node has a lock on every key for ever.
-    let (gateway, _dir) = TestGateway::to_scripted_node(1, |socket| {
+    let (gateway, _dir) = TestGateway::to_scripted_node(1, move |socket| {
         let (slots, mut link) =
             (all_slots_at(socket.local_addr()?.port()), RawClient::over(socket));
         let (mut request, mut input) = (link.exchange(b"")?, Vec::new());
@@ -148,19 +168,18 @@ fn a_gateway_passes_a_hangup_behind_a_long_request_on_with_all_the_writes_of_its
             let Ok(next) = link.exchange(reply.as_bytes()) else { break };
             request = next;
         }
-        ensure!(input.is_empty() || LEFT_INPUT.set(input).is_ok());
+        ensure!(input.is_empty() || left_input.set(input).is_ok());
         Ok(())
     })?;
     let mut client = gateway.client()?;
     assert_eq!(client.call(&["PING"])?, "OK");
-    client.stream.write_all(b"GET {a}locked\r\nSET {a}other old\r\n")?;
+    let pipeline = "GET {a}locked\r\n".repeat(reads) + "SET {a}other old\r\n";
+    client.stream.write_all(pipeline.as_bytes())?;
     sleep(CLIENT_TIMEOUT);
     drop(client);
-    let input = wait_for("the hangup to reach the node", TEST_TIMEOUT / 2, || {
-        LEFT_INPUT.get().context("it has not")
-    })?;
-    ensure!(input.ends_with(b"old\r\n"), "{}", input.escape_ascii());
-    Ok(())
+    wait_for("the hangup to reach the node", TEST_TIMEOUT / 2, || {
+        left_input.get().cloned().context("it has not")
+    })
 }
 
 #[test]
