@@ -81,7 +81,7 @@ pub fn relay_after(
         return Err(failure);
     }
     let lane = context.lane_of(slot)?;
-    if !context.host.can_relay_reads(lane) {
+    if !context.host.can_relay_reads() {
         return Err(failure);
     }
 

@@ -46,10 +46,7 @@ impl Node {
     pub(super) fn hand_over_readers(&mut self, now: MonoTime) -> bool {
         let Some(map) = self.membership.map() else { return false };
         let (engine, mut places) = (&mut self.clients.runner.engine, Vec::new());
-        let next_of = |slot| {
-            let next = next_node_after(self.id, map.lane_of(slot), map);
-            next.filter(|it| map.members[it].profile.versions.newest >= RelayMessage::SINCE)
-        };
+        let next_of = |slot| next_node_after(self.id, map.lane_of(slot), map);
         for conn in self.clients.conns.values_mut() {
             if conn.pipeline.settle_place(engine, &self.lanes).is_none()
                 && let Some((next, place)) =

@@ -1,11 +1,10 @@
 //! What a request may know of its node.
 
-use cluster::{ClusterMap, LaneId, MonoTime, NodeId, NodeStats};
+use cluster::{ClusterMap, MonoTime, NodeId, NodeStats};
 use commands::{HostCounters, LaneMoves, NodeView};
 
 use super::RequestAttempt;
 use crate::stats;
-use crate::transport::RelayMessage;
 
 impl NodeView for RequestAttempt<'_, '_, '_> {
     fn map(&self) -> Option<&ClusterMap> {
@@ -45,9 +44,8 @@ impl NodeView for RequestAttempt<'_, '_, '_> {
         self.node.ownership.moves(self.guard.connected, self.node.txn_options.now)
     }
 
-    fn can_relay_reads(&self, lane: LaneId) -> bool {
-        let owner = self.node.map.and_then(|map| map.members.get(&map.owner(lane).node));
-        !self.has_left() && owner.is_none_or(|it| it.profile.versions.newest >= RelayMessage::SINCE)
+    fn can_relay_reads(&self) -> bool {
+        !self.has_left()
     }
 
     fn stats(&mut self) -> NodeStats {
