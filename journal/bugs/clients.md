@@ -137,4 +137,5 @@
 - [2052 A dark sender's gap was never told](../2052-a-dark-senders-gap-was-never-told.md). A witness now tells of a gap once the sender has been out of its reach for 3 s, whatever the map says.
 - [2053 A deaf subscriber stayed open while a link was down](../2053-a-deaf-subscriber-stayed-open-while-a-link-was-down.md). A subscription that a living home could not be told of is now closed within 3 s of its answer.
 - [2062 A probe timed the gateway, and not the network](../2062-a-probe-timed-the-gateway.md). A gateway's probe now goes on while the socket has unread input, since its new core reads only a little in each turn.
+- [2063 A hidden PUBLISH loses its place in its pipeline](../2063-a-hidden-publish-loses-its-place.md). A script that is rolled back for publishing unannounced can be overtaken by a later publisher of the same pipeline, with no fault. *Open.*
 - [2401 A node that was short of buffers read all its input again](../2401-a-full-node-read-all-its-input-again.md). To choose which arriving requests to refuse, a node went over every word that any client had sent so far, in one turn.

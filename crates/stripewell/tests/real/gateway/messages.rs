@@ -1,5 +1,6 @@
 //! Messages through a gateway keep their order, and a subscriber that could miss some is closed.
 
+use testkit::known_bug::{Outcome, expect_failure};
 use testkit::{LinkMode, ProcessId};
 
 use super::*;
@@ -318,6 +319,25 @@ fn a_script_that_hides_its_call_writes_once_and_publishes_once_and_in_order() ->
         ensure!(message.ends_with(format!("\n{key}\r\n").as_bytes()), "{}", message.escape_ascii());
     }
     Ok(())
+}
+
+/// The gateway knows that the second script publishes, and learns it of the first only once both have been sent.
+#[test]
+fn known_bug_a_known_publisher_passes_a_script_that_hides_its_call() -> Result<()> {
+    const SCRIPT: &str = "redis.call('incr',KEYS[1]) redis.call('pub'..'lish','news',ARGV[1])";
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let (mut publisher, mut subscriber) = (gateway.client()?, gateway.client()?);
+    let second = format!("EVAL \"{SCRIPT} return 2\" 1 b second");
+    pipeline(&mut publisher, &format!("MULTI, {second}, EXEC"))?;
+    subscriber.call(&["SUBSCRIBE", "news"])?;
+    pipeline(&mut publisher, &format!("EVAL \"{SCRIPT}\" 1 a first, {second}"))?;
+    // A subscriber that is closed before any message has been wronged in nothing.
+    let message = subscriber.exchange(b"").unwrap_or_default();
+    expect_failure(|| {
+        let has_passed = message.ends_with(b"second\r\n");
+        Ok(if has_passed { Outcome::Shown("the second came first".into()) } else { Outcome::Held })
+    })
 }
 
 /// Has one connection publish by this `command` in transactions at two nodes, of which the first cannot reach the
