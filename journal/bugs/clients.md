@@ -138,4 +138,5 @@
 - [2053 A deaf subscriber stayed open while a link was down](../2053-a-deaf-subscriber-stayed-open-while-a-link-was-down.md). A subscription that a living home could not be told of is now closed within 3 s of its answer.
 - [2062 A probe timed the gateway, and not the network](../2062-a-probe-timed-the-gateway.md). A gateway's probe now goes on while the socket has unread input, since its new core reads only a little in each turn.
 - [2063 A hidden PUBLISH loses its place in its pipeline](../2063-a-hidden-publish-loses-its-place.md). A script that is rolled back for publishing unannounced can be overtaken by a later publisher of the same pipeline, with no fault. *Open.*
+- [2064 Lettuce's package resends out of order](../2064-lettuces-package-resends-out-of-order.md). After a reset, one thread's asynchronous calls on one key can run in another order, so that an acknowledged `SET` is undone by an earlier one. *Open.*
 - [2401 A node that was short of buffers read all its input again](../2401-a-full-node-read-all-its-input-again.md). To choose which arriving requests to refuse, a node went over every word that any client had sent so far, in one turn.
