@@ -22,7 +22,7 @@ A write that waits for a lock is never dropped: it claims its key, and later wri
 |As they arrive.|One shared connection, as of ioredis, has writes for thousands of keys behind one that waits. Each would hold up other connections, whose own queues would claim more. A lock on one key would stop the node's writes, against the promise that only writes to a long request's keys wait.|
 |**When their client hangs up.**|Chosen. While a client waits for its replies, its writes are concurrent with all others, and any order is right. Only once it has left can it have sent a later write elsewhere. The node sees the close before such a write.|
 
-The same holds behind a client's own long request, which mends the known bug. Claims need the right to write the key, lapse after 3 s without progress, and are 65,536 at most. Beyond that the writes still run, in no promised order. Keys that a script has not declared are not claimed ahead.
+The same holds behind a client's own long request, which mends the known bug. Claims need the right to write the key, and lapse after 3 s without progress. They were 65,536 at most until [2801](2801-a-gateway-claims-the-keys-that-a-client-has-left.md). Keys that a script has not declared are not claimed ahead.
 
 ## The line must move
 

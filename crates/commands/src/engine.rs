@@ -115,6 +115,7 @@ impl CommandEngine {
         let observers = &mut self.shared.observers;
         observers.long.release(client, &mut observers.watches);
         observers.long.locks.drop_claims(client);
+        observers.long.locks.set_sender(client, None);
         observers.long.forget_request(client);
         observers.long.suspended.remove(&client);
         self.shared.observers.tracker.disable(client);
@@ -291,10 +292,13 @@ impl CommandEngine {
         self.shared.sessions.get(&client).map_or("", |session| &session.library)
     }
 
-    /// The bytes held for clients between requests: queues, watches, unfinished scans, tracked keys and
-    /// subscriptions.
+    /// The bytes held for clients between requests: queues, watches, unfinished scans, tracked keys,
+    /// subscriptions and claims.
     pub fn held_bytes(&self) -> usize {
-        self.shared.session_bytes + self.tracker().held_bytes() + self.subscriptions().held_bytes()
+        self.shared.session_bytes
+            + self.tracker().held_bytes()
+            + self.subscriptions().held_bytes()
+            + self.shared.observers.long.locks.held_bytes()
     }
 
     /// The bytes of the keys that are listed for an import's way back.
@@ -328,6 +332,7 @@ impl CommandEngine {
     pub fn held_by(&self, client: ClientId) -> usize {
         self.shared.sessions.get(&client).map_or(0, ClientSession::held_bytes)
             + self.subscriptions().held_by(client)
+            + self.shared.observers.long.locks.held_by(client)
     }
 
     /// What the clients have subscribed to.

@@ -20,6 +20,9 @@
 //! - `SETTLE` gives a ticket's receipt in a slot. If there is none it saves [`UNRUN`], so that no try can run later.
 //! - `SHARE` says that the next request with some ticket is one slot's share of a divided request. It gets a receipt of
 //!   its own, and yet obeys and raises its client's `oldest` and `fence`.
+//! - `CLAIM` makes the link the [agent](crate::key_locks) of a client that has hung up, and claims some keys until the
+//!   link ends. It gives the client's rank, and the reply is the agent's ticket. `FOR` says that a link's next requests
+//!   are that client's.
 //! - `OWED` asks which nodes have yet to get a message that this one has answered. `GAP` has such nodes close their
 //!   subscribers, before they get any later message of this one (journal/2250).
 //! - `STAMP` gives the [`PublisherStamp`] of the messages that the next request publishes. After the word `QUIET`, that

@@ -7,12 +7,17 @@
 //!
 //! A client that hangs up may go on over another connection. So all the writes that it has left behind a slow request
 //! then claim their keys too. Until then they are concurrent with other connections' writes, and hold up none of them.
+//!
+//! A gateway's client leaves its writes at the gateway, which claims their keys at each node on a link that does nothing
+//! else. That link is the client's *agent*. The writes then come on other links, and take the agent's place in line
+//! (journal/2801).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cluster::MonoTime;
 use probes::{Rule, follows_rule};
+use rustc_hash::FxHashSet;
 
 use crate::client_id::ClientId;
 use crate::watch::WatchTable;
@@ -20,15 +25,21 @@ use crate::watch::WatchTable;
 /// How often a request that waits for a lock looks whether that is free.
 pub const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(4);
 /// A request that has not run for this long, as when its client has stopped reading, loses its locks and claims.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
-/// Beyond this many claims, the writes that closed connections have left still run, but in no promised order.
-const MAX_CLAIMS: usize = 1 << 16;
+pub const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
+/// A client's further left keys go in a set of its own, which is dropped in one step.
+const MAX_LISTED_KEYS: usize = 1 << 12;
+/// About what one key takes in the list of all claims, and in such a set.
+const LISTED_KEY_BYTES: usize = 56;
+const UNLISTED_KEY_BYTES: usize = 10;
+/// No rank can bring the tickets near their end.
+const MAX_RANK: Ticket = 1 << 62;
 
 /// Requests are numbered as they begin to wait, or take their locks.
 type Ticket = u64;
 
 /// Invariant: each key is held by one request at most, which took all its keys at once. A request waits only for
-/// holders and for earlier tickets. So none can deadlock.
+/// holders and for earlier tickets. So none can deadlock. An agent's client may wait at another node, but never for an
+/// agent of a higher rank, and all nodes have the same ranks.
 #[derive(Default)]
 pub struct KeyLocks {
     holders: BTreeMap<ClientId, LockHolder>,
@@ -37,6 +48,16 @@ pub struct KeyLocks {
     claimants: BTreeMap<ClientId, Claimant>,
     /// The claimants of each key, the earliest first.
     claims: BTreeMap<(u64, Ticket), ClientId>,
+    /// The claimants that have `unlisted_keys`.
+    bulk_claimants: BTreeMap<Ticket, ClientId>,
+    /// The claimants whose input is still being gone through. Any key may be among their writes.
+    unread_claimants: BTreeMap<Ticket, ClientId>,
+    /// The agent of each of the gateways' clients that has one.
+    agents: BTreeMap<GatewayClient, Agent>,
+    /// Whose requests each link has said that it carries.
+    senders: BTreeMap<ClientId, GatewayClient>,
+    /// What the keys of the clients that have hung up take.
+    held_bytes: usize,
     last_ticket: Ticket,
     /// The claimants that have come to the front of some key's line, and have yet to be told.
     called: BTreeMap<Ticket, ClientId>,
@@ -48,6 +69,17 @@ pub struct KeyLocks {
     refusal: Option<LockRefusal>,
 }
 
+/// A gateway's name for one of its clients.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct GatewayClient(pub i64);
+
+struct Agent {
+    link: ClientId,
+    ticket: Ticket,
+    /// The highest of the tickets that its client has at any node, as far as this node knows.
+    rank: Ticket,
+}
+
 struct LockHolder {
     keys: Vec<u64>,
     ran_at: MonoTime,
@@ -57,11 +89,14 @@ struct LockHolder {
 #[derive(Clone, Copy)]
 pub struct LockRefusal(pub u64);
 
+#[derive(Default)]
 struct Claimant {
     ticket: Ticket,
     /// Why the request waits, until it may run again.
     refusal: Option<LockRefusal>,
     keys: Vec<u64>,
+    unlisted_keys: FxHashSet<u64>,
+    held_bytes: usize,
     ran_at: MonoTime,
     /// Whether its client has hung up, so that the claims are for all its remaining requests.
     has_left: bool,
@@ -103,19 +138,52 @@ impl KeyLocks {
         now: MonoTime,
     ) -> Option<LockRefusal> {
         self.caller = Some(client);
+        while let Some(&first) = self.unread_claimants.values().next()
+            && self.has_lapsed(first, now)
+        {
+            self.drop_claims(first);
+        }
         let refusal = self.claimants.get_mut(&client)?.refusal.take()?;
         self.stands(refusal, client, now).then_some(refusal)
     }
 
     fn has_earlier_claim(&mut self, key: u64, client: ClientId, now: MonoTime) -> bool {
-        let ticket = self.claimants.get(&client).map_or(Ticket::MAX, |own| own.ticket);
-        while let Some((_, &earlier)) = self.claims.range((key, 0)..(key, ticket)).next() {
-            if now - self.claimants[&earlier].ran_at <= LOCK_TIMEOUT {
+        while let Some(earlier) = self.claimant_before(key, self.place_of(client)) {
+            if !self.has_lapsed(earlier, now) {
                 return true;
             }
             self.drop_claims(earlier);
         }
         false
+    }
+
+    fn has_lapsed(&self, claimant: ClientId, now: MonoTime) -> bool {
+        now - self.claimants[&claimant].ran_at > LOCK_TIMEOUT
+    }
+
+    /// The requests of `client` wait only for the claims with lower tickets than this.
+    fn place_of(&self, client: ClientId) -> Ticket {
+        let own = self.claimants.get(&client).map_or(Ticket::MAX, |own| own.ticket);
+        let Some((name, agent)) =
+            self.senders.get(&client).and_then(|name| self.agents.get_key_value(name))
+        else {
+            return own;
+        };
+        // Two clients that left at once may have come to two nodes in different orders. [agents-have-one-order]
+        let is_not_ahead = |(other_name, other): &(&GatewayClient, &Agent)| {
+            (*other_name == name)
+                || (follows_rule(Rule::AgentsHaveOneOrder)
+                    && ((other.rank, *other_name) > (agent.rank, name)))
+        };
+        self.agents.iter().filter(is_not_ahead).map(|(_, it)| it.ticket).fold(own, Ticket::min)
+    }
+
+    /// Some claimant of `key` whose ticket is lower than `place`.
+    fn claimant_before(&self, key: u64, place: Ticket) -> Option<ClientId> {
+        let listed = self.claims.range((key, 0)..(key, place)).map(|(_, client)| client);
+        let bulk = self.bulk_claimants.range(..place).map(|(_, client)| client);
+        let unlisted = bulk.filter(|client| self.claimants[client].unlisted_keys.contains(&key));
+        listed.chain(unlisted).next().copied()
     }
 
     /// Keeps later requests from the key for which `client` waits.
@@ -132,16 +200,65 @@ impl KeyLocks {
 
     /// Keeps later requests from `keys`, which a client that has hung up has yet to write.
     pub fn claim_left_keys(&mut self, client: ClientId, keys: &[u64], now: MonoTime) {
-        self.claimant(client, now).has_left = true;
-        let room = MAX_CLAIMS.saturating_sub(self.claims.len());
-        keys.iter().take(room).for_each(|&key| self.add_claim(client, key));
+        let claimant = self.claimant(client, now);
+        claimant.has_left = true;
+        let room = MAX_LISTED_KEYS.saturating_sub(claimant.keys.len());
+        let (listed, unlisted) = keys.split_at(room.min(keys.len()));
+        listed.iter().for_each(|&key| self.add_claim(client, key));
+        let claimant = self.claimants.get_mut(&client).expect("it has a ticket");
+        if !unlisted.is_empty() {
+            claimant.unlisted_keys.extend(unlisted);
+            self.bulk_claimants.insert(claimant.ticket, client);
+        }
+        self.held_bytes -= claimant.held_bytes;
+        claimant.held_bytes = (claimant.keys.len() * LISTED_KEY_BYTES)
+            + (claimant.unlisted_keys.capacity() * UNLISTED_KEY_BYTES);
+        self.held_bytes += claimant.held_bytes;
+    }
+
+    /// Says whether `client` has left further input, whose keys it is about to claim. Later writes wait for that.
+    pub fn set_has_unread_input(&mut self, client: ClientId, has_unread: bool) {
+        let ticket = self.claimants[&client].ticket;
+        if has_unread {
+            self.unread_claimants.insert(ticket, client);
+        } else {
+            self.unread_claimants.remove(&ticket);
+        }
+    }
+
+    /// Makes `link`, which has claimed left keys, the agent of a gateway's client. Returns its ticket.
+    pub fn appoint_agent(&mut self, link: ClientId, name: GatewayClient, rank: u64) -> u64 {
+        let ticket = self.claimants[&link].ticket;
+        let rank = rank.min(MAX_RANK).max(ticket);
+        // A client that leaves later must get a higher rank.
+        self.last_ticket = self.last_ticket.max(rank);
+        self.agents.retain(|_, agent| agent.link != link);
+        self.agents.insert(name, Agent { link, ticket, rank });
+        ticket
+    }
+
+    /// The next requests of `link` are those of a gateway's client. With none, the link has ended.
+    pub fn set_sender(&mut self, link: ClientId, name: Option<GatewayClient>) {
+        match name {
+            Some(name) => self.senders.insert(link, name),
+            None => self.senders.remove(&link),
+        };
+    }
+
+    /// What the claims of the clients that have hung up take.
+    #[inline]
+    pub fn held_bytes(&self) -> usize {
+        self.held_bytes
+    }
+
+    pub fn held_by(&self, client: ClientId) -> usize {
+        self.claimants.get(&client).map_or(0, |claimant| claimant.held_bytes)
     }
 
     fn claimant(&mut self, client: ClientId, now: MonoTime) -> &mut Claimant {
         let claimant = self.claimants.entry(client).or_insert_with(|| {
             self.last_ticket += 1;
-            let ticket = self.last_ticket;
-            Claimant { ticket, refusal: None, keys: Vec::new(), ran_at: now, has_left: false }
+            Claimant { ticket: self.last_ticket, ..Claimant::default() }
         });
         claimant.ran_at = now;
         claimant
@@ -156,8 +273,7 @@ impl KeyLocks {
 
     /// Whether the key with this hash is locked or claimed.
     pub fn is_wanted(&self, key: u64) -> bool {
-        self.by_key.contains_key(&key)
-            || self.claims.range((key, 0)..=(key, Ticket::MAX)).next().is_some()
+        self.by_key.contains_key(&key) || self.claimant_before(key, Ticket::MAX).is_some()
     }
 
     /// The earliest claimant whose turn may have come.
@@ -190,7 +306,17 @@ impl KeyLocks {
     }
 
     pub fn drop_claims(&mut self, client: ClientId) {
-        let Some(Claimant { ticket, keys, .. }) = self.claimants.remove(&client) else { return };
+        let Some(Claimant { ticket, keys, has_left, held_bytes, .. }) =
+            self.claimants.remove(&client)
+        else {
+            return;
+        };
+        if has_left {
+            self.held_bytes -= held_bytes;
+            self.bulk_claimants.remove(&ticket);
+            self.unread_claimants.remove(&ticket);
+            self.agents.retain(|_, agent| agent.link != client);
+        }
         self.called.remove(&ticket);
         for key in keys {
             self.claims.remove(&(key, ticket));
@@ -250,15 +376,16 @@ impl KeyLocks {
     /// `DEL` of an absent key would be undone by a `SET` that waits. A holder had no claim ahead of it when it began.
     #[cold]
     pub fn admit_in_order(&mut self, key: u64) -> bool {
-        let own = self.caller.and_then(|client| self.claimants.get(&client));
-        let ticket = own.map_or(Ticket::MAX, |own| own.ticket);
-        let is_behind = follows_rule(Rule::WritesInOrder)
-            && self.running.is_none()
-            && self.claims.range((key, 0)..(key, ticket)).next().is_some();
-        if is_behind {
-            self.refusal = Some(LockRefusal(key));
+        if !follows_rule(Rule::WritesInOrder) || self.running.is_some() {
+            return true;
         }
-        !is_behind
+        let place = self.caller.map_or(Ticket::MAX, |client| self.place_of(client));
+        if self.claimant_before(key, place).is_some() {
+            self.refusal = Some(LockRefusal(key));
+            return false;
+        }
+        // That takes only a few turns, so the write merely yields, and claims nothing.
+        self.unread_claimants.range(..place).next().is_none()
     }
 
     /// The latest refusal, if there has been one since the last call.

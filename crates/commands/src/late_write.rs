@@ -46,6 +46,16 @@ impl SecondRun {
     }
 }
 
+/// How far one call has got through the input that a client has left.
+pub struct ClaimedInput {
+    /// How much of the input it has been through.
+    pub bytes: usize,
+    /// Whether that has any write.
+    pub has_write: bool,
+    /// Whether there is more. All later writes then wait, so the next call must come soon.
+    pub has_unread: bool,
+}
+
 impl CommandEngine {
     /// The next client that waits for a key, and whose turn may have come.
     #[inline]
@@ -60,16 +70,17 @@ impl CommandEngine {
     }
 
     /// Claims the keys of the writes in `input`, which a client has left behind a slow request, and with `is_first` those
-    /// of its open transaction. Returns how much of `input` it has been through, and whether that has any write. The claims lapse unless this is called
-    /// every second or so.
+    /// of its open transaction. The claims lapse unless this is called every second or so. `has_more` says that the rest
+    /// of the input is about to be read.
     #[cold]
     pub fn claim_left_writes(
         &mut self,
         client: ClientId,
         input: &[u8],
         is_first: bool,
+        has_more: bool,
         now: MonoTime,
-    ) -> (usize, bool) {
+    ) -> ClaimedInput {
         self.meter.start(0);
         let session = &self.shared.sessions[&client];
         let TxnObservers { long, watches, .. } = &mut self.shared.observers;
@@ -104,7 +115,9 @@ impl CommandEngine {
             }
         }
         long.locks.claim_left_keys(client, &keys, now);
-        (used, has_write)
+        let has_unread = has_more || (used >= MAX_CLAIMED_BYTES_PER_CALL);
+        long.locks.set_has_unread_input(client, has_unread);
+        ClaimedInput { bytes: used, has_write, has_unread }
     }
 
     /// All that such a client had left has run.

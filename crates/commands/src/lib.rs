@@ -103,6 +103,8 @@ pub use host::{
     CommandHost, GuardHost, Hold, HostCounters, HostError, LaneMoves, NodeView, Scheduler, TxnBody,
 };
 pub use hot_keys::HotKeys;
+pub use key_locks::LOCK_TIMEOUT;
+pub use late_write::ClaimedInput;
 pub use late_write::SecondRun;
 pub use lone_read::LoneReadHost;
 pub use lookahead::PeekedKey;
@@ -114,7 +116,7 @@ pub use pubsub::{
 };
 pub use relayed_reads::{ReaderPlace, RelayedRead};
 pub use request::leaves_no_receipt;
-pub use route::{Route, route};
+pub use route::{Route, route, written_keys};
 pub use screening::ScreeningResult;
 pub use script_source::MAX_SCRIPT_BYTES;
 pub use settings::{CommandSettings, MAX_REQUEST_BYTES, REDIS_VERSION, RequestLimits};

@@ -18,6 +18,7 @@ use crate::budget::{Account, Holding};
 use crate::deliveries::AnsweredMessages;
 use crate::frames;
 use crate::hangup::{ClientStatus, Presence};
+use crate::left_writes::LeftClaims;
 use crate::link::{Link, LinkFailure, LinkUse, PendingReplies, Replies};
 use crate::nodes::{Address, LinkPool, Nodes};
 use crate::pacing::{Pace, choose_parts};
@@ -68,6 +69,9 @@ pub struct Caller {
     own_link: Option<(Address, Rc<Link>)>,
     /// It is not the link of watches, whose receipts must not wait behind a blocked command.
     blocking_link: Option<(Address, Rc<Link>)>,
+    /// The shares of the running transaction, if each goes in a call of its own.
+    pub later_shares: Vec<Bytes>,
+    has_written: bool,
     must_close: bool,
 }
 
@@ -102,6 +106,8 @@ impl Caller {
             stray_messages: StrayMessages::default(),
             messages: AnsweredMessages::default(),
             blocking_link: None,
+            later_shares: Vec::new(),
+            has_written: false,
             must_close: false,
         }
     }
@@ -139,6 +145,27 @@ impl Caller {
         self.has_hung_up() || self.nodes.stop.began().is_some()
     }
 
+    /// The nodes' name for the client.
+    fn name(&self) -> i64 {
+        self.nodes.gateway.id ^ self.connection
+    }
+
+    /// Call this before each try. A left write that has lost its claim could undo later ones.
+    fn check_claims(&self, parts: &[Part]) {
+        let Some(claims) = &*self.status.claims.borrow() else { return };
+        if parts.iter().any(|part| part.is_open() && !claims.cover(part, &self.nodes)) {
+            self.status.presence.set(Presence::GivenUp);
+        }
+    }
+
+    /// The connection may stand in for one that has just been closed behind a long request, on another thread.
+    async fn follow_leavers(&mut self, parts: &[Part]) {
+        if !self.has_written && parts.iter().any(|part| !part.is_repeatable) {
+            self.has_written = true;
+            Box::pin(self.nodes.gateway.long_waiters.await_claims(&self.nodes.clock)).await;
+        }
+    }
+
     pub fn home(&mut self) -> Address {
         self.home.get_or_insert_with(|| self.nodes.any_node()).clone()
     }
@@ -163,6 +190,8 @@ impl Caller {
     /// Sends `part` over one link and no other, once. It stays open if it has not run, and could elsewhere.
     pub async fn call_over(&mut self, (node, link): &(Address, Rc<Link>), part: Part) -> Part {
         let mut parts = [part];
+        self.follow_leavers(&parts).await;
+        self.check_claims(&parts);
         if self.has_given_up() && !parts[0].is_repeatable {
             let [part] = parts;
             return part;
@@ -177,7 +206,7 @@ impl Caller {
         };
         self.tickets.begin_call();
         self.give_tickets(&mut parts, &shipment);
-        let pending = self.send(link, &parts, &shipment.indexes, preface, false, &mut 0);
+        let pending = self.send(link, &parts, &shipment, preface, false, &mut 0);
         let replies = self.await_replies(pending, std::iter::empty(), WRITE_PATIENCE).await;
         self.handle_replies(&mut parts, &shipment, link, replies);
         let [part] = parts;
@@ -186,6 +215,7 @@ impl Caller {
 
     /// Gives each of `parts` its reply. Those of one slot run in their order.
     pub async fn call_all(&mut self, parts: &mut [Part], via: Via) {
+        self.follow_leavers(parts).await;
         // A worker that has timed out in a wait asks for its next job in the same words.
         if via == Via::Shared
             && !self.has_given_up()
@@ -215,11 +245,14 @@ impl Caller {
         while retry != Retry::Never {
             if retry == Retry::AfterRefresh {
                 // The wait has ended in a fault, and its client may have gone on long ago.
-                if self.set_awaits_long_request(false) && self.has_hung_up() {
+                if (self.set_awaits_long_request(false) && self.has_hung_up())
+                    || self.status.has_claims()
+                {
                     self.status.presence.set(Presence::GivenUp);
                 }
                 self.nodes.refresh(&self.pool).await;
             }
+            self.check_claims(parts);
             if self.has_given_up() {
                 refuse_writes(parts);
             }
@@ -326,21 +359,18 @@ impl Caller {
                 }
             };
             self.give_tickets(parts, &shipment);
-            let pending =
-                self.send(&link, parts, &shipment.indexes, preface, keeps_order, &mut body_bytes);
+            let pending = self.send(&link, parts, &shipment, preface, keeps_order, &mut body_bytes);
             sent.push((shipment, link, pending));
         }
         self.account.set(Holding::ScriptBodies, body_bytes);
         // A poll waits for no element, but a lock or a pause can hold it.
         let may_wait = via == Via::Blocking || parts.iter().any(|part| part.kind == PartKind::Poll);
-        if !may_wait
-            && sent.iter().all(|(shipment, ..)| shipment.needs_own_link)
-            && !sent.is_empty()
-        {
-            self.set_awaits_long_request(true);
-        }
+        sent.sort_by_key(|(shipment, ..)| shipment.needs_own_link);
         let mut sent = sent.into_iter();
-        while let Some((shipment, link, pending)) = sent.next() {
+        while let Some((shipment, link, mut pending)) = sent.next() {
+            if shipment.needs_own_link && !may_wait {
+                Box::pin(self.await_long_request(parts, &mut pending)).await;
+            }
             let replies = if may_wait {
                 self.await_blocked(&link, pending).await
             } else {
@@ -356,11 +386,33 @@ impl Caller {
                 return;
             }
             self.handle_replies(parts, &shipment, &link, replies);
-            if shipment.needs_own_link {
+            if shipment.needs_own_link && (via == Via::Shared) {
                 self.pool.keep_spare(&shipment.node, link);
             }
         }
         self.account.set(Holding::ScriptBodies, 0);
+    }
+
+    /// Returns once `pending` has arrived, or the client has hung up. All that it has left has then claimed its keys.
+    /// [gateway-claims-left-keys]
+    async fn await_long_request(&mut self, parts: &[Part], pending: &mut PendingReplies) {
+        self.set_awaits_long_request(true);
+        let has_left = || self.has_hung_up() && self.status.socket.whole_input().is_some();
+        let is_over =
+            || self.status.has_claims() || self.has_given_up() || self.account.is_evicted();
+        // The session notices a hangup, and then polls this again.
+        poll_fn(|context| match is_over() || has_left() || pending.poll_is_ready(context) {
+            true => Poll::Ready(()),
+            false => Poll::Pending,
+        })
+        .await;
+        if has_left() && !is_over() && follows_rule(Rule::GatewayClaimsLeftKeys) {
+            let open = parts.iter().filter(|part| part.is_open()).map(|part| &part.request);
+            let requests = Vec::from_iter(open.chain(&self.later_shares).cloned());
+            let mut claims = LeftClaims::new(self.name(), self.pool.clone());
+            claims.make(&requests, &self.status.socket, &self.nodes).await;
+            self.status.claims.replace(Some(claims.into()));
+        }
     }
 
     /// If the client gives up meanwhile, the writes among `pending` and the `later` ones are stopped once they have
@@ -374,12 +426,6 @@ impl Caller {
         // The session notices a hangup, and then polls this again.
         let unless_given_up = poll_fn(|context| match pending.poll_receive(context) {
             Poll::Pending if self.has_given_up() => Poll::Ready(None),
-            // The node then keeps other clients' later writes behind all of these.
-            Poll::Pending if self.status.awaits_long_request.get() && self.has_hung_up() => {
-                pending.pass_hangup_on();
-                later.clone().for_each(PendingReplies::pass_hangup_on);
-                Poll::Pending
-            }
             outcome => outcome.map(Some),
         });
         if let Some(replies) = unless_given_up.await {
@@ -429,7 +475,8 @@ impl Caller {
                 .or_else(|| self.nodes.owner(part.slot?))
                 .or_else(|| self.publishing_node.clone().filter(|_| part.is_message))
                 .unwrap_or_else(|| self.home());
-            let needs_own_link = unshared_slots.contains(&part.slot);
+            // A shared link would be refused for the client's own claims.
+            let needs_own_link = unshared_slots.contains(&part.slot) || self.status.has_claims();
             match shipments
                 .iter_mut()
                 .find(|it| it.node == node && it.needs_own_link == needs_own_link)
@@ -455,12 +502,12 @@ impl Caller {
         }
     }
 
-    /// Sends the parts at `indexes`, and adds the bodies of scripts that go with them to `body_bytes`.
+    /// Sends the parts of a shipment, and adds the bodies of scripts that go with them to `body_bytes`.
     fn send(
         &self,
         link: &Link,
         parts: &[Part],
-        indexes: &[usize],
+        Shipment { indexes, needs_own_link, .. }: &Shipment,
         preface: Option<Bytes>,
         keeps_order: bool,
         body_bytes: &mut usize,
@@ -477,6 +524,9 @@ impl Caller {
         let mut headers = Vec::from_iter(preface);
         if own_parts().any(|part| part.is_message) {
             headers.extend(self.stray_messages.preface());
+        }
+        if *needs_own_link || self.status.has_claims() {
+            headers.push(frames::gateway_request("FOR", &[self.name()]));
         }
         if is_batch {
             headers.push(frames::gateway_request("BATCH", &[reply_count as i64]));

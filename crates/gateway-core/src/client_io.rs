@@ -16,6 +16,7 @@ use crate::budget::{Account, Holding};
 use crate::client_path::{ClientPath, ClientSocket, PeerState};
 use crate::clock::{Clock, Sleep};
 use crate::hangup::{ClientStatus, Hangup, Presence};
+use crate::left_writes::{LongWaiters, WaiterListing};
 use crate::nodes::Nodes;
 use crate::process::Pauses;
 use crate::resends::ForwardedWrites;
@@ -70,6 +71,9 @@ pub struct ClientIo {
     is_reset: bool,
     pauses: Rc<Pauses>,
     forwarded: Rc<ForwardedWrites>,
+    waiters: Arc<LongWaiters>,
+    /// Its entry there, while it waits for a long request with no claims.
+    listing: Option<WaiterListing>,
 }
 
 /// Why more input is read.
@@ -112,6 +116,8 @@ impl ClientIo {
             is_reset: false,
             pauses: nodes.pauses.clone(),
             forwarded,
+            waiters: nodes.gateway.long_waiters.clone(),
+            listing: None,
         }
     }
 
@@ -174,6 +180,7 @@ impl ClientIo {
     pub fn set_working(&mut self, is_working: bool) {
         self.has_left_a_wait |=
             self.has_hung_up() && self.hangup.held_up_at().is_some_and(|at| at <= self.clock.now());
+        self.listing = None;
         self.hangup.set_working_since(is_working.then(|| self.clock.now()));
     }
 
@@ -230,6 +237,21 @@ impl ClientIo {
         Ok(())
     }
 
+    /// The output is full. A client that has closed answers it with a reset, so one that leaves it unread is still
+    /// there. Its writes then need no claims, and must not hold up others'. Returns whether there has been a transfer.
+    pub async fn review_claims(&mut self) -> Result<bool, Dropped> {
+        let deadline = self.clock.now() + LAST_ACKNOWLEDGEMENT_TIME;
+        if self.status.has_claims() && self.transfer_until(deadline, Reading::Ahead).await? {
+            return Ok(true);
+        }
+        self.drop_claims();
+        Ok(false)
+    }
+
+    pub fn drop_claims(&self) {
+        self.status.claims.take();
+    }
+
     /// Returns whether the transfer has ended by `deadline`.
     async fn transfer_until(
         &mut self,
@@ -241,7 +263,9 @@ impl ClientIo {
     }
 
     fn must_read_on(&self) -> bool {
-        self.is_output_full() || self.hangup.read_on_at().is_some_and(|at| at <= self.clock.now())
+        self.is_output_full()
+            || self.status.awaits_long_request.get()
+            || self.hangup.read_on_at().is_some_and(|at| at <= self.clock.now())
     }
 
     /// Returns once the input may run. After a pause, every session first gets time to find that its client has gone.
@@ -356,6 +380,11 @@ impl ClientIo {
         reading: Reading,
     ) -> Poll<Result<(), Dropped>> {
         self.watch_path(context, reading);
+        if !self.status.awaits_long_request.get() || self.status.has_claims() {
+            self.listing = None;
+        } else if self.listing.is_none() {
+            self.listing = self.shared_socket().map(|socket| self.waiters.list(socket));
+        }
         self.socket.flush();
         let written_bytes = self.socket.written_bytes();
         let has_written = std::mem::replace(&mut self.written_bytes, written_bytes) < written_bytes;

@@ -11,16 +11,20 @@
 //! So has one whose hangup comes just behind *suspect* input, which the network may have held up. The evidence is a
 //! node's: a broken path, or copies of a request.
 //!
-//! A wait for a long request is no fault, so whatever its client has sent still runs. The node keeps that in order.
+//! A wait for a long request is no fault, so whatever its client has sent still runs. `left_writes` keeps that in order.
 //!
 //! A node also sends a byte of urgent data, to spare a half-closed client. That does not work through a load balancer
 //! (journal/1336).
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 use std::time::Duration;
 
 use cluster::MonoTime;
 use cluster::timeouts::PAUSE_THRESHOLD;
+
+use crate::left_writes::LeftClaims;
+use crate::socket::SocketState;
 
 /// A request that takes this long is held up.
 const MIN_WAIT: Duration = PAUSE_THRESHOLD;
@@ -36,11 +40,26 @@ pub enum Presence {
 }
 
 /// What a client's session and its calls tell each other.
-#[derive(Default)]
 pub struct ClientStatus {
     pub presence: Cell<Presence>,
     /// Whether all its running requests are long ones, or wait for one. Such a wait is no fault.
     pub awaits_long_request: Cell<bool>,
+    /// Those of the writes that it has left behind such a wait.
+    pub claims: RefCell<Option<Box<LeftClaims>>>,
+    /// Its socket. During a call, the input has just the requests behind that call.
+    pub socket: Rc<SocketState>,
+}
+
+impl ClientStatus {
+    pub fn new(socket: Rc<SocketState>) -> Self {
+        let (presence, awaits_long_request, claims) = Default::default();
+        Self { presence, awaits_long_request, claims, socket }
+    }
+
+    #[inline]
+    pub fn has_claims(&self) -> bool {
+        self.claims.borrow().is_some()
+    }
 }
 
 pub struct Hangup {

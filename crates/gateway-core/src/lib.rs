@@ -14,7 +14,7 @@
 //! 3. `caller` sends requests to their nodes. `tickets` lets a write be sent again, `part` decides which are, and
 //!    `pacing` and `retries` when.
 //!    `resends` finds the writes that a client's library sends again. `stray_messages` and `deliveries` keep its
-//!    messages in order.
+//!    messages in order. `left_writes` keeps what it has left behind a long request ahead of its later writes.
 //! 4. `nodes` has the map and the pools of `link`s, and `scripts` the bodies of scripts. `shared` joins the threads.
 //! 5. `frames` and `budget`: replies as bytes, and the memory that they take. `process` notices a pause or a stop.
 //! 6. `tasks`, `clock`, `socket`, `client_path` and `random` stand in for a runtime.
@@ -32,6 +32,7 @@ mod deliveries;
 mod every_node;
 mod frames;
 mod hangup;
+mod left_writes;
 mod link;
 mod nodes;
 mod pacing;

@@ -209,6 +209,7 @@ impl Link {
         let ((done, replies), state) = (oneshot::channel(), &self.state);
         let pending = PendingReplies {
             replies,
+            early: None,
             link: state.clone(),
             sent_at: state.clock.now(),
             unwanted: 0,
@@ -253,6 +254,7 @@ impl Link {
 /// Replies that are on their way.
 pub struct PendingReplies {
     replies: oneshot::Receiver<Replies>,
+    early: Option<Replies>,
     link: Rc<LinkState>,
     sent_at: MonoTime,
     unwanted: usize,
@@ -273,11 +275,6 @@ impl PendingReplies {
         self
     }
 
-    /// Tells the node that the client has hung up. The link must be its own.
-    pub fn pass_hangup_on(&self) {
-        self.link.shut_down();
-    }
-
     pub fn sent_at(&self) -> MonoTime {
         self.sent_at
     }
@@ -289,7 +286,20 @@ impl PendingReplies {
         }
     }
 
+    /// Whether [`Self::poll_receive`] would be ready. If not, it tells `context` when.
+    pub fn poll_is_ready(&mut self, context: &mut Context<'_>) -> bool {
+        if self.early.is_none()
+            && let Poll::Ready(replies) = self.poll_receive(context)
+        {
+            self.early = Some(replies);
+        }
+        self.early.is_some()
+    }
+
     pub fn poll_receive(&mut self, context: &mut Context<'_>) -> Poll<Replies> {
+        if let Some(replies) = self.early.take() {
+            return Poll::Ready(replies);
+        }
         let lost = Replies { replies: Vec::new(), failure: Some(LinkFailure::Lost) };
         let mut outcome = ready!(Pin::new(&mut self.replies).poll(context)).unwrap_or(lost);
         outcome.replies.drain(..self.unwanted.min(outcome.replies.len()));

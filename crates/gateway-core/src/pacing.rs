@@ -39,36 +39,57 @@ enum SlotUse {
     Closed,
 }
 
+/// The slots of the parts so far that a later message must follow.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Predecessors {
+    #[default]
+    None,
+    In(Option<HashSlot>),
+    InSeveralSlots,
+}
+
+impl Predecessors {
+    pub fn add(&mut self, part: &Part) {
+        if part.precedes_messages() {
+            *self =
+                if self.are_all_in(part.slot) { Self::In(part.slot) } else { Self::InSeveralSlots };
+        }
+    }
+
+    /// Whether a message in `slot` may go with them, since their node keeps it behind them.
+    pub fn are_all_in(self, slot: Option<HashSlot>) -> bool {
+        (self == Self::None) || (self == Self::In(slot))
+    }
+}
+
 /// The indexes of the parts that the next try sends. The other open ones are held back.
 ///
 /// A read has no receipt. If its reply were lost with that of a later write in its slot, its second try could see that
 /// write. So a write that may be sent again waits for the earlier reads of its slot. [gateway-reads-first]
-/// It does not wait for a read that waits for a long request. Its client may leave meanwhile, and only the node can then
-/// keep it ahead of that client's later writes.
+///
+/// Messages of two nodes have no order, and a script may turn out to publish in any try. So a message waits for every
+/// earlier part of another slot that [it must follow](Part::precedes_messages).
 pub fn choose_parts(parts: &mut [Part], pace: Pace, has_tickets: bool) -> Vec<usize> {
     let waits_for_reads =
         |part: &Part| has_tickets && part.takes_ticket && follows_rule(Rule::GatewayReadsFirst);
-    // Messages of two nodes have no order. A wave has such only if its scripts were not expected to publish.
-    let mut message_slots =
-        parts.iter().filter(|it| it.is_open() && it.has_message).map(|it| it.slot);
-    let message_slot = message_slots.next();
     let may_hold = pace == Pace::OneInEachSlot
-        || message_slots.any(|slot| Some(slot) != message_slot)
+        || parts.iter().skip(1).any(|part| part.has_message)
         || parts.iter().skip_while(|part| !part.is_repeatable).any(waits_for_reads);
+    let mut predecessors = Predecessors::None;
     let (mut uses, mut chosen) = (FxHashMap::default(), Vec::with_capacity(parts.len()));
     for (index, part) in parts.iter_mut().enumerate().filter(|(_, part)| part.is_open()) {
         if may_hold {
             let earlier = uses.get(&part.slot).copied();
             let is_held = match earlier {
-                _ if part.has_message && Some(part.slot) != message_slot => true,
+                _ if part.has_message && !predecessors.are_all_in(part.slot) => true,
                 None => false,
                 Some(_) if pace == Pace::OneInEachSlot => true,
                 Some(SlotUse::Writes) => false,
                 Some(SlotUse::Read) => waits_for_reads(part),
                 Some(SlotUse::Closed) => pace != Pace::Unordered || !part.is_repeatable,
             };
-            let is_awaited_read = part.is_repeatable && !part.needs_own_link;
-            let own = if is_awaited_read { SlotUse::Read } else { SlotUse::Writes };
+            predecessors.add(part);
+            let own = if part.is_repeatable { SlotUse::Read } else { SlotUse::Writes };
             let so_far = earlier.filter(|it| *it != SlotUse::Writes).unwrap_or(own);
             uses.insert(part.slot, if is_held { SlotUse::Closed } else { so_far });
             if is_held {

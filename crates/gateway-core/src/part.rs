@@ -4,8 +4,7 @@
 //!
 //! - A node has said that it did not run, or it never left, or it changes nothing, or it [has a ticket](once). Any
 //!   other write whose fate is unknown gets `UNCERTAIN`.
-//! - No later request of the client has run in its slot meanwhile, unless both only read. The later one is then
-//!   sent again too.
+//! - No later write of the client has run in its slot meanwhile. A later read that has run is sent again too.
 //!
 //! `commands/src/gateway_link.rs` tells how a node says so in words that no script can forge.
 
@@ -18,7 +17,7 @@ use commands::{
     refused_exec_error,
 };
 use probes::{Rule, follows_rule};
-use resp::RequestArgs;
+use resp::{ParseLimits, RequestArgs};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::frames::{self, error_in};
@@ -41,7 +40,10 @@ const AFTER_GAP: &str = "CLUSTERDOWN this connection's last messages may have en
 pub const ABORTED: &str = "EXECABORT Transaction discarded because of previous errors.";
 const NO_SCRIPT: &str = "NOSCRIPT No matching script. Please use EVAL.";
 /// A node closes a link for a request with more words.
-pub const MAX_WORDS: usize = 1 << 20;
+const MAX_WORDS: usize = 1 << 20;
+/// These are no more than a node's, so no client can make a node close a link that others share.
+pub const LIMITS: ParseLimits =
+    ParseLimits { bytes: MAX_REQUEST_BYTES as u32, words: MAX_WORDS as u32 };
 /// The most that a ticket of the gateway's adds to a request.
 const TICKET_BYTES: usize = 128;
 const HELD_BACK: &[u8] =
@@ -267,6 +269,11 @@ impl Part {
 
     pub fn is_script(&self) -> bool {
         matches!(self.kind, PartKind::Eval | PartKind::EvalSha { .. })
+    }
+
+    /// Whether a later message of its client must not leave before it, since it may write or publish.
+    pub fn precedes_messages(&self) -> bool {
+        !self.is_repeatable || (self.publishing != Publishing::Never)
     }
 
     /// Whether it must keep its place among the parts with the same `slot`.
@@ -538,11 +545,10 @@ pub fn plan_next_try(parts: &mut [Part], has_body: impl Fn(&Part) -> bool) -> Sk
     skipping
 }
 
-/// Ends the tries of each part that would otherwise run after a later one, unless both only read. A batch prevents
-/// most of that, but not for a read whose reply is lost or fails once later requests have run.
+/// Ends the tries of each part that would otherwise run after a later write. A batch prevents most of that, but not
+/// for a read whose reply is lost or fails once later requests have run.
 fn give_up_overtaken(parts: &mut [Part]) {
-    // For each slot in which a later part has run, whether all of those only read.
-    let mut later_only_read = FxHashMap::default();
+    let mut written_slots = FxHashSet::default();
     let mut slots_in_doubt = FxHashSet::default();
     for part in parts.iter_mut().rev().filter(|part| part.is_ordered()) {
         if part.is_in_doubt && follows_rule(Rule::GatewayReadsFirst) {
@@ -551,12 +557,8 @@ fn give_up_overtaken(parts: &mut [Part]) {
         if part.is_open() && part.is_repeatable && slots_in_doubt.contains(&part.slot) {
             part.end(OVERTAKEN, NextTry::GivenUp);
         } else if part.next == NextTry::None {
-            *later_only_read.entry(part.slot).or_insert(true) &= part.is_repeatable;
-        } else if part.is_open()
-            && !part.is_settling()
-            && let Some(&reads) = later_only_read.get(&part.slot)
-            && !(reads && (part.is_repeatable || part.is_in_doubt))
-        {
+            written_slots.extend((!part.is_repeatable).then_some(part.slot));
+        } else if part.is_open() && !part.is_settling() && written_slots.contains(&part.slot) {
             part.reply = frames::error(OVERTAKEN);
             part.give_up();
         }

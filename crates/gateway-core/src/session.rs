@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use commands::{INVALID_TICKET, MAX_REQUEST_BYTES, NOTHING_POPPED, Route, refused_exec_error};
+use commands::{INVALID_TICKET, NOTHING_POPPED, Route, refused_exec_error};
 use resp::{OwnedArgs, ParseLimits, ParseProgress, ParsedRequest, RequestArgs, RequestParser};
 use tokio::sync::oneshot;
 
@@ -18,8 +18,8 @@ use crate::client_path::ClientOrigin;
 use crate::connection::{self, Connection};
 use crate::hangup::ClientStatus;
 use crate::nodes::Nodes;
-use crate::pacing::SlotLoads;
-use crate::part::{MAX_WORDS, Part, Publishing};
+use crate::pacing::{Predecessors, SlotLoads};
+use crate::part::{LIMITS, Part, Publishing};
 use crate::socket::Socket;
 use crate::split::{Joining, share_ticket, split};
 use crate::subscriber::{Delivery, Subscriber};
@@ -28,9 +28,6 @@ use crate::transaction::{Guard, Transaction};
 use crate::watch_reports::Receipts;
 use crate::{blocking, every_node, frames};
 
-/// These are no more than a node's, so no client can make a node close a link that others share.
-const LIMITS: ParseLimits =
-    ParseLimits { bytes: MAX_REQUEST_BYTES as u32, words: MAX_WORDS as u32 };
 const LIMITS_BEFORE_LOGIN: ParseLimits = ParseLimits { bytes: 16 << 10, words: 16 };
 /// A wave has as many requests as would get this much in replies, going by the wave before it.
 const WAVE_BYTES: usize = 1 << 20;
@@ -74,6 +71,7 @@ struct Wave {
     /// Each request, and how many of `parts` are its own.
     requests: Vec<(Joining, usize)>,
     parts: Vec<Part>,
+    predecessors: Predecessors,
     most_requests: usize,
 }
 
@@ -89,8 +87,8 @@ enum NextStep {
 
 impl Session {
     pub fn new(socket: Socket, origin: ClientOrigin, nodes: Rc<Nodes>) -> Self {
-        let (account, status) =
-            (Rc::new(Account::open(&nodes.gateway.budget)), Rc::<ClientStatus>::default());
+        let account = Rc::new(Account::open(&nodes.gateway.budget));
+        let status = Rc::new(ClientStatus::new(socket.state().clone()));
         let connection = Connection::new(nodes.clone(), account.clone(), status.clone(), origin);
         Self {
             io: ClientIo::new(
@@ -169,6 +167,7 @@ impl Session {
         let outcome = self.serve().await;
         // The node must not go on counting a subscriber that is only being read to its end.
         self.subscriber = None;
+        self.io.drop_claims();
         let nodes = self.nodes.clone();
         let receipts = std::mem::take(&mut self.receipts);
         let open_link = std::mem::take(&mut self.commands.transaction).leave(&receipts, &nodes);
@@ -223,7 +222,8 @@ impl Session {
     async fn run_requests(&mut self) -> Result<Option<Reading>, Dropped> {
         self.io.settle_doubt().await?;
         if self.io.is_output_full() {
-            return Ok(Some(Reading::Ahead));
+            let has_advanced = Box::pin(self.io.review_claims()).await?;
+            return Ok((!has_advanced).then_some(Reading::Ahead));
         }
         let next = self.gather_wave();
         if self.io.is_suspect() && self.may_write(&next) {
@@ -374,6 +374,7 @@ impl Session {
             let joining = split(&route, args, request, &self.nodes.gateway, &mut wave.parts);
             let parts = &mut wave.parts[part_count..];
             share_ticket(ticket.as_ref(), parts);
+            parts.iter().for_each(|part| wave.predecessors.add(part));
             let is_full = has_tickets && !loads.add(parts);
             wave.requests.push((joining, wave.parts.len() - part_count));
             if is_full {
@@ -409,6 +410,7 @@ impl Session {
         wave.most_requests = (count * WAVE_BYTES / reply_bytes)
             .clamp(1, MAX_WAVE_REQUESTS.min(FIRST_WAVE_REQUESTS * count));
         wave.parts.clear();
+        wave.predecessors = Predecessors::None;
         wave.parts.shrink_to(FIRST_WAVE_REQUESTS);
         wave.requests.shrink_to(FIRST_WAVE_REQUESTS);
         Ok(())
@@ -547,17 +549,9 @@ impl Wave {
         let Some(last) = self.parts.last() else { return true };
         // A message must follow the writes before it, and a script with no declared key may use any.
         match (last.slot, route.slot) {
-            (Some(_), Some(_)) if publishing == Publishing::Likely => {
-                // Those before the latest message are known to be in its slot.
-                let is_message = |part: &Part| part.publishing == Publishing::Likely;
-                let mut unchecked =
-                    self.parts[self.parts.iter().rposition(is_message).unwrap_or(0)..].iter();
-                unchecked.all(|part| {
-                    part.slot == route.slot
-                        || (part.is_repeatable && part.publishing == Publishing::Never)
-                })
+            (Some(_), Some(_)) => {
+                (publishing != Publishing::Likely) || self.predecessors.are_all_in(route.slot)
             }
-            (Some(_), Some(_)) => true,
             (None, None) => !last.is_script() && !route.name.starts_with("eval"),
             _ => false,
         }

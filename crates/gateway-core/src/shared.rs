@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicI64, AtomicU64};
 
 use crate::budget::Budget;
 use crate::cluster_view::Endpoint;
+use crate::left_writes::LongWaiters;
 use crate::random::RandomNumbers;
 use crate::resends::ExpectedRepeats;
 use crate::scripts::ScriptBodies;
@@ -29,6 +30,7 @@ pub struct Gateway {
     pub(crate) budget: Arc<Budget>,
     pub(crate) scripts: ScriptBodies,
     pub(crate) repeats: Arc<ExpectedRepeats>,
+    pub(crate) long_waiters: Arc<LongWaiters>,
     pub(crate) connections: AtomicU64,
     /// These two go into each [`commands::PublisherStamp`].
     pub(crate) id: i64,
@@ -44,6 +46,7 @@ impl Gateway {
             budget: Arc::new(Budget::new(settings.buffer_bytes)),
             scripts: ScriptBodies::default(),
             repeats: ExpectedRepeats::new(random.draw()).into(),
+            long_waiters: Arc::default(),
             connections: AtomicU64::default(),
             id: random.draw().cast_signed(),
             stamps: AtomicI64::default(),

@@ -175,6 +175,11 @@ impl SocketState {
         self.output_bytes.set(0);
     }
 
+    /// The input, if all of it has arrived.
+    pub fn whole_input(&self) -> Option<Ref<'_, BytesMut>> {
+        self.input_end.get().map(|_| self.input.borrow())
+    }
+
     /// How many bytes of output the kernel has taken.
     pub fn flushed_bytes(&self) -> u64 {
         self.flushed_bytes.get()

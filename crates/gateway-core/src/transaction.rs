@@ -347,6 +347,7 @@ impl Queue {
             None if transactions.iter().any(|it| it.publishing == Publishing::Likely) => {
                 // No later message may tell of a write that has failed.
                 let mut has_failed = false;
+                caller.later_shares = transactions.iter().map(|it| it.request.clone()).collect();
                 for transaction in transactions.chunks_mut(1) {
                     if has_failed {
                         transaction[0].reply = frames::error(NOT_SENT);
@@ -356,6 +357,7 @@ impl Queue {
                         has_failed = frames::is_error(&transaction[0].reply);
                     }
                 }
+                caller.later_shares.clear();
             }
             None => caller.call_all(&mut transactions, Via::Shared).await,
         }

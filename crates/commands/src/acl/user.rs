@@ -3,9 +3,12 @@
 use sha2::{Digest, Sha256};
 use subtle::{Choice, ConstantTimeEq};
 
-use super::AclRights;
+use super::{AclRights, KeyAccess};
 use crate::client_id::ClientId;
+use crate::failure::CommandResult;
+use crate::meter::RequestMeter;
 use crate::pubsub::{Message, Subscriptions, TopicKind};
+use crate::statistics::CommandId;
 
 pub const DEFAULT_USER: &str = "default";
 /// No longer password fits in the request of a client that has yet to authenticate.
@@ -40,6 +43,26 @@ impl AclUser {
         };
         (self.accepts_any_password || password.len() <= MAX_PASSWORD_BYTES && is_known())
             && self.is_enabled
+    }
+
+    /// Whether the user may write `key` with one of the commands that have these `ids`.
+    pub(crate) fn may_write(
+        &self,
+        key: &[u8],
+        ids: &[CommandId],
+        meter: &RequestMeter,
+    ) -> CommandResult<bool> {
+        if self.is_unrestricted {
+            return Ok(true);
+        }
+        for rights in self.all_rights() {
+            if rights.may_access(key, KeyAccess::Write, meter)?
+                && ids.iter().any(|&id| rights.may_run(id))
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Whether the user's rights cover all of a client's subscriptions.

@@ -10,7 +10,9 @@ use crate::acl::{AclUser, DenialContext};
 use crate::arg::ArgExt;
 use crate::failure::{CommandFailure, CommandResult, SYNTAX, fail};
 use crate::gateway_link::{GatewayLink, GatewayLinkId, PublisherStamp, Refusal, UNRUN};
+use crate::key_locks::GatewayClient;
 use crate::meter::TRIAL_US;
+use crate::observers::TxnObservers;
 use crate::pubsub::PubSubAction;
 use crate::request::{
     ClientSession, CommandFlag, CommandHandler, CommandSpec, MultiQueue, RequestContext,
@@ -108,6 +110,13 @@ pub fn gateway(context: &mut RequestContext, args: RequestArgs) -> CommandResult
             }
             return Ok(());
         }
+        (Some(link), 5..) if verb.is_keyword("claim") && !link.is_shared => {
+            return claim(context, args);
+        }
+        (Some(link), 4) if verb.is_keyword("for") && !link.is_shared => {
+            let name = GatewayClient(args[3].integer()?);
+            context.shared.observers.long.locks.set_sender(client, Some(name));
+        }
         (Some(_), 5) if verb.is_keyword("settle") => return settle(context, args),
         (Some(_), 3) if verb.is_keyword("nopass") => {
             let is_open = session.user.as_ref().is_some_and(|user| user.accepts_any_password);
@@ -126,6 +135,25 @@ fn settle(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     context.ticket =
         Some(RequestTicket { ticket, is_blocking: false, slot: None, is_settled: false });
     context.transact_once(Some(HashSlot(slot.ok_or(SYNTAX)?)), |_| fail(UNRUN))
+}
+
+fn claim(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
+    let (link, now) = (context.client, context.host.now());
+    let name = GatewayClient(args[3].integer()?);
+    let rank = u64::try_from(args[4].integer()?).or(Err(SYNTAX))?;
+    let Some(user) = context.session().user.clone() else { return fail(SYNTAX) };
+    let TxnObservers { long, watches, .. } = &mut context.shared.observers;
+    let writes = COMMAND_TABLE.all_with_subcommands().filter(|it| it.has_flag(CommandFlag::Write));
+    let (writes, mut keys) = (Vec::from_iter(writes.map(|it| it.id)), Vec::new());
+    for key in args.skip(5).iter() {
+        // A client must not hold up the writers of keys that it may not write itself.
+        if user.may_write(key, &writes, context.meter)? {
+            keys.push(watches.hash_of(key));
+        }
+    }
+    long.locks.claim_left_keys(link, &keys, now);
+    context.reply.integer(long.locks.appoint_agent(link, name, rank).cast_signed());
+    Ok(())
 }
 
 /// A gateway has another clock, so it gives a time as an age in milliseconds.

@@ -116,22 +116,24 @@ fn a_read_is_not_sent_again_before_a_write_that_may_have_run() {
 }
 
 #[test]
-fn a_refused_request_is_not_sent_again_behind_a_later_one_unless_both_read() {
+fn a_refused_request_is_not_sent_again_behind_a_later_write_and_a_later_read_runs_again() {
     let part = |slot, is_read, next| Part {
         next,
         ..Part::new(Some(HashSlot(slot)), Bytes::new(), is_read)
     };
     let cases = [
         (true, true, 1, true),
-        (false, true, 1, false),
+        (false, true, 1, true),
+        (false, false, 1, false),
         (true, false, 1, false),
         (false, false, 2, true),
     ];
     for (is_read, is_later_read, later_slot, is_tried_again) in cases {
         let mut parts =
             [part(1, is_read, NextTry::Later), part(later_slot, is_later_read, NextTry::None)];
-        give_up_overtaken(&mut parts);
+        plan_next_try(&mut parts, |_| false);
         assert_eq!(parts[0].is_open(), is_tried_again);
+        assert_eq!(parts[1].is_open(), is_later_read);
     }
 }
 

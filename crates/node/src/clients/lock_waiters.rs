@@ -13,6 +13,8 @@ pub struct LeftInput {
     /// How much of all the connection's input has claimed its keys.
     claimed_bytes: u64,
     pub has_write: bool,
+    /// Whether more of the input is about to claim its keys.
+    pub has_unread: bool,
 }
 
 impl ClientConn {
@@ -26,13 +28,15 @@ impl ClientConn {
             }
         } else if self.left.is_some() || self.pipeline.is_behind_long_request() {
             let is_first = self.left.is_none();
-            let LeftInput { claimed_bytes, has_write } = self.left.unwrap_or_default();
+            let LeftInput { claimed_bytes, has_write, .. } = self.left.unwrap_or_default();
             let start = claimed_bytes.max(consumed_bytes);
             let rest = self.input().get((start - consumed_bytes) as usize..).unwrap_or_default();
-            let (used, finds_write) = runner.engine.claim_left_writes(client, rest, is_first, now);
+            let has_more = self.is_reading && !self.input_closed && self.broken_at.is_none();
+            let claimed = runner.engine.claim_left_writes(client, rest, is_first, has_more, now);
             self.left = Some(LeftInput {
-                claimed_bytes: start + used as u64,
-                has_write: has_write || finds_write,
+                claimed_bytes: start + claimed.bytes as u64,
+                has_write: has_write || claimed.has_write,
+                has_unread: claimed.has_unread,
             });
         }
     }

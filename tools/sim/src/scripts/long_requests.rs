@@ -10,7 +10,7 @@ use crate::world::World;
 const MEMBERS: usize = 900;
 
 /// Sends a request on a new connection, and waits for its reply.
-fn call(world: &mut World, key: &str, line: &str) -> String {
+pub fn call(world: &mut World, key: &str, line: &str) -> String {
     let client = DirectClient::connect(world, key);
     client.send_and_forget(world, &Vec::from_iter(line.split(' ')));
     await_reply(world, client)
@@ -139,7 +139,7 @@ fn long_requests_set_no_reshape_back_and_start_again_in_their_new_lane() {
 }
 
 /// A long request takes many round trips, which are slow here.
-fn distant_cluster_with_a_board() -> (World, [String; 2]) {
+pub fn distant_cluster_with_a_board() -> (World, [String; 2]) {
     let (mut world, keys) = cluster_with_a_board();
     let (owner, parity) = (vec![world.holder(0)], vec![world.holder(4)]);
     world.inject(Fault::Delay(parity, owner, millis(12), millis(5000)));
@@ -147,7 +147,7 @@ fn distant_cluster_with_a_board() -> (World, [String; 2]) {
 }
 
 /// Begins a long request that locks both keys of the board, and takes some tenths of a second.
-fn begin_slow_union(world: &mut World, [board, week]: &[String; 2]) -> DirectClient {
+pub fn begin_slow_union(world: &mut World, [board, week]: &[String; 2]) -> DirectClient {
     let client = DirectClient::connect(world, board);
     let sources = vec![&**board; 150];
     client.send_and_forget(world, &[&["ZUNIONSTORE", week, "150"], &sources[..]].concat());

@@ -23,6 +23,7 @@ mod handovers;
 mod import;
 mod lasting_gaps;
 mod late_changes;
+mod left_writes;
 mod long_requests;
 mod long_scripts;
 mod lost_watches;

@@ -2,14 +2,12 @@
 
 use std::io::Read;
 use std::net::Shutdown;
-use std::sync::OnceLock;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
-use testkit::known_bug::{self, Outcome};
 
 use super::*;
 
@@ -105,6 +103,7 @@ fn a_gateway_runs_all_the_writes_of_a_client_that_leaves_behind_a_long_request()
                     WRITES.fetch_add(1, Relaxed);
                     ":1\r\n"
                 }
+                _ if request.contains("CLAIM") => ":1\r\n",
                 _ => "+OK\r\n",
             };
             request = String::from_utf8(link.exchange(reply.as_bytes())?)?;
@@ -125,61 +124,6 @@ fn a_gateway_runs_all_the_writes_of_a_client_that_leaves_behind_a_long_request()
     assert_eq!(other.call(&["CLIENT", "SETINFO", "LIB-NAME", "redis-py"])?, "OK");
     assert_eq!(other.call(&["INCR", "count"])?, "1");
     Ok(())
-}
-
-#[test]
-fn a_gateway_passes_a_hangup_behind_a_long_request_on_with_all_the_writes_of_its_slot() -> Result<()>
-{
-    let input = input_left_behind_a_lock(1)?;
-    ensure!(input.ends_with(b"old\r\n"), "{}", input.escape_ascii());
-    Ok(())
-}
-
-/// The node can keep a write in order only if it has that write when its client hangs up.
-#[test]
-fn known_bug_a_gateway_keeps_a_write_far_down_a_pipeline_from_its_node() -> Result<()> {
-    known_bug::expect_failure(|| {
-        let is_passed_on = input_left_behind_a_lock(2000)?.ends_with(b"old\r\n");
-        Ok(if is_passed_on { Outcome::Held } else { Outcome::Shown("the node lacks it".into()) })
-    })
-}
-
-/// What a node has been sent by the time it hears of a hangup. The client has sent so many reads of a locked key, and
-/// then a write of `old`.
-fn input_left_behind_a_lock(reads: usize) -> Result<Vec<u8>> {
-    // The node's threads outlive the test.
-    let left_input: &'static OnceLock<Vec<u8>> = Box::leak(Box::default());
-    // This node has a lock on every key for ever.
-    let (gateway, _dir) = TestGateway::to_scripted_node(1, move |socket| {
-        let (slots, mut link) =
-            (all_slots_at(socket.local_addr()?.port()), RawClient::over(socket));
-        let (mut request, mut input) = (link.exchange(b"")?, Vec::new());
-        let is_shared = String::from_utf8_lossy(&request).contains("SHARED");
-        loop {
-            let text = String::from_utf8(request)?;
-            let reply = match text.lines().nth(2) {
-                _ if text.contains("{a}") && is_shared => "-LONGREQUEST\r\n",
-                _ if text.contains("{a}") => "",
-                _ if text.contains("TICKETS") => ":1000000\r\n",
-                Some("CLUSTER") => &slots,
-                _ => "+OK\r\n",
-            };
-            input.extend(reply.is_empty().then_some(text.bytes()).into_iter().flatten());
-            let Ok(next) = link.exchange(reply.as_bytes()) else { break };
-            request = next;
-        }
-        ensure!(input.is_empty() || left_input.set(input).is_ok());
-        Ok(())
-    })?;
-    let mut client = gateway.client()?;
-    assert_eq!(client.call(&["PING"])?, "OK");
-    let pipeline = "GET {a}locked\r\n".repeat(reads) + "SET {a}other old\r\n";
-    client.stream.write_all(pipeline.as_bytes())?;
-    sleep(CLIENT_TIMEOUT);
-    drop(client);
-    wait_for("the hangup to reach the node", TEST_TIMEOUT / 2, || {
-        left_input.get().cloned().context("it has not")
-    })
 }
 
 #[test]

@@ -1,6 +1,5 @@
 //! Messages through a gateway keep their order, and a subscriber that could miss some is closed.
 
-use testkit::known_bug::{Outcome, expect_failure};
 use testkit::{LinkMode, ProcessId};
 
 use super::*;
@@ -323,7 +322,7 @@ fn a_script_that_hides_its_call_writes_once_and_publishes_once_and_in_order() ->
 
 /// The gateway knows that the second script publishes, and learns it of the first only once both have been sent.
 #[test]
-fn known_bug_a_known_publisher_passes_a_script_that_hides_its_call() -> Result<()> {
+fn no_publisher_passes_a_script_that_hides_its_call() -> Result<()> {
     const SCRIPT: &str = "redis.call('incr',KEYS[1]) redis.call('pub'..'lish','news',ARGV[1])";
     let cluster = TestCluster::start(small_plan())?;
     let gateway = TestGateway::start(&cluster, "")?;
@@ -332,12 +331,28 @@ fn known_bug_a_known_publisher_passes_a_script_that_hides_its_call() -> Result<(
     pipeline(&mut publisher, &format!("MULTI, {second}, EXEC"))?;
     subscriber.call(&["SUBSCRIBE", "news"])?;
     pipeline(&mut publisher, &format!("EVAL \"{SCRIPT}\" 1 a first, {second}"))?;
-    // A subscriber that is closed before any message has been wronged in nothing.
-    let message = subscriber.exchange(b"").unwrap_or_default();
-    expect_failure(|| {
-        let has_passed = message.ends_with(b"second\r\n");
-        Ok(if has_passed { Outcome::Shown("the second came first".into()) } else { Outcome::Held })
-    })
+    ensure!(subscriber.exchange(b"")?.ends_with(b"first\r\n"));
+    ensure!(subscriber.exchange(b"")?.ends_with(b"second\r\n"));
+
+    // The first is sent off the shared link before it has shown that it publishes.
+    let long = format!("EVAL \"for i=1,3e7 do end {SCRIPT}\" 1 a first");
+    pipeline(&mut publisher, &format!("{long}, EVAL \"{SCRIPT} return 3\" 1 b second"))?;
+    ensure!(subscriber.exchange(b"")?.ends_with(b"first\r\n"));
+    ensure!(subscriber.exchange(b"")?.ends_with(b"second\r\n"));
+    Ok(())
+}
+
+#[test]
+fn a_reading_script_that_hides_its_call_is_answered_before_a_read_of_its_key() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let (mut publisher, mut subscriber) = (gateway.client()?, gateway.client()?);
+    subscriber.call(&["SUBSCRIBE", "news"])?;
+    let script = "EVAL_RO \"redis.call('pub'..'lish','news','text') return 7\" 1 a";
+    let replies = pipeline(&mut publisher, &format!("{script}, GET a"))?;
+    ensure!(replies[0].ends_with(r":7\r\n") && replies[1].ends_with(r"$-1\r\n"), "{replies:?}");
+    ensure!(subscriber.exchange(b"")?.ends_with(b"text\r\n"));
+    Ok(())
 }
 
 /// Has one connection publish by this `command` in transactions at two nodes, of which the first cannot reach the

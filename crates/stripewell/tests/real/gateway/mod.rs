@@ -4,6 +4,7 @@ mod cluster_clients;
 mod exactly_once;
 mod failures;
 mod hangups;
+mod left_writes;
 mod messages;
 mod neighbours;
 mod repeats;

@@ -1,0 +1,263 @@
+//! Keeps the writes that a client has left behind a long request ahead of its later ones (journal/2801).
+//!
+//! The gateway still holds most of such a pipeline when its client hangs up. So it has the nodes claim all the keys that
+//! the pipeline writes, as they would for a client of their own, and then goes on with it as usual. Each node's claims
+//! belong to one link, the client's *agent*, and end with that.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use bytes::Bytes;
+use cluster::{HashSlot, MonoTime};
+use commands::{LOCK_TIMEOUT, slot_of, written_keys};
+use futures_util::future::join_all;
+use resp::{OwnedArgs, ParseProgress, RequestArgs, RequestParser};
+use rustc_hash::FxHashMap;
+
+use crate::client_path::{ClientSocket, PeerState};
+use crate::clock::Clock;
+use crate::frames;
+use crate::link::{Link, LinkUse};
+use crate::nodes::{Address, LinkPool, Nodes};
+use crate::part::{LIMITS, NextTry, Part};
+use crate::socket::SocketState;
+use crate::tasks::OwnedTask;
+
+const RENEWAL_INTERVAL: Duration = LOCK_TIMEOUT.checked_div(6).unwrap();
+/// A claim is counted on for this long after it was sent. The rest of its time is for the write's way to the node.
+const TRUSTED_TIME: Duration = LOCK_TIMEOUT.saturating_sub(Duration::from_secs(1));
+/// So much input takes a few milliseconds to parse.
+const BYTES_PER_TURN: usize = 1 << 20;
+const KEYS_PER_REQUEST: usize = 256;
+const BYTES_PER_REQUEST: usize = 64 << 10;
+/// The keys are claimed again if the map turns out to have been old, but only so often.
+const MAX_PASSES: usize = 3;
+/// How often a new connection looks whether a closed one has its claims.
+const LOOK_INTERVAL: Duration = Duration::from_millis(1);
+
+/// One client's claims at all nodes. To drop this ends them.
+pub struct LeftClaims {
+    name: i64,
+    pool: Rc<LinkPool>,
+    /// Where each slot's keys have been claimed.
+    owners: FxHashMap<HashSlot, Option<Address>>,
+    /// Each has a task that renews its claims.
+    agents: BTreeMap<Address, (Rc<Agent>, OwnedTask)>,
+}
+
+struct Agent {
+    name: i64,
+    link: Rc<Link>,
+    clock: Clock,
+    /// Its place in its node's line, and the highest that its client has at any node.
+    ticket: Cell<Option<i64>>,
+    rank: Cell<i64>,
+    trusted_until: Cell<MonoTime>,
+}
+
+type KeysByNode = BTreeMap<Address, Vec<OwnedArgs>>;
+
+impl LeftClaims {
+    pub fn new(name: i64, pool: Rc<LinkPool>) -> Self {
+        Self { name, pool, owners: FxHashMap::default(), agents: BTreeMap::new() }
+    }
+
+    /// Claims the keys that `requests` write, and those of the client's whole input.
+    pub async fn make(&mut self, requests: &[Bytes], client: &SocketState, nodes: &Rc<Nodes>) {
+        for _ in 0..MAX_PASSES {
+            self.owners.clear();
+            let mut keys = KeysByNode::new();
+            for request in requests {
+                frames::for_each_request(request, |args| self.add_keys(args, &mut keys, nodes));
+            }
+            let mut start = Some(0);
+            while let Some(offset) = start {
+                start = self.add_input(client, offset, &mut keys, nodes);
+                self.send(std::mem::take(&mut keys), nodes).await;
+            }
+            if !self.owners.is_empty() {
+                nodes.refresh(&self.pool).await;
+            }
+            if self.owners.iter().all(|(slot, owner)| nodes.owner(*slot) == *owner) {
+                break;
+            }
+        }
+        // Otherwise two clients could each wait at one node for the other.
+        let agents = || self.agents.values().map(|(agent, _)| agent);
+        let rank = agents().filter_map(|agent| agent.ticket.get()).max().unwrap_or(0);
+        agents().for_each(|agent| agent.rank.set(rank));
+        join_all(agents().map(|agent| agent.renew())).await;
+    }
+
+    /// Whether `part` may be sent, since it is no write, or its node keeps later writes behind it.
+    pub fn cover(&self, part: &Part, nodes: &Nodes) -> bool {
+        let slot = part.slot.filter(|_| !part.is_repeatable);
+        let Some((slot, claimed_at)) = slot.and_then(|slot| self.owners.get_key_value(&slot))
+        else {
+            return true;
+        };
+        let node = match &part.next {
+            NextTry::At(node) | NextTry::Asking(node) => Some(node.clone()),
+            _ => nodes.owner(*slot),
+        };
+        let agent = node.as_ref().and_then(|node| self.agents.get(node));
+        (node == *claimed_at) && agent.is_some_and(|(agent, _)| agent.has_claims())
+    }
+
+    /// Adds the keys of one turn's share of the input from `start` on. Returns where the next share begins.
+    fn add_input(
+        &mut self,
+        client: &SocketState,
+        start: usize,
+        keys: &mut KeysByNode,
+        nodes: &Nodes,
+    ) -> Option<usize> {
+        let (input, mut parser) = (client.whole_input()?, RequestParser::default());
+        let mut end = start;
+        while end - start < BYTES_PER_TURN {
+            let request =
+                parser.parse(&input[end..], &mut ParseProgress::default(), LIMITS).ok()??;
+            end += request.length;
+            self.add_keys(request.args, keys, nodes);
+        }
+        Some(end)
+    }
+
+    fn add_keys(&mut self, request: RequestArgs<'_>, keys: &mut KeysByNode, nodes: &Nodes) {
+        let (_, args) = request.split_ticket();
+        for key in Some(args).filter(|it| !it.is_empty()).into_iter().flat_map(written_keys) {
+            let slot = slot_of(key);
+            let Some(owner) = self.owners.entry(slot).or_insert_with(|| nodes.owner(slot)) else {
+                continue;
+            };
+            let groups = keys.entry(owner.clone()).or_default();
+            let has_room = |group: &OwnedArgs| {
+                (group.as_args().len() < KEYS_PER_REQUEST)
+                    && (group.held_bytes() + key.len() < BYTES_PER_REQUEST)
+            };
+            match groups.last_mut().filter(|group| has_room(group)) {
+                Some(group) => group.push(key),
+                None => groups.push_mut(OwnedArgs::default()).push(key),
+            }
+        }
+    }
+
+    /// It takes at least until the next turn.
+    async fn send(&mut self, keys: KeysByNode, nodes: &Rc<Nodes>) {
+        let claim = |(node, groups): (Address, Vec<OwnedArgs>)| {
+            let (agent, _) = self.agents.entry(node).or_insert_with_key(|node| {
+                let link = nodes.open_link(node, &self.pool, LinkUse::Own);
+                let agent = Rc::new(Agent::new(self.name, link, nodes.clock.clone()));
+                (agent.clone(), nodes.spawner.spawn_owned(agent.keep_renewing()))
+            });
+            let agent = agent.clone();
+            async move { agent.claim(&groups).await }
+        };
+        let next_turn = nodes.clock.sleep(Duration::from_micros(1));
+        tokio::join!(biased; join_all(keys.into_iter().map(claim)), next_turn);
+    }
+}
+
+impl Agent {
+    fn new(name: i64, link: Rc<Link>, clock: Clock) -> Self {
+        let (ticket, rank, trusted_until) = Default::default();
+        Self { name, link, clock, ticket, rank, trusted_until }
+    }
+
+    fn has_claims(&self) -> bool {
+        self.link.is_usable() && (self.clock.now() < self.trusted_until.get())
+    }
+
+    async fn keep_renewing(self: Rc<Self>) {
+        while self.link.is_usable() {
+            self.clock.sleep(RENEWAL_INTERVAL).await;
+            self.renew().await;
+        }
+    }
+
+    async fn renew(&self) {
+        self.claim(&[OwnedArgs::default()]).await;
+    }
+
+    /// Sends one request for each group of keys. If any fails, the agent ends.
+    async fn claim(&self, groups: &[OwnedArgs]) {
+        let [name, rank] = [self.name, self.rank.get()].map(|number| number.to_string());
+        let write = |out: &mut Vec<u8>| {
+            for keys in groups {
+                let words = ["STRIPEWELL", "GATEWAY", "CLAIM", &name, &rank].map(str::as_bytes);
+                let words = words.into_iter().chain(keys.as_args().iter());
+                resp::encode_request(out, &Vec::from_iter(words));
+            }
+        };
+        let until = self.clock.now() + TRUSTED_TIME;
+        let pending = self.link.send(write, groups.len(), None);
+        let outcome = self.clock.until(until, pending.receive()).await;
+        // Another ticket would show that the claims have lapsed in between.
+        let has_same_ticket = |reply: &Bytes| {
+            let ticket = frames::parse(reply).as_integer();
+            self.ticket.update(|known| known.or(ticket));
+            ticket.is_some() && (ticket == self.ticket.get())
+        };
+        if outcome.is_some_and(|it| it.failure.is_none() && it.replies.iter().all(has_same_ticket))
+        {
+            self.trusted_until.update(|known| known.max(until));
+        } else {
+            self.link.reset();
+        }
+    }
+}
+
+/// The clients, of all threads, that wait for a long request and have no claims.
+///
+/// A client's next connection may come to another thread, and be read before the close of its last one.
+#[derive(Default)]
+pub struct LongWaiters(Mutex<WaiterList>);
+
+#[derive(Default)]
+struct WaiterList {
+    sockets: BTreeMap<u64, Arc<dyn ClientSocket>>,
+    count: u64,
+}
+
+/// To drop this takes its client off the list.
+pub struct WaiterListing {
+    waiters: Arc<LongWaiters>,
+    number: u64,
+}
+
+impl LongWaiters {
+    pub fn list(self: &Arc<Self>, socket: Arc<dyn ClientSocket>) -> WaiterListing {
+        let mut list = self.lock();
+        list.count += 1;
+        let number = list.count;
+        list.sockets.insert(number, socket);
+        WaiterListing { waiters: self.clone(), number }
+    }
+
+    /// Returns once those that the kernel now shows as closed have made their claims.
+    pub async fn await_claims(&self, clock: &Clock) {
+        let mut sockets = self.lock().sockets.clone();
+        sockets.retain(|_, it| {
+            matches!(it.peer_state(), PeerState::Finished { .. } | PeerState::Reset)
+        });
+        let closed = Vec::from_iter(sockets.into_keys());
+        let deadline = clock.now() + LOCK_TIMEOUT;
+        let is_listed = |number| self.lock().sockets.contains_key(number);
+        while closed.iter().any(is_listed) && (clock.now() < deadline) {
+            clock.sleep(LOOK_INTERVAL).await;
+        }
+    }
+
+    fn lock(&self) -> MutexGuard<'_, WaiterList> {
+        self.0.lock().expect("a panic ends the process")
+    }
+}
+
+impl Drop for WaiterListing {
+    fn drop(&mut self) {
+        self.waiters.lock().sockets.remove(&self.number);
+    }
+}
