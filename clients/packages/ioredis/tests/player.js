@@ -35,6 +35,7 @@ async function play(caller, move, own, shared) {
   if (move === "buy") return [await Reflect.get(client, "purchase").call(client, own, `${own}:gold`)];
   if (move === "pop") return [(await client.blpop(own, 0))?.[1]];
   if (move === "pipeline") return valuesOf(await client.pipeline().incr(own).incr(own).exec());
+  if (move === "run") return Promise.all(Array.from({ length: 8 }, () => client.incr(own)));
   if (move === "keyless") return [await client.eval("return redis.call('INCR', ARGV[1])", 0, own)];
   if (move === "drain") return (await Promise.all([client.llen(own), client.lmpop(1, own, "LEFT")])).slice(0, 1);
   if (move === "peek") {

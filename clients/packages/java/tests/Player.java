@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.UnifiedJedis;
 import redis.clients.jedis.args.ListDirection;
@@ -98,6 +99,12 @@ public class Player {
             pipeline.sync();
             return responses.stream().map(it -> it.get()).toList();
           }
+        case "run":
+          try (var pipeline = client.pipelined()) {
+            var responses = Stream.generate(() -> pipeline.incr(own)).limit(8).toList();
+            pipeline.sync();
+            return responses.stream().map(it -> it.get()).toList();
+          }
         case "keyless":
           return List.of(client.eval(KEYLESS, 0, own));
         case "drain":
@@ -169,6 +176,11 @@ public class Player {
         case "pipeline":
           var futures = List.of(async.incr(own), async.incr(own));
           return futures.stream().map(Player::await).toList();
+        case "run":
+          return Stream.generate(() -> async.incr(own)).limit(8).toList().stream().map(Player::await).toList();
+        case "overwrite":
+          var first = async.set(own, "first");
+          return List.of(await(async.set(own, "second")), await(first));
         case "keyless":
           return List.of(sync.<Long>eval(KEYLESS, ScriptOutputType.INTEGER, new String[0], own));
         case "drain":

@@ -40,6 +40,11 @@ async def play(move: str, own: str, shared: str) -> list[int]:
             return [await outcome(client.delete(own, shared))]
         case "pipeline" | "multi":
             return list(await outcome(client.pipeline(transaction=move == "multi").incr(own).incr(own).execute()))
+        case "run":
+            pipeline = client.pipeline(transaction=False)
+            for _ in range(8):
+                pipeline.incr(own)
+            return list(await outcome(pipeline.execute()))
         case "keyless":
             return [await outcome(client.eval("return redis.call('INCR', ARGV[1])", 0, own))]
         case "drain":

@@ -96,6 +96,17 @@ func withGoRedis(mode string, addresses []string) playFunc {
 		case "pipeline":
 			_, err = client.Pipelined(ctx, twice)
 			return []int64{first.Val(), second.Val()}, err
+		case "run":
+			pipe := client.Pipeline()
+			for range 8 {
+				pipe.Incr(ctx, own)
+			}
+			replies, err := pipe.Exec(ctx)
+			var numbers []int64
+			for _, reply := range replies {
+				numbers = append(numbers, reply.(*redis.IntCmd).Val())
+			}
+			return numbers, err
 		case "peek":
 			pipe := client.Pipeline()
 			read := pipe.Get(ctx, own)
@@ -162,6 +173,12 @@ func withValkeyGo(mode string, addresses []string) playFunc {
 			return numbersOf(client.DoMulti(ctx, client.B().Llen().Key(own).Build(), pop)[0])
 		case "pipeline":
 			return numbersOf(client.DoMulti(ctx, count(), count())...)
+		case "run":
+			var calls valkey.Commands
+			for range 8 {
+				calls = append(calls, count())
+			}
+			return numbersOf(client.DoMulti(ctx, calls...)...)
 		case "peek":
 			results := client.DoMulti(ctx, client.B().Get().Key(own).Build(), count())
 			if valkey.IsValkeyNil(results[0].Error()) {

@@ -152,7 +152,7 @@ impl Ledger {
             let seen = numbers.remove(0);
             ensure!(numbers == [seen + 1], "the read has seen the write that follows it");
         }
-        // In a fault, the two commands of a pipeline may swap places.
+        // If a node refuses the first command of a pipeline and the replies are lost, the two may swap places.
         if played == Move::Pipeline {
             numbers.sort_unstable();
         }

@@ -35,6 +35,8 @@ pub enum Step {
     FallSilent,
     /// It does not arrive, and gets this reply.
     Answer(&'static str),
+    /// Likewise, but the reply is held until the next request has arrived, which passes.
+    Refuse(&'static str),
 }
 
 #[derive(Default)]
@@ -135,6 +137,12 @@ impl Proxies {
                     (&connection.client).write_all(format!("{reply}\r\n").as_bytes())?;
                     continue;
                 }
+                Step::Refuse(reply) => {
+                    let next = connection.next_request_after(request)?;
+                    (&connection.client).write_all(format!("{reply}\r\n").as_bytes())?;
+                    (&connection.server).write_all(&next)?;
+                    continue;
+                }
             }
             (&connection.server).write_all(request)?;
         }
@@ -185,6 +193,19 @@ impl Proxies {
             text.replace(&route.server[colon..], &format!(":{}", route.port.number()))
         };
         self.routes.iter().fold(text.to_owned(), rename).into_bytes()
+    }
+}
+
+impl Connection {
+    /// The bytes after the first request of `arrived`, which has no `*` in its words. Waits for some if there are none.
+    fn next_request_after(&self, arrived: &[u8]) -> Result<Vec<u8>> {
+        if let Some(start) = arrived.iter().skip(1).position(|&byte| byte == b'*') {
+            return Ok(arrived[start + 1..].to_vec());
+        }
+        let mut next = vec![0; 1 << 16];
+        let count = (&self.client).read(&mut next)?;
+        next.truncate(count);
+        Ok(next)
     }
 }
 

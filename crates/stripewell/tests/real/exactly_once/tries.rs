@@ -9,7 +9,7 @@ use testkit::raw_client::RawClient;
 use testkit::{TEST_TIMEOUT, TestCluster};
 
 use super::player::{self, Fate, Ledger, Mode, Move};
-use super::proxies::Step::{Answer, FallSilent, LoseReply, LoseRequest, Pass};
+use super::proxies::Step::{Answer, FallSilent, LoseReply, LoseRequest, Pass, Refuse};
 use super::proxies::{Proxies, Step};
 use crate::gateway::TestGateway;
 use crate::program::small_plan;
@@ -18,6 +18,8 @@ use crate::stock_clients::{StockClient, root};
 const OWN: &str = "{ada}count";
 const SHARED: &str = "{ada}shared";
 const HOUR: u64 = 3600;
+/// How many increments the move `run` has in flight at once.
+const RUN: usize = 8;
 
 macro_rules! at_nodes_and_at_a_gateway {
     ($($name:ident = $library:literal),*) => {$(
@@ -32,6 +34,12 @@ macro_rules! at_nodes_and_at_a_gateway {
             #[test]
             fn runs_each_write_once_at_a_gateway() -> Result<()> {
                 check_package($library, Mode::Gateway)
+            }
+
+            #[test]
+            fn keeps_the_order_of_calls_that_are_in_flight_together() -> Result<()> {
+                keeps_a_pipeline_in_order_through_breaks($library, Mode::Nodes)?;
+                keeps_a_pipeline_in_order_through_breaks($library, Mode::Gateway)
             }
         }
     )*};
@@ -231,6 +239,22 @@ fn waits_out_a_blocking_command(table: &mut Table) -> Result<()> {
     Ok(())
 }
 
+/// No node refuses anything here, so nothing excuses a swap. Lettuce's and ioredis's calls are asynchronous ones.
+fn keeps_a_pipeline_in_order_through_breaks(library: &str, mode: Mode) -> Result<()> {
+    let mut table = Table::set(library, mode, unix_seconds()?)?;
+    table.proxies.script.lock().unwrap().unix_seconds = None;
+    table.play(Move::Count, &[], &[Fate::Done])?;
+    let breaks: [&[Step]; 4] =
+        [&[LoseRequest], &[LoseReply], &[Pass, LoseRequest], &[LoseRequest, LoseRequest]];
+    for round in 0..20 {
+        let (answer, tickets) = table.ask(&format!("0 run {OWN} -"), breaks[round % 4])?;
+        let counts = (0..RUN).map(|call| format!(" {}", 2 + round * RUN + call));
+        let expected = format!("ok{}", String::from_iter(counts));
+        ensure!(answer == expected, "round {round} gave `{answer}` after {tickets:?}");
+    }
+    Ok(())
+}
+
 /// A package that took a read for a write would let a repeat of it see the later writes of its pipeline.
 #[test]
 fn each_package_knows_every_command_that_only_reads() -> Result<()> {
@@ -263,6 +287,16 @@ fn a_forked_process_of_redis_py_has_tickets_of_its_own() -> Result<()> {
     let (answer, tickets) = table.ask(&format!("0 fork {OWN} {SHARED}"), &[Pass; 2])?;
     assert_eq!(answer, "ok 3");
     assert_ne!(tickets[0].client, tickets[1].client);
+    Ok(())
+}
+
+/// The first call is refused, and the second runs. To send the first again would undo the second.
+#[test]
+fn lettuce_sends_no_refused_call_again_behind_a_later_one() -> Result<()> {
+    let mut table = Table::set("lettuce", Mode::Nodes, unix_seconds()?)?;
+    table.play(Move::Count, &[], &[Fate::Done])?;
+    let (answer, _) = table.ask(&format!("0 overwrite {OWN} -"), &[Refuse("-TRYAGAIN x"), Pass])?;
+    assert_eq!(table.direct.call(&["GET", OWN])?, "second", "{answer}");
     Ok(())
 }
 

@@ -21,10 +21,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
@@ -37,45 +35,21 @@ final class LettuceSender {
   private static final Set<String> FOR_LIBRARY =
       Set.of("HELLO", "AUTH", "CLIENT", "SELECT", "INFO", "CLUSTER", "READONLY", "READWRITE", "QUIT");
 
-  /** One command, or a transaction from its MULTI to its EXEC. The last command has the ticket. */
-  private static final class Request {
-    List<RedisCommand<?, ?, ?>> commands;
-    List<Words> words;
-    Call call;
-    /** The command whose key routes the request. */
-    RedisCommand<?, ?, ?> keyed;
-    long sequence;
-    boolean hasBeenTried;
-
-    /** The reads that must end before this is sent, since one that was sent again would see this write. */
-    List<Request> awaited = List.of();
-
-    Thread reader;
-    volatile boolean isAwaited;
-    volatile boolean hasEnded;
-
-    RedisCommand<?, ?, ?> last() {
-      return commands.get(commands.size() - 1);
-    }
-  }
-
   private final RedisChannelHandler<?, ?> connection;
   private final Routes routes;
-  private final List<Request> watches = new ArrayList<>();
+  private final List<LettuceRequest> watches = new ArrayList<>();
 
   /** The commands since a MULTI whose EXEC has yet to come. They are held, so that no break can tear them apart. */
   private volatile List<RedisCommand<?, ?, ?>> open;
 
   /** The requests that wait for another try, and those behind them on the same keys, by their sequence. */
-  private final TreeMap<Long, Request> backlog = new TreeMap<>();
+  private final TreeMap<Long, LettuceRequest> backlog = new TreeMap<>();
 
   private final Set<String> backlogTags = new HashSet<>();
 
-  /** The reads of other threads are concurrent with a write, so it need not wait for them. */
-  private final Map<Thread, Set<Request>> openReads = new ConcurrentHashMap<>();
+  private final LettuceOrder order = new LettuceOrder();
 
-  private boolean isAwaitingRead;
-  private boolean isHoldingAll;
+  private boolean isAnyOutOfTurn;
   private long sequence;
   private boolean isAwaitingClock;
   private boolean isWakeUpSet;
@@ -124,8 +98,8 @@ final class LettuceSender {
   }
 
   /** The watches are null unless the commands are a transaction. */
-  private Request requestOf(List<RedisCommand<?, ?, ?>> commands, List<Request> watches) {
-    var request = new Request();
+  private LettuceRequest requestOf(List<RedisCommand<?, ?, ?>> commands, List<LettuceRequest> watches) {
+    var request = new LettuceRequest();
     request.commands = commands;
     request.words = commands.stream().map(LettuceSender::wordsOf).toList();
     request.sequence = sequence++;
@@ -161,7 +135,7 @@ final class LettuceSender {
     return Integer.parseInt(digits.toString());
   }
 
-  private void submit(Request request) {
+  private void submit(LettuceRequest request) {
     if (!isAwaitingClock && routes.issuer.wantsClock()) {
       readClock();
     }
@@ -169,8 +143,8 @@ final class LettuceSender {
     if (request.last() instanceof CompleteableCommand<?> awaited) {
       awaited.onComplete((value, error) -> routes.issuer.abandon(request.call));
     }
-    request.reader = Thread.currentThread();
-    openReads.compute(request.reader, (reader, reads) -> noteIn(reads == null ? new HashSet<>() : reads, request));
+    request.caller = Thread.currentThread();
+    order.begin(request);
     if (mustWait(request)) {
       hold(request);
     } else {
@@ -178,37 +152,19 @@ final class LettuceSender {
     }
   }
 
-  private static Set<Request> noteIn(Set<Request> reads, Request request) {
-    var call = request.call;
-    if (call.isRead) {
-      reads.add(request);
-    } else if (call.tag != null) {
-      var shared = reads.stream().filter(read -> call.isWide || read.call.isWide || call.tag.equals(read.call.tag));
-      request.awaited = shared.toList();
-      request.awaited.forEach(read -> read.isAwaited = true);
+  private boolean mustWait(LettuceRequest request) {
+    if (!order.maySend(request)) {
+      isAnyOutOfTurn = true;
+      return true;
     }
-    return reads.isEmpty() ? null : reads;
-  }
-
-  private boolean mustWait(Request request) {
-    var call = request.call;
     // A message must not overtake the write that it tells of.
-    var hasAnyTag = call.tag == null || call.isWide;
-    if (request.awaited.stream().anyMatch(read -> !read.hasEnded) || (hasAnyTag && isAwaitingRead)) {
-      isAwaitingRead = true;
-      isHoldingAll |= call.isWide;
-    } else if (!isHoldingAll && !backlogTags.contains(call.tag)) {
-      return isAwaitingClock && !request.hasBeenTried;
-    }
-    return true;
+    var isBehind = request.call.tag == null ? isAnyOutOfTurn : backlogTags.contains(request.call.tag);
+    return isBehind || (isAwaitingClock && request.attempt == null);
   }
 
-  private void end(Request request) {
+  private void end(LettuceRequest request) {
     routes.issuer.end(request.call);
-    request.hasEnded = true;
-    if (request.call.isRead) {
-      openReads.computeIfPresent(request.reader, (reader, all) -> all.remove(request) && all.isEmpty() ? null : all);
-    }
+    order.end(request);
     if (request.isAwaited) {
       resources().eventExecutorGroup().execute(this::sendBacklog);
     }
@@ -232,7 +188,7 @@ final class LettuceSender {
     sendBacklog();
   }
 
-  private void hold(Request request) {
+  private void hold(LettuceRequest request) {
     backlog.put(request.sequence, request);
     if (request.call.tag != null) {
       backlogTags.add(request.call.tag);
@@ -243,14 +199,16 @@ final class LettuceSender {
     var requests = List.copyOf(backlog.values());
     backlog.clear();
     backlogTags.clear();
-    isAwaitingRead = false;
-    isHoldingAll = false;
+    isAnyOutOfTurn = false;
     isWakeUpSet = false;
     for (var request : requests) {
       if (request.last().isDone()) {
         end(request);
       } else if (mustWait(request)) {
         hold(request);
+      } else if (request.isOvertaken()) {
+        request.call.state = Call.State.OVERTAKEN;
+        resources().eventExecutorGroup().execute(() -> finish(request, null));
       } else {
         tryOnce(request);
         // The application may have flushed while the request was held.
@@ -259,11 +217,11 @@ final class LettuceSender {
     }
   }
 
-  private void tryOnce(Request request) {
-    var isLater = request.hasBeenTried && request.call.tag != null;
-    request.hasBeenTried = true;
+  private void tryOnce(LettuceRequest request) {
+    var isLater = request.attempt != null && request.call.tag != null;
     routes.issuer.prepare(request.call);
-    var attempt = new LettuceTry(request.call, request.words, request.last().getType(), request.keyed);
+    var attempt = new LettuceTry(request, order);
+    request.attempt = attempt;
     attempt.whenComplete((done, error) -> onEnd(request, attempt, error));
     try {
       var writer = isLater ? routes.laterWriter.get() : connection.getChannelWriter();
@@ -278,10 +236,15 @@ final class LettuceSender {
   }
 
   /** Lettuce may hold its own locks here, so anything but a plain answer moves to another thread. */
-  private void onEnd(Request request, LettuceTry attempt, Throwable error) {
+  private void onEnd(LettuceRequest request, LettuceTry attempt, Throwable error) {
     if (error == null) {
       request.call.replied(null);
       finish(request, attempt.reply());
+      return;
+    }
+    if (error instanceof LettuceTry.OutOfTurn) {
+      request.goesAlone = true;
+      resources().eventExecutorGroup().execute(() -> holdFor(request, 0));
       return;
     }
     var text = attempt.reply().getError();
@@ -298,7 +261,7 @@ final class LettuceSender {
     }
   }
 
-  private void afterFailure(Request request) {
+  private void afterFailure(LettuceRequest request) {
     var pause = request.call.nextPause();
     if (pause < 0) {
       finish(request, null);
@@ -315,7 +278,7 @@ final class LettuceSender {
     routes.refresh.run();
   }
 
-  private synchronized void holdFor(Request request, long pause) {
+  private synchronized void holdFor(LettuceRequest request, long pause) {
     hold(request);
     var dueAt = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(pause);
     if (!isWakeUpSet || dueAt - wakeUpAt < 0) {
@@ -325,7 +288,7 @@ final class LettuceSender {
     }
   }
 
-  private void finish(Request request, LettuceReply reply) {
+  private void finish(LettuceRequest request, LettuceReply reply) {
     end(request);
     var failure = request.call.failure(RedisCommandExecutionException::new);
     if (failure == null) {

@@ -6,7 +6,6 @@ import io.lettuce.core.protocol.Command;
 import io.lettuce.core.protocol.CommandArgs;
 import io.lettuce.core.protocol.CommandType;
 import io.lettuce.core.protocol.ProtocolKeyword;
-import io.lettuce.core.protocol.RedisCommand;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.Timeout;
 import io.netty.util.Timer;
@@ -19,6 +18,11 @@ import java.util.concurrent.TimeUnit;
  */
 final class LettuceTry extends AsyncCommand<byte[], byte[], Void> {
   private static final long TICK_MILLIS = 250;
+
+  /** Ends a try that was not written, since it would have left its place among its thread's requests. */
+  static final class OutOfTurn extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
 
   /** A command that is already in words. */
   static final class Part extends Command<byte[], byte[], Void> {
@@ -63,18 +67,26 @@ final class LettuceTry extends AsyncCommand<byte[], byte[], Void> {
   }
 
   final double blocksForMillis;
+  private final LettuceRequest request;
+  private final LettuceOrder order;
   private final Reply reply;
   private final List<Words> start;
   private volatile LettuceWire wire;
   private volatile Timeout tick;
   private long unsentMillis;
 
-  /** Takes the commands of the request, and the one whose key routes it. */
-  LettuceTry(Call call, List<Words> commands, ProtocolKeyword type, RedisCommand<?, ?, ?> keyed) {
-    super(new Part(type, keyed.getArgs(), call.wrap(commands.get(commands.size() - 1)), new Reply()));
+  LettuceTry(LettuceRequest request, LettuceOrder order) {
+    super(lastPartOf(request));
+    this.request = request;
+    this.order = order;
     reply = (Reply) getOutput();
-    start = commands.subList(0, commands.size() - 1);
-    blocksForMillis = commands.get(commands.size() - 1).blocksForMillis();
+    start = request.words.subList(0, request.words.size() - 1);
+    blocksForMillis = request.words.get(start.size()).blocksForMillis();
+  }
+
+  private static Part lastPartOf(LettuceRequest request) {
+    var words = request.call.wrap(request.words.get(request.words.size() - 1));
+    return new Part(request.last().getType(), request.keyed.getArgs(), words, new Reply());
   }
 
   LettuceReply reply() {
@@ -93,6 +105,10 @@ final class LettuceTry extends AsyncCommand<byte[], byte[], Void> {
   /** Returns the commands to write before this one, or null if this must not be written. */
   synchronized List<Part> claim(LettuceWire wire) {
     if (isDone() || reply.isOnWire) {
+      return null;
+    }
+    if (!order.mayWrite(request, wire)) {
+      completeExceptionally(new OutOfTurn());
       return null;
     }
     this.wire = wire;
