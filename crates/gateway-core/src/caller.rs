@@ -303,7 +303,9 @@ impl Caller {
         Shipment { node, indexes, .. }: &Shipment,
         link: &Link,
     ) -> Result<Option<Bytes>, LinkFailure> {
-        if self.messages.are_delivered() || !indexes.iter().any(|&index| parts[index].has_message) {
+        if self.messages.are_delivered()
+            || !indexes.iter().any(|&index| parts[index].sends_message())
+        {
             return Ok(None);
         }
         Box::pin(self.messages.preface((node, link), &self.nodes, &self.pool)).await

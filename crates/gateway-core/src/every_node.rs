@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use commands::{Refusal, plain_cursor, slot_of};
+use commands::{GatewayLinkId, Refusal, plain_cursor, slot_of};
 use resp::{RequestArgs, RespReply};
 
 use crate::caller::{Caller, Via, WRITE_PATIENCE};
 use crate::frames::{self, error_in};
 use crate::link::{LinkFailure, Replies};
-use crate::nodes::NO_NODE;
+use crate::nodes::{Address, NO_NODE};
 use crate::part::{ABANDONED, Part, UNCERTAIN};
-use crate::retries::RETRY_TIME;
+use crate::retries::{RETRY_TIME, RETRY_TIME_IN_DOUBT};
 
 /// A `SCAN` that has found nothing goes on through further lanes for this long.
 const EMPTY_SCAN_TIME: Duration = Duration::from_millis(5);
@@ -20,51 +20,67 @@ const UNSETTLED: &str = "TRYAGAIN slots keep moving between the nodes: see `stri
 const PARTLY_FLUSHED: &str =
     "UNCERTAIN some nodes have deleted their keys, and others have not: see `stripewell status`";
 
-/// What every master has answered to one request.
-struct Round {
-    replies: Vec<Bytes>,
-    /// Whether some node has not answered, and so may yet run the request.
-    is_any_lost: bool,
-}
+/// The links that have failed with a write on them, which their nodes may yet run.
+type LostLinks = Vec<(Address, GatewayLinkId)>;
 
 /// Sends `request` to every master once. It may go over all of a node's keys, and so takes no shared link.
-async fn ask_masters(caller: &Caller, request: &[u8], is_write: bool) -> Round {
+async fn ask_masters(caller: &Caller, request: &[u8]) -> Vec<Bytes> {
+    send_to_masters(caller, request, None).await
+}
+
+/// The same. With `lost_links` it is a write, and each node first closes its own of those.
+async fn send_to_masters(
+    caller: &Caller,
+    request: &[u8],
+    mut lost_links: Option<&mut LostLinks>,
+) -> Vec<Bytes> {
+    let is_write = lost_links.is_some();
     let sent = Vec::from_iter(caller.nodes.masters().into_iter().map(|node| {
         let link = caller.nodes.unshared_link(&node, &caller.pool);
-        let pending = link.send(|out| out.extend_from_slice(request), 1, Some(&caller.account));
-        (node, link, pending.closing_if_dropped(is_write))
+        let earlier = lost_links.iter().flat_map(|it| it.iter()).filter(|(at, _)| *at == node);
+        let preface =
+            Vec::from_iter(earlier.map(|(_, id)| frames::gateway_request("SUCCEED", &[id.0])));
+        let write = |out: &mut Vec<u8>| out.extend([&preface.concat(), request].concat());
+        let pending = link.send(write, preface.len() + 1, Some(&caller.account));
+        (node, link, pending.without_first(preface.len()).closing_if_dropped(is_write))
     }));
-    let replies = Vec::from_iter(sent.is_empty().then(|| frames::error(NO_NODE)));
-    let mut round = Round { replies, is_any_lost: false };
+    let mut answers = Vec::from_iter(sent.is_empty().then(|| frames::error(NO_NODE)));
     let mut sent = sent.into_iter();
     while let Some((node, link, pending)) = sent.next() {
         let Replies { mut replies, failure } = caller
             .await_replies(pending, sent.as_slice().iter().map(|it| &it.2), WRITE_PATIENCE)
             .await;
-        let is_lost = matches!(failure, Some(LinkFailure::Lost));
-        let error = if is_lost && is_write { UNCERTAIN } else { NO_NODE };
-        round.replies.push(replies.pop().unwrap_or_else(|| frames::error(error)));
-        round.is_any_lost |= is_lost;
+        let error = match (&mut lost_links, failure) {
+            (Some(lost_links), Some(LinkFailure::Lost)) => {
+                lost_links.push((node.clone(), link.id()));
+                UNCERTAIN
+            }
+            _ => NO_NODE,
+        };
+        answers.push(replies.pop().unwrap_or_else(|| frames::error(error)));
         caller.pool.keep_spare(&node, link);
     }
-    round
+    answers
 }
 
-/// Repeats a round of every master until all have answered and no slot has moved meanwhile. If it `is_write`, it is
-/// never repeated while a node may yet run it. A node that has answered, even with `UNCERTAIN`, will not.
+/// Repeats a round of every master until all have answered and no slot has moved meanwhile.
+///
+/// A flush that is repeated leaves the same as one that is not, so it needs no ticket. But no earlier try may run once
+/// it has been answered. A master closes such a try's link first. Any other node has lost its lanes, and lets no old
+/// connection write to one that it gains later (journal/2803).
 async fn complete_round(
     caller: &Caller,
     request: &[u8],
     is_write: bool,
 ) -> Result<Vec<Bytes>, Bytes> {
-    let (deadline, mut has_written) = (caller.nodes.clock.now() + RETRY_TIME, false);
+    let (began, mut has_written, mut lost_links) = (caller.nodes.clock.now(), false, Vec::new());
     caller.nodes.refresh(&caller.pool).await;
     loop {
-        if is_write && caller.has_given_up() {
+        if is_write && (caller.has_given_up() || (caller.has_hung_up() && !lost_links.is_empty())) {
             return Err(frames::error(if has_written { PARTLY_FLUSHED } else { ABANDONED }));
         }
         let moves = caller.nodes.moves();
-        let Round { replies, is_any_lost } = ask_masters(caller, request, is_write).await;
+        let replies = send_to_masters(caller, request, is_write.then_some(&mut lost_links)).await;
         caller.nodes.refresh(&caller.pool).await;
         let error = replies.iter().find(|reply| frames::is_error(reply)).cloned();
         if error.is_none() && caller.nodes.moves() == moves {
@@ -73,9 +89,13 @@ async fn complete_round(
         let is_uncertain = |error: &[u8]| error.starts_with(b"UNCERTAIN");
         has_written |= is_write && replies.iter().any(|it| error_in(it).is_none_or(is_uncertain));
         let is_final = |error: &[u8]| Refusal::of(error).is_none() && !is_uncertain(error);
-        let is_hopeless =
-            (is_write && is_any_lost) || replies.iter().filter_map(|it| error_in(it)).any(is_final);
-        if is_hopeless || caller.nodes.clock.now() > deadline || caller.account.is_evicted() {
+        let is_hopeless = replies.iter().filter_map(|it| error_in(it)).any(is_final);
+        let is_in_doubt = !lost_links.is_empty() && caller.nodes.stop.began().is_none();
+        let patience = if is_in_doubt { RETRY_TIME_IN_DOUBT } else { RETRY_TIME };
+        if is_hopeless
+            || (caller.nodes.clock.now() - began > patience)
+            || caller.account.is_evicted()
+        {
             return Err(if has_written {
                 frames::error(PARTLY_FLUSHED)
             } else {
@@ -99,7 +119,7 @@ pub async fn flush(caller: &Caller, args: RequestArgs<'_>) -> Bytes {
 
 /// A node that misses the script gets its body when it needs it, so one answer is enough.
 pub async fn load_script(caller: &Caller, args: RequestArgs<'_>) -> Bytes {
-    let mut replies = ask_masters(caller, &frames::request_of(args), false).await.replies;
+    let mut replies = ask_masters(caller, &frames::request_of(args)).await;
     replies.sort_by_key(frames::is_error);
     if !frames::is_error(&replies[0]) {
         caller.nodes.gateway.scripts.remember(&args[2]);
@@ -122,7 +142,7 @@ pub async fn flush_scripts(caller: &Caller, args: RequestArgs<'_>) -> Bytes {
 }
 
 pub async fn random_key(caller: &Caller, args: RequestArgs<'_>) -> Bytes {
-    let mut replies = ask_masters(caller, &frames::request_of(args), false).await.replies;
+    let mut replies = ask_masters(caller, &frames::request_of(args)).await;
     let first = caller.nodes.random.draw() as usize % replies.len();
     replies.rotate_left(first);
     // A key is the best answer, and the cluster is empty only if no node has failed.

@@ -211,21 +211,22 @@ impl Part {
             _ => PartKind::Plain,
         };
         let publishing = Publishing::of(route, args, scripts);
-        // A receipt cannot tell whether a message has reached its subscribers.
         let has_message = (publishing == Publishing::Likely
             && (kind == PartKind::Plain || calls_publish(args, scripts)))
             || (kind != PartKind::Plain && scripts.has_published(args));
         let is_repeatable = route.is_repeatable || (is_reading_script(route) && !has_message);
-        let fits = has_room_for_ticket(&request, args.len());
+        let has_receipt = match kind {
+            PartKind::Plain => route.slot.is_some() && !has_message,
+            _ => !is_reading_script(route) && (route.slot.is_some() || !has_message),
+        };
         Self {
             kind,
             publishing: if has_message { Publishing::Likely } else { publishing },
             has_message,
             is_message: route.name == "publish",
             takes_ticket: !is_repeatable
-                && !has_message
-                && fits
-                && (route.slot.is_some() || kind != PartKind::Plain),
+                && has_receipt
+                && has_room_for_ticket(&request, args.len()),
             ..Self::new(route.slot, request, is_repeatable)
         }
     }
@@ -236,10 +237,13 @@ impl Part {
         commands.iter().for_each(|command| request.extend(&command.request));
         request.extend(frames::request(&["EXEC"]));
         let is_repeatable = commands.iter().all(|command| command.is_repeatable);
+        // One write to a key gives it a receipt, which covers the messages too.
+        let has_keyed_write = commands.iter().any(|it| it.takes_ticket && it.slot.is_some());
+        let is_covered =
+            |it: &&Self| it.is_repeatable || it.takes_ticket || (it.has_message && has_keyed_write);
         Self {
             kind: PartKind::Transaction { commands: commands.len() },
-            takes_ticket: !is_repeatable
-                && commands.iter().all(|it| it.is_repeatable || it.takes_ticket),
+            takes_ticket: !is_repeatable && commands.iter().all(is_covered),
             is_harmless_twice: commands.iter().all(|command| command.is_harmless_twice),
             publishing: commands
                 .iter()
@@ -274,6 +278,11 @@ impl Part {
     /// Whether a later message of its client must not leave before it, since it may write or publish.
     pub fn precedes_messages(&self) -> bool {
         !self.is_repeatable || (self.publishing != Publishing::Never)
+    }
+
+    /// Whether its next try may publish a message that is new.
+    pub fn sends_message(&self) -> bool {
+        self.has_message && !self.is_settling()
     }
 
     /// Whether it must keep its place among the parts with the same `slot`.
@@ -348,7 +357,8 @@ impl Part {
     pub fn handle_failure(&mut self, failure: LinkFailure) -> Option<Lesson> {
         match failure {
             LinkFailure::Lost if !self.is_repeatable => {
-                self.is_in_doubt = self.has_receipt();
+                // A script that uses no key has no receipt, and would publish again.
+                self.is_in_doubt = self.has_receipt() && (self.slot.is_some() || !self.has_message);
                 self.end(UNCERTAIN, if self.is_in_doubt { NextTry::Later } else { NextTry::None });
                 // The client's connection lasts, so its library takes the script for loaded.
                 return (self.kind == PartKind::Eval).then_some(Lesson::ScriptAccepted);
@@ -447,8 +457,8 @@ impl Part {
                 self.publishing = Publishing::Likely;
                 self.is_repeatable = false;
                 // An earlier try that is still on its way might not publish, and so could run.
-                self.takes_ticket = self.is_in_doubt;
-                self.ticket.take_if(|ticket| !ticket.is_clients && !self.is_in_doubt);
+                self.takes_ticket &= self.is_in_doubt || self.slot.is_some();
+                self.ticket.take_if(|ticket| !ticket.is_clients && !self.takes_ticket);
                 self.end(UNSETTLED, NextTry::AtOwner);
                 return Some(Lesson::Publishes);
             }
@@ -492,8 +502,13 @@ pub fn refuse_writes(parts: &mut [Part]) {
 
 /// Ends the tries of the messages that have not been published. Returns whether there were any.
 pub fn refuse_messages(parts: &mut [Part]) -> bool {
-    let messages = parts.iter_mut().filter(|part| part.is_open() && part.has_message);
-    messages.map(|part| part.end(AFTER_GAP, NextTry::GivenUp)).count() > 0
+    let mut has_any = false;
+    for part in parts.iter_mut().filter(|part| part.is_open() && part.sends_message()) {
+        part.reply = frames::error(AFTER_GAP);
+        part.give_up();
+        has_any = true;
+    }
+    has_any
 }
 
 /// Why the last try has skipped some parts, if it has.

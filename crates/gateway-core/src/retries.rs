@@ -13,7 +13,7 @@ pub const RETRY_TIME: Duration = Duration::from_secs(3);
 const RETRY_TIME_AFTER_HANGUP: Duration = PAUSE_THRESHOLD;
 /// The same for a write that may have run, whose client would otherwise be left in doubt. That outlasts a failover whose
 /// controller has failed too, and is well within the life of a receipt.
-const RETRY_TIME_IN_DOUBT: Duration = Duration::from_secs(15);
+pub const RETRY_TIME_IN_DOUBT: Duration = Duration::from_secs(15);
 /// So many tries in a row that get nothing done follow each other with no pause.
 const PROMPT_TRIES: u32 = 3;
 /// No node holds a request for this long and then refuses it. So a try that lasts longer has waited for an element.

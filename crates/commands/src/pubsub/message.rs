@@ -67,12 +67,28 @@ pub struct Message {
     /// The channel, and then the payload.
     bytes: Box<[u8]>,
     channel_bytes: usize,
+    is_gap: bool,
 }
 
 impl Message {
     /// A copy of a channel and a payload.
     pub fn new(origin: MessageOrigin, channel: &[u8], payload: &[u8]) -> Self {
-        Self { origin, bytes: [channel, payload].concat().into(), channel_bytes: channel.len() }
+        Self {
+            origin,
+            bytes: [channel, payload].concat().into(),
+            channel_bytes: channel.len(),
+            is_gap: false,
+        }
+    }
+
+    /// Stands for messages on `channel` that may have been lost. Its subscribers are closed, and get nothing.
+    pub fn gap(origin: MessageOrigin, channel: &[u8]) -> Self {
+        Self { is_gap: true, ..Self::new(origin, channel, &[]) }
+    }
+
+    /// Whether it has been made by [`Self::gap`].
+    pub fn is_gap(&self) -> bool {
+        self.is_gap
     }
 
     /// The messages that announce an `event` of a `key`, if `flags` ask for events of its `class`.
@@ -91,6 +107,7 @@ impl Message {
             origin: MessageOrigin::KeyEvent,
             bytes: parts.concat().into(),
             channel_bytes: parts[0].len() + parts[1].len(),
+            is_gap: false,
         })
     }
 

@@ -78,6 +78,10 @@ impl PubSubState {
         self.uncommitted_bytes
     }
 
+    pub fn uncommitted(&self) -> &[Message] {
+        &self.uncommitted
+    }
+
     pub fn take_uncommitted(&mut self) -> Vec<Message> {
         self.uncommitted_bytes = 0;
         std::mem::take(&mut self.uncommitted)

@@ -9,6 +9,7 @@ mod context;
 mod fork_commit;
 mod key_events;
 mod once;
+mod receipt_channels;
 mod rights;
 mod session;
 mod spec;

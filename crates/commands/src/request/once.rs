@@ -9,6 +9,7 @@ use keyspace::{LaneTicket, RECEIPT_RETENTION_US, Receipt, ReceiptId, TicketStatu
 use probes::{RarePath, Rule, follows_rule, reach};
 use resp::ReplyWriter;
 
+use super::receipt_channels::{take_gaps, with_channels};
 use super::{CommandTxn, RequestContext};
 use crate::failure::{CommandFailure, CommandResult, exceed, fail};
 use crate::script_source::NO_SCRIPT;
@@ -227,6 +228,14 @@ impl Redemption {
             Err(_) => return outcome.map(drop),
         };
         *is_settled = receipt != Receipt::Waiting;
+        let kept;
+        let receipt = match receipt {
+            Receipt::Reply(reply) if txn.keys.observers.pubsub.has_uncommitted() => {
+                kept = with_channels(txn.keys.observers.pubsub.uncommitted(), reply);
+                Receipt::Reply(&kept)
+            }
+            receipt => receipt,
+        };
         let space = txn.keys.drafts();
         let receipt = match receipt {
             Receipt::Reply(reply)
@@ -258,8 +267,17 @@ impl Redemption {
     #[cold]
     fn answer_without_running(self, txn: &mut CommandTxn, status: TicketStatus) -> CommandResult {
         match status {
-            TicketStatus::Answered(Some(reply)) => {
+            TicketStatus::Answered(Some(mut reply)) => {
                 reach(RarePath::RepeatAnswered);
+                let pubsub = &mut txn.keys.observers.pubsub;
+                // [repeat-tells-of-gap]
+                for gap in take_gaps(&mut reply) {
+                    if pubsub.is_quiet {
+                        return exceed(crate::gateway_link::UNDECLARED);
+                    } else if follows_rule(Rule::RepeatTellsOfGap) {
+                        pubsub.stage(gap);
+                    }
+                }
                 txn.reply.rewind(self.start);
                 txn.reply.raw_owned(reply);
                 txn.meter.check_reply(&txn.reply)

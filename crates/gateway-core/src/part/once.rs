@@ -104,7 +104,6 @@ impl Part {
         if self.is_in_doubt && self.slot.is_some() && !self.has_clients_ticket() {
             self.refusal.get_or_insert_with(|| self.reply.clone());
             self.kind = PartKind::Plain;
-            self.stamp = None;
             self.marked_since = None;
             self.wait_limit = None;
             self.next = NextTry::AtOwner;

@@ -127,8 +127,11 @@ impl Feeds {
             peers.send_barrier(to, PROBE);
         }
         let is_sharded = message.kind() == TopicKind::ShardChannel;
-        let (channel, payload) = (message.channel(), message.payload());
-        peers.send(to, PubSubMessage::Deliver { is_sharded, channel, payload, written_at, stamp });
+        let (channel, payload, is_gap) = (message.channel(), message.payload(), message.is_gap());
+        peers.send(
+            to,
+            PubSubMessage::Deliver { is_sharded, channel, payload, written_at, stamp, is_gap },
+        );
         // Each tick looks after the witnesses from then on.
         if is_awaited && feed.is_stalled && feed.undelivered.len() == 1 {
             feed.witnesses.appoint(to, &mut self.latest_question, peers);

@@ -288,9 +288,9 @@ impl Broker {
         self.inbox.front().map(|arrival| &arrival.message)
     }
 
-    /// Whether that message would be out of order. Its subscribers must then be closed instead.
+    /// Whether that message would be out of order, or stands for a gap. Its subscribers must then be closed instead.
     pub fn is_next_late(&self) -> bool {
-        self.inbox.front().is_some_and(|arrival| arrival.is_late)
+        self.inbox.front().is_some_and(|arrival| arrival.is_late || arrival.message.is_gap())
     }
 
     pub fn handle_delivered(&mut self) {
@@ -400,10 +400,14 @@ impl Broker {
                 let asker = &mut Asker { batches, directory, peers };
                 self.lookups.handle_not_home(peer, question, asker);
             }
-            PubSubMessage::Deliver { is_sharded, channel, payload, written_at, stamp } => {
+            PubSubMessage::Deliver { is_sharded, channel, payload, written_at, stamp, is_gap } => {
                 let origin = if is_sharded { MessageOrigin::Sharded } else { MessageOrigin::Plain };
                 self.enqueue(
-                    Message::new(origin, channel, payload),
+                    if is_gap {
+                        Message::gap(origin, channel)
+                    } else {
+                        Message::new(origin, channel, payload)
+                    },
                     Sender::Peer(peer),
                     peer,
                     OrderMarks { written_at, stamp, can_be_overtaken: false },

@@ -68,6 +68,9 @@ pub enum PubSubMessage<'a> {
         /// For a message of a gateway's client.
         #[serde(with = "wire::AddedField::<3>")]
         stamp: Option<PublisherStamp>,
+        /// Whether the channel's subscribers must be closed instead. Only a request with a ticket leads to that.
+        #[serde(with = "wire::AddedField::<4>")]
+        is_gap: bool,
     },
     /// So many more of the receiver's messages are in their subscribers' buffers.
     Delivered {

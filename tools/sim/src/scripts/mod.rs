@@ -34,6 +34,7 @@ mod quorum;
 mod random_splits;
 mod refusals;
 mod repair;
+mod repeated_publishers;
 mod resends;
 mod reshape;
 mod restarts;

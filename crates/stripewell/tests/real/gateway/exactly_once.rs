@@ -165,6 +165,88 @@ fn a_flush_fails_no_later_write_through_a_gateway() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn a_flush_whose_node_stops_answering_is_finished_and_deletes_no_later_write() -> Result<()> {
+    let mut cluster = TestCluster::start(ClusterPlan::new(BINARY))?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let (mut client, key) = (gateway.client()?, RawClient::connect(cluster.address(0))?.own_key()?);
+    // This opens the links, so that the next flush reaches the node's socket.
+    assert_eq!(client.call(&["FLUSHALL"])?, "OK");
+    assert_eq!(client.call(&["SET", &key, "earlier"])?, "OK");
+    cluster.pause(ProcessId::Node(0));
+    assert_eq!(client.call(&["FLUSHALL"])?, "OK");
+    assert_eq!(client.call(&["SET", &key, "later", "GET"])?, "Null");
+    cluster.resume(ProcessId::Node(0));
+    cluster.wait_until("protected")?;
+    assert_eq!(client.call(&["GET", &key])?, "later");
+    Ok(())
+}
+
+#[test]
+fn a_flush_whose_link_breaks_is_sent_again_once_its_node_has_closed_that_link() -> Result<()> {
+    static LOST_LINK: Mutex<Option<String>> = Mutex::new(None);
+    let (gateway, _dir) = TestGateway::to_scripted_node(1, |socket| {
+        let (slots, mut link) =
+            (all_slots_at(socket.local_addr()?.port()), RawClient::over(socket));
+        let mut request = String::from_utf8(link.exchange(b"")?)?;
+        let last_word = |request: &str| request.lines().last().map(str::to_owned);
+        let (own_id, mut closed_id) = (last_word(&request), None);
+        loop {
+            let mut lost_id = LOST_LINK.lock().expect("no thread panics");
+            let reply = match request.lines().nth(2) {
+                Some("CLUSTER") => &slots,
+                Some("FLUSHALL") if lost_id.is_none() => {
+                    *lost_id = own_id;
+                    return Ok(());
+                }
+                Some("FLUSHALL") if *lost_id != closed_id => {
+                    "-ERR the first try could still run\r\n"
+                }
+                _ => "+OK\r\n",
+            };
+            drop(lost_id);
+            if request.contains("SUCCEED") {
+                closed_id = last_word(&request);
+            }
+            request = String::from_utf8(link.exchange(reply.as_bytes())?)?;
+        }
+    })?;
+    assert_eq!(gateway.client()?.call(&["FLUSHALL"])?, "OK");
+    ensure!(LOST_LINK.lock().expect("no thread panics").is_some());
+    Ok(())
+}
+
+#[test]
+fn a_repeat_closes_only_the_subscribers_of_the_channels_that_its_request_has_published_on()
+-> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let mut owner = RawClient::connect(cluster.address(0))?;
+    let key = owner.own_key()?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let (mut client, mut bystander) = (gateway.client()?, gateway.client()?);
+    bystander.call(&["SUBSCRIBE", "weather"])?;
+    let now_us = owner.call(&["EVAL", "return redis.call('time')[1] * 1e6", "0"])?.parse()?;
+    let requests = [
+        format!(
+            "ONCE {} EVAL \"redis.call('pub'..'lish','news','sold') {INCREMENT}\" 1 {key}",
+            ticket(now_us, 1)
+        ),
+        format!("MULTI, PUBLISH news sold, INCR {key}, ONCE {} EXEC", ticket(now_us, 2)),
+    ];
+    for (request, count) in requests.iter().zip(1..) {
+        let mut subscriber = RawClient::connect(cluster.address(1))?;
+        subscriber.call(&["PSUBSCRIBE", "n*"])?;
+        let first = pipeline(&mut client, request)?;
+        ensure!(first.concat().ends_with(&format!(r":{count}\r\n")), "{first:?}");
+        ensure!(subscriber.exchange(b"")?.ends_with(b"sold\r\n"));
+        assert_eq!(pipeline(&mut client, request)?, first);
+        assert_eq!(read_until_closed(subscriber.stream)?, b"");
+    }
+    client.call(&["PUBLISH", "weather", "rain"])?;
+    ensure!(bystander.exchange(b"")?.ends_with(b"rain\r\n"));
+    Ok(())
+}
+
 /// The ticket of a client's call with this `serial`, in a cluster whose time was `now_us`.
 fn ticket(now_us: u64, serial: u64) -> String {
     format!("c11e.{0:x}.{now_us:x}.0", now_us + serial)
