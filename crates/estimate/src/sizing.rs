@@ -16,8 +16,8 @@ const NODES_SHARE: f64 = 7.0 / 8.0;
 /// A write's deltas take this multiple of its record, with compaction's, and some bytes more (journal 114).
 const DELTA_EXCESS: f64 = 1.15;
 const DELTA_OVERHEAD_BYTES: f64 = 100.0;
-/// Four nodes of 80 each.
-const DATA_LANES_PER_SERVER: u64 = 320;
+/// Four nodes of 24 each.
+const DATA_LANES_PER_SERVER: u64 = 96;
 
 /// What the data takes at one code.
 #[derive(Serialize)]

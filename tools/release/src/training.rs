@@ -46,7 +46,7 @@ const RATE_LIMITER: &str = "local n = redis.call('INCR', KEYS[1]) \
                             if n == 1 then redis.call('EXPIRE', KEYS[1], 60) end return n";
 
 pub fn train(stripewell: &Path) -> anyhow::Result<()> {
-    let plan = ClusterPlan::new(stripewell);
+    let plan = ClusterPlan::with_default_stripes(stripewell);
     train_cluster(ClusterPlan { nodes: 7, ..plan.clone() })?;
     train_cluster(ClusterPlan { nodes: 10, k: 6, keeps_lanes: true, ..plan })
 }

@@ -66,6 +66,12 @@ impl TestCluster {
             StoreKind::File => command.arg("--dir").arg(self.dir().join("map")),
             StoreKind::Etcd { .. } => command.args(["--etcd", &self.etcd_urls()]),
         };
+        if let Some(lanes) = plan.lanes_per_node
+            && !plan.controller_flags.iter().any(|flag| flag.starts_with("--stripes"))
+        {
+            let code = cluster::ErasureCode { k: plan.k as u8, m: plan.m as u8 };
+            command.args(["--stripes", &code.stripes_for(lanes * plan.nodes).to_string()]);
+        }
         command.args(&plan.controller_flags);
         command.env("STRIPEWELL_SUSPECTS", self.suspects_path());
         if plan.breakable_links {

@@ -36,6 +36,8 @@ pub struct ClusterPlan {
     pub breakable_links: bool,
     /// Whether each node has a state directory, on which a restart finds its lanes.
     pub keeps_lanes: bool,
+    /// About how many data lanes each node gets, if not the default. `--stripes` among the flags overrides this.
+    pub lanes_per_node: Option<usize>,
     /// More flags for every node.
     pub node_flags: Vec<String>,
     /// More flags for every controller.
@@ -45,8 +47,14 @@ pub struct ClusterPlan {
 }
 
 impl ClusterPlan {
-    /// Eight nodes at 4+2, each its own host, under one controller.
+    /// Eight nodes at 4+2, each its own host, under one controller. Each has as many lanes as in a cluster that
+    /// release 0.3.0 formed, so a fault touches more lanes at once than at the default.
     pub fn new(binary: impl Into<PathBuf>) -> Self {
+        Self { lanes_per_node: Some(80), ..Self::with_default_stripes(binary) }
+    }
+
+    /// The same, with the stripes that the program itself chooses.
+    pub fn with_default_stripes(binary: impl Into<PathBuf>) -> Self {
         Self {
             binary: binary.into(),
             nodes: 8,
@@ -57,6 +65,7 @@ impl ClusterPlan {
             racks: None,
             breakable_links: false,
             keeps_lanes: false,
+            lanes_per_node: None,
             node_flags: Vec::new(),
             controller_flags: Vec::new(),
             env: Vec::new(),

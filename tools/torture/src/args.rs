@@ -143,7 +143,7 @@ impl TortureArgs {
                 .iter()
                 .map(|it| ("STRIPEWELL_PASSWORD".into(), it.clone()))
                 .collect(),
-            ..ClusterPlan::new(self.binary()?)
+            ..ClusterPlan::with_default_stripes(self.binary()?)
         })
     }
 }

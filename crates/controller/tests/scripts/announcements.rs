@@ -42,7 +42,7 @@ fn several_controllers_send_changes_and_seldom_race() {
 
 #[test]
 fn a_rebuild_takes_few_changes() {
-    let mut cluster = TestCluster::of(24);
+    let mut cluster = TestCluster::with_many_lanes(FOUR_TWO, 24);
     let (before, lanes) = (cluster.stored.len(), cluster.lanes(0));
     cluster.set([0], Killed);
     cluster.until("all is whole", |cluster| {

@@ -9,7 +9,7 @@ use crate::rig::*;
 
 #[test]
 fn two_crashes_are_replaced_at_once() {
-    let mut cluster = TestCluster::of(8);
+    let mut cluster = TestCluster::with_many_lanes(FOUR_TWO, 8);
     cluster.set([2, 5], Killed);
     assert!(
         cluster.until("both are replaced", |cluster| cluster.lanes(2) + cluster.lanes(5) == 0)

@@ -53,7 +53,7 @@ impl Shape {
 }
 
 fn form(code: ErasureCode, hosts: usize) -> TestCluster {
-    TestCluster::formed(code, (0..hosts).map(|it| profile(it, 1, None)))
+    TestCluster::with_many_lanes(code, hosts)
 }
 
 /// Runs until the map stands still. Returns the highest `overhead` and `fullest` on the way.
@@ -108,9 +108,27 @@ fn assert_as_good_as_new(cluster: &TestCluster, hosts: usize) {
 fn grow_from_ten(old_code: ErasureCode, hosts: usize, code: ErasureCode) -> TestCluster {
     let mut cluster = form(old_code, 10);
     resize(&mut cluster, hosts);
-    reshape(&mut cluster, code, StripeCount::ForPresentSize);
+    reshape(&mut cluster, code, StripeCount::About(many_stripes(code, hosts)));
     assert_as_good_as_new(&cluster, hosts);
     cluster
+}
+
+#[test]
+fn a_cluster_is_even_until_its_status_asks_for_stripes_and_again_once_it_has_them() {
+    let mut cluster = TestCluster::formed(SIX_TWO, (0..12).map(|it| profile(it, 1, None)));
+    cluster.nodes[0].stats.memory.records = 100 << 30;
+    let is_outgrown = |cluster: &mut TestCluster| {
+        cluster.status().warnings.iter().any(|it| it.contains("set stripes auto"))
+    };
+    while !is_outgrown(&mut cluster) {
+        assert!(Imbalance::of(&cluster.map()).memory <= 0.1);
+        let hosts = cluster.nodes.len() + 1;
+        resize(&mut cluster, hosts);
+    }
+    assert!((25..=32).contains(&cluster.nodes.len()), "{}", cluster.nodes.len());
+    reshape(&mut cluster, SIX_TWO, StripeCount::ForPresentSize);
+    assert!(!is_outgrown(&mut cluster));
+    assert!(Imbalance::of(&cluster.map()).memory <= 0.1);
 }
 
 #[test]
@@ -121,7 +139,7 @@ fn a_grown_cluster_takes_a_wider_code() {
 #[test]
 fn a_small_cluster_takes_a_wider_code_and_gives_it_up() {
     let mut cluster = grow_from_ten(FOUR_TWO, 14, TEN_TWO);
-    reshape(&mut cluster, FOUR_TWO, StripeCount::ForPresentSize);
+    reshape(&mut cluster, FOUR_TWO, StripeCount::About(many_stripes(FOUR_TWO, 14)));
     assert_as_good_as_new(&cluster, 14);
 }
 

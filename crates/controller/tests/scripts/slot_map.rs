@@ -89,8 +89,14 @@ fn the_slot_map_stays_small_when_a_cluster_grows_fourfold_at_once() {
 
 #[test]
 fn the_slot_map_stays_small_when_a_cluster_grows_a_host_at_a_time() {
-    let mut fleet = Fleet::form(9, None);
+    let mut fleet = Fleet::form(9, Some(many_stripes(SIX_TWO, 9 * NODES_PER_HOST)));
     (9..40).for_each(|_| fleet.add(1));
+}
+
+#[test]
+fn the_slot_map_stays_small_while_the_default_stripes_last() {
+    let mut fleet = Fleet::form(9, None);
+    (9..18).for_each(|_| fleet.add(1));
 }
 
 #[test]

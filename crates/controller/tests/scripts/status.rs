@@ -269,7 +269,7 @@ fn what_is_left_of_a_fill_or_a_drain_includes_the_moves_that_wait_their_turn() {
     for (nodes, begin) in
         [8, 23].into_iter().flat_map(|it| [(it, TestCluster::join as fn(&mut _)), (it, drain)])
     {
-        let mut cluster = TestCluster::of(nodes);
+        let mut cluster = TestCluster::with_many_lanes(FOUR_TWO, nodes);
         cluster.nodes[0].stats.memory.records = SLOT_BYTES * u64::from(HashSlot::COUNT);
         cluster.hold_rebuilds(true);
         begin(&mut cluster);

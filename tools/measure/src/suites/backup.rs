@@ -65,8 +65,11 @@ pub fn suite() -> Suite {
 
 fn plan(trial: &Trial, backup: Option<&TempDir>) -> ClusterPlan {
     let flags = backup.iter().flat_map(|dir| [BACKUP.to_owned(), dir.path().display().to_string()]);
-    let plan =
-        ClusterPlan { nodes: NODES, keeps_lanes: true, ..ClusterPlan::new(trial.stripewell) };
+    let plan = ClusterPlan {
+        nodes: NODES,
+        keeps_lanes: true,
+        ..ClusterPlan::with_default_stripes(trial.stripewell)
+    };
     ClusterPlan { controller_flags: flags.collect(), ..plan }
 }
 

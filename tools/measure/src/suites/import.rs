@@ -54,7 +54,7 @@ fn copy(trial: &Trial, keys: u64, values: &str) -> anyhow::Result<RunResult> {
         return Ok(RunResult::default().with(Figure::CopiedKeysPerSecond, per_second(began)));
     }
 
-    let cluster = TestCluster::start(ClusterPlan::new(trial.stripewell))?;
+    let cluster = TestCluster::start(ClusterPlan::with_default_stripes(trial.stripewell))?;
     let began = Instant::now();
     cluster.run(&["import", "--from", &source.address(0)])?;
     let copied = per_second(began);

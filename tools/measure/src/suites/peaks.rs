@@ -109,7 +109,13 @@ fn experiment(shape: Shape) -> Experiment {
 
 fn run(trial: &Trial, shape: Shape) -> anyhow::Result<RunResult> {
     let Shape { code: (k, m), nodes, .. } = shape;
-    let plan = ClusterPlan { nodes, k, m, keeps_lanes: true, ..ClusterPlan::new(trial.stripewell) };
+    let plan = ClusterPlan {
+        nodes,
+        k,
+        m,
+        keeps_lanes: true,
+        ..ClusterPlan::with_default_stripes(trial.stripewell)
+    };
     let mut run = PeakRun {
         servers: SampledCluster::start(trial, plan)?,
         keys: trial.keys(shape.gigabytes * KEYS_PER_GB),

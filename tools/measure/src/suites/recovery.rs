@@ -69,8 +69,13 @@ pub fn suite() -> Suite {
 fn cpu(trial: &Trial) -> anyhow::Result<RunResult> {
     let (k, env) = (6, vec![("STRIPEWELL_SECRET".to_owned(), "5e".repeat(32))]);
     let floor = rebuild_floor::cpu_seconds_per_gib(k)?;
-    let plan =
-        ClusterPlan { nodes: 10, k, keeps_lanes: true, env, ..ClusterPlan::new(trial.stripewell) };
+    let plan = ClusterPlan {
+        nodes: 10,
+        k,
+        keeps_lanes: true,
+        env,
+        ..ClusterPlan::with_default_stripes(trial.stripewell)
+    };
     let mut cluster = LoadedCluster::fill(trial, plan, trial.node_gib)?;
     let (gib, processes) =
         (cluster.lane_bytes(VICTIM)? as f64 / GIB, cluster.processes_but(VICTIM)?);
@@ -90,14 +95,18 @@ fn cpu(trial: &Trial) -> anyhow::Result<RunResult> {
 }
 
 fn delayed(trial: &Trial) -> anyhow::Result<RunResult> {
-    let plan = ClusterPlan { breakable_links: true, ..ClusterPlan::new(trial.stripewell) };
+    let plan = ClusterPlan {
+        breakable_links: true,
+        ..ClusterPlan::with_default_stripes(trial.stripewell)
+    };
     let cluster = LoadedCluster::fill(trial, plan, trial.node_gib)?;
     delay_links(cluster.test_cluster());
     kill_under_load(cluster, 2 * HOP_DELAY)
 }
 
 fn pod(trial: &Trial) -> anyhow::Result<RunResult> {
-    let plan = ClusterPlan { nodes: 24, k: 6, ..ClusterPlan::new(trial.stripewell) };
+    let plan =
+        ClusterPlan { nodes: 24, k: 6, ..ClusterPlan::with_default_stripes(trial.stripewell) };
     let cluster = LoadedCluster::fill(trial, plan, trial.node_gib / 3.0)?;
     let run = kill_under_load(cluster, Duration::ZERO)?;
     let seconds_per_gib = run.figures[&Figure::ProtectionSeconds] / run.figures[&Figure::NodeGib];
@@ -138,7 +147,10 @@ fn kill_under_load(mut cluster: LoadedCluster, client_trip: Duration) -> anyhow:
 
 /// The time counts from when the lane's new owner serves, and includes every `TRYAGAIN`.
 fn mget(trial: &Trial) -> anyhow::Result<RunResult> {
-    let plan = ClusterPlan { breakable_links: true, ..ClusterPlan::new(trial.stripewell) };
+    let plan = ClusterPlan {
+        breakable_links: true,
+        ..ClusterPlan::with_default_stripes(trial.stripewell)
+    };
     let mut cluster = TestCluster::start(plan)?;
     // The values would shrink to almost nothing. An earlier build has no such setting.
     _ = cluster.run(&["set", "compress", "none"]);

@@ -50,7 +50,11 @@ impl Event {
 impl<'a> LoadedCluster<'a> {
     /// Starts a cluster, with state directories if it `keeps_lanes`, and fills it.
     pub fn start(trial: &'a Trial, nodes: usize, keeps_lanes: bool) -> anyhow::Result<Self> {
-        let plan = ClusterPlan { nodes, keeps_lanes, ..ClusterPlan::new(trial.stripewell) };
+        let plan = ClusterPlan {
+            nodes,
+            keeps_lanes,
+            ..ClusterPlan::with_default_stripes(trial.stripewell)
+        };
         Self::fill(trial, plan, trial.node_gib)
     }
 

@@ -55,7 +55,8 @@ pub fn suite() -> Suite {
 
 fn slow_down(trial: &Trial, fault: SlowFault) -> anyhow::Result<RunResult> {
     let breakable_links = fault == SlowFault::Delay;
-    let plan = ClusterPlan { breakable_links, ..ClusterPlan::new(trial.stripewell) };
+    let plan =
+        ClusterPlan { breakable_links, ..ClusterPlan::with_default_stripes(trial.stripewell) };
     let mut loaded = LoadedCluster::fill(trial, plan, trial.node_gib)?;
     let load = loaded.start_traffic()?;
     let calm_from = unix_ms();
@@ -117,7 +118,11 @@ impl SlowFault {
 }
 
 fn stay_calm(trial: &Trial) -> anyhow::Result<RunResult> {
-    let loaded = LoadedCluster::fill(trial, ClusterPlan::new(trial.stripewell), trial.node_gib)?;
+    let loaded = LoadedCluster::fill(
+        trial,
+        ClusterPlan::with_default_stripes(trial.stripewell),
+        trial.node_gib,
+    )?;
     let load = loaded.start_traffic()?;
     thread::sleep(trial.seconds(300));
     let report = load.stop()?;

@@ -107,7 +107,7 @@ fn choose_stripes(
     let fewest =
         data_bytes.div_ceil(MAX_MEAN_LANE_BYTES * u64::from(code.k)).min(possible.into()) as u16;
     let stripes = match count {
-        StripeCount::ForPresentSize => (default_stripes(code, nodes.len()) as u16).max(fewest),
+        StripeCount::ForPresentSize => (default_stripes(code, nodes) as u16).max(fewest),
         StripeCount::About(stripes) => stripes,
     };
     if !(1..=possible).contains(&stripes) {
