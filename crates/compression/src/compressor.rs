@@ -3,7 +3,7 @@
 use zstd_safe::{CCtx, DCtx};
 
 use crate::dictionary::Dictionary;
-use crate::fast;
+use crate::fast::{self, ValueChange};
 
 /// A shorter value is never compressed: it could save only a few bytes.
 pub const MIN_VALUE_BYTES: usize = 32;
@@ -45,10 +45,7 @@ impl Compressor {
         dictionary: &Dictionary,
         value: &[u8],
     ) -> Option<&[u8]> {
-        if value.len() < MIN_VALUE_BYTES {
-            return None;
-        }
-        let limit = value.len() - value.len() / MIN_SAVING_RATIO - MIN_SAVED_BYTES;
+        let limit = most_compressed_bytes(value)?;
         let out = at_least(&mut self.compressed, fast::worst_case_bytes(value.len()));
         let range = match codec {
             Codec::Fast => 0..dictionary.fast_encoder().compress(value, out),
@@ -59,6 +56,28 @@ impl Compressor {
             }
         };
         (range.len() <= limit).then(|| &out[range])
+    }
+
+    /// Like [`Self::compress`] with the fast codec, given the `compressed` bytes of what `value` was before `change`.
+    /// It takes a fraction of the time, and mostly changes few of those bytes. Many edits can add up to a form that is
+    /// longer than it need be.
+    pub fn edit(
+        &mut self,
+        dictionary: &Dictionary,
+        compressed: &[u8],
+        change: ValueChange,
+        value: &[u8],
+    ) -> Option<&[u8]> {
+        let limit = most_compressed_bytes(value)?;
+        let room = compressed.len() + 2 * fast::worst_case_bytes(value.len());
+        let out = at_least(&mut self.compressed, room);
+        let length = dictionary.fast_encoder().edit(compressed, change, value, out)?;
+        if cfg!(debug_assertions) {
+            let mut restored = vec![0; value.len()];
+            let outcome = fast::decompress(dictionary.bytes(), &out[..length], &mut restored);
+            assert!(outcome.is_some() && restored == value, "an edit has changed the value");
+        }
+        (length <= limit).then(|| &out[..length])
     }
 
     /// Fills `value`, which must be exactly as long as what was compressed. No input makes this
@@ -93,6 +112,12 @@ impl Compressor {
             *self = Self::default();
         }
     }
+}
+
+/// The longest compressed form that is worth keeping, if any is.
+fn most_compressed_bytes(value: &[u8]) -> Option<usize> {
+    (value.len() >= MIN_VALUE_BYTES)
+        .then(|| value.len() - value.len() / MIN_SAVING_RATIO - MIN_SAVED_BYTES)
 }
 
 /// The first `length` bytes of `buffer`, which grows if it must and is never cleared.

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use crate::block::HeapRecord;
 use crate::entry::ValueKind;
 use crate::free_map::{AuditPlace, AuditVerdict};
+use crate::index::KeyLocation;
 use crate::key::LookupKey;
 use crate::large::{LargeCollection, read_warily};
 use crate::maintenance::{AuditState, MaintenanceBacklog};
@@ -21,7 +22,7 @@ impl Keyspace<'_> {
         let mut advanced = state.clone();
         for key in self.with_table(|table| table.audit(&mut advanced))? {
             let found = self.open()?.look_up(key[..].into())?.1.expect("it has just been listed");
-            self.drop_repeats(key[..].into(), found.record)?;
+            self.drop_repeats(key[..].into(), found)?;
         }
         *state = advanced;
         Ok(match state.is_unfinished() {
@@ -30,22 +31,22 @@ impl Keyspace<'_> {
         })
     }
 
-    /// If the `record` of `key` is a packed collection with some name twice, keeps only the entry that a search
+    /// If `key` is a packed collection with some name twice, keeps only the entry that a search
     /// finds. Such a record has no room for a mark, so it cannot be refused as a large one is.
     #[cold]
     pub(crate) fn drop_repeats(
         &mut self,
         key: LookupKey<'_>,
-        record: HeapRecord,
-    ) -> Result<HeapRecord, TxnAbort> {
-        let hash = key.hash(self.hash_seed());
+        found: KeyLocation,
+    ) -> Result<KeyLocation, TxnAbort> {
+        let (hash, record) = (key.hash(self.hash_seed()), found.record);
         if self.checked_key.replace(hash) == Some(hash) {
-            return Ok(record);
+            return Ok(found);
         }
-        let Some(run) = self.run_without_repeats(record)? else { return Ok(record) };
+        let Some(run) = self.run_without_repeats(record)? else { return Ok(found) };
         self.put_remainder(key, record.meta.kind, &run)?;
         self.memory.free_map().verdicts.repaired_keys.insert(key.bytes().to_vec());
-        Ok(self.open()?.look_up(key)?.1.expect("the key has just been written").record)
+        Ok(self.open()?.look_up(key)?.1.expect("the key has just been written"))
     }
 
     /// The first entry of each name, if `record` is a packed collection that has other entries too.

@@ -4,8 +4,11 @@
 //! Most of its time would go to mispredicted branches, so it measures all three with vector
 //! instructions, and chooses among them without a branch.
 
+use std::ops::Range;
+
 use wide::u8x16;
 
+use super::edit::{ValueChange, edit};
 use super::runs::RunForm;
 use super::{
     FIRST_NEAR_BYTE, FIRST_RUN_TOKEN, LITERALS_LIMIT, MATCH_BITS, MATCH_LIMIT, MAX_DISTANCE,
@@ -14,7 +17,7 @@ use super::{
 
 const INDEX_BITS: u32 = 15;
 /// The size of the table of a value's own positions, for short values and for long ones.
-const SHORT_HISTORY: usize = 1 << 9;
+pub(super) const SHORT_HISTORY: usize = 1 << 9;
 const LONG_HISTORY: usize = 1 << 13;
 const SHORT_VALUE_BYTES: usize = 4096;
 /// The stride of the search grows by one for each this many bytes that have matched nothing.
@@ -48,23 +51,66 @@ impl Encoder {
 
     /// Writes the compressed bytes to `out`, and returns their length.
     pub fn compress(&mut self, value: &[u8], out: &mut [u8]) -> usize {
-        let start = self.window.len();
+        self.with_value(value, |search| {
+            let mut writer = SequenceWriter::new(out);
+            let literals_start = if value.len() <= SHORT_VALUE_BYTES {
+                search.push_matches::<SHORT_HISTORY>(0..value.len(), &mut writer)
+            } else {
+                search.push_matches::<LONG_HISTORY>(0..value.len(), &mut writer)
+            };
+            writer.push_literals(&value[literals_start..]);
+            writer.length
+        })
+    }
+
+    /// The same, given the `compressed` bytes of what the value was before `change`. It needs room for those, and for
+    /// twice the [`worst_case_bytes`] of the value.
+    pub fn edit(
+        &mut self,
+        compressed: &[u8],
+        change: ValueChange,
+        value: &[u8],
+        out: &mut [u8],
+    ) -> Option<usize> {
+        self.with_value(value, |search| edit(search, compressed, change, out))
+    }
+
+    #[inline(always)]
+    fn with_value<T>(&mut self, value: &[u8], work: impl FnOnce(Search<'_>) -> T) -> T {
+        let value_start = self.window.len();
         self.window.reserve_exact(value.len().max(SHORT_VALUE_BYTES) + PADDING.len());
         self.window.extend_from_slice(value);
         self.window.extend_from_slice(&PADDING);
-        let length = if value.len() <= SHORT_VALUE_BYTES {
-            self.compress_from::<SHORT_HISTORY>(start, out)
-        } else {
-            self.compress_from::<LONG_HISTORY>(start, out)
-        };
-        self.window.truncate(start);
-        self.window.shrink_to(start + 8 * SHORT_VALUE_BYTES);
-        length
+        let outcome = work(Search { window: &self.window, index: &self.index, value_start });
+        self.window.truncate(value_start);
+        self.window.shrink_to(value_start + 8 * SHORT_VALUE_BYTES);
+        outcome
+    }
+}
+
+/// A value that lies behind its dictionary, where its matches can be found.
+#[derive(Clone, Copy)]
+pub(super) struct Search<'a> {
+    window: &'a [u8],
+    index: &'a [u16; 1 << INDEX_BITS],
+    value_start: usize,
+}
+
+impl<'a> Search<'a> {
+    /// The value from `position` on, and then the padding.
+    #[inline]
+    pub fn value_from(self, position: usize) -> &'a [u8] {
+        &self.window[self.value_start + position..]
     }
 
-    fn compress_from<const HISTORY: usize>(&self, start: usize, out: &mut [u8]) -> usize {
-        let (window, end) = (&self.window[..], self.window.len() - PADDING.len());
-        let mut writer = SequenceWriter { out, length: 0, distance: 0 };
+    /// Writes a sequence for each match that it finds in this `part` of the value. Returns where the last ends.
+    pub fn push_matches<const HISTORY: usize>(
+        self,
+        part: Range<usize>,
+        writer: &mut SequenceWriter<'_>,
+    ) -> usize {
+        let window = self.window;
+        let (start, end) = (self.value_start + part.start, self.value_start + part.end);
         // The low 16 bits of the last position in the value that had each hash.
         let mut history = [0_u16; HISTORY];
         let (mut position, mut literals_start) = (start, start);
@@ -118,11 +164,7 @@ impl Encoder {
             );
             (position, literals_start) = (match_end, match_end);
         }
-        let rest = &window[literals_start..end];
-        if !rest.is_empty() {
-            writer.push_run(RunForm::of(rest), rest);
-        }
-        writer.length
+        literals_start - self.value_start
     }
 }
 
@@ -162,17 +204,46 @@ fn hash(word: &[u8; 8]) -> usize {
     (product >> (u64::BITS - INDEX_BITS)) as usize
 }
 
-struct SequenceWriter<'o> {
+pub(super) struct SequenceWriter<'o> {
     out: &'o mut [u8],
     length: usize,
     /// That of the last match.
-    distance: usize,
+    pub distance: usize,
 }
 
-impl SequenceWriter<'_> {
+impl<'o> SequenceWriter<'o> {
+    pub fn new(out: &'o mut [u8]) -> Self {
+        Self { out, length: 0, distance: 0 }
+    }
+
+    pub fn length(&self) -> usize {
+        self.length
+    }
+
+    /// Writes whole tokens. The caller must set [`Self::distance`] to that of their last match.
+    #[inline]
+    pub fn push_tokens(&mut self, tokens: &[u8]) {
+        self.out[self.length..][..tokens.len()].copy_from_slice(tokens);
+        self.length += tokens.len();
+    }
+
+    /// Writes bytes that no match follows.
+    #[inline]
+    pub fn push_literals(&mut self, text: &[u8]) {
+        if !text.is_empty() {
+            self.push_run(RunForm::of(text), text);
+        }
+    }
+
     /// Writes the first `literals` bytes of `rest`, and then a match.
     #[inline(always)]
-    fn push_sequence(&mut self, rest: &[u8], mut literals: usize, distance: usize, length: usize) {
+    pub fn push_sequence(
+        &mut self,
+        rest: &[u8],
+        mut literals: usize,
+        distance: usize,
+        length: usize,
+    ) {
         if literals >= LITERALS_LIMIT {
             let form = RunForm::of(&rest[..literals]);
             if form != RunForm::Plain {

@@ -16,10 +16,13 @@
 //! ids, numbers and tokens, so a run packs those at 4 or 6 bits a character.
 
 mod decode;
+mod edit;
 mod encode;
 mod runs;
+mod token;
 
 pub use decode::decompress;
+pub use edit::ValueChange;
 pub use encode::{Encoder, worst_case_bytes};
 
 const MIN_MATCH_BYTES: usize = 4;

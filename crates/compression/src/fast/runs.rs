@@ -1,5 +1,9 @@
 //! Runs of characters from a small alphabet, packed at 4 or 6 bits each.
 
+use wide::u8x16;
+
+use super::decode::copy_prefix;
+
 /// The alphabets, in the order in which they are preferred.
 const ALPHABETS: [&[u8]; 5] = [
     b"0123456789abcdef",
@@ -121,9 +125,20 @@ impl RunForm {
         }
     }
 
-    /// Fills `text`, unless no text of its length has this form.
-    #[inline]
-    pub fn unpack(self, packed: &[u8], text: &mut [u8]) -> Option<()> {
+    /// Fills the first `count` bytes of `out`, and perhaps a few more, from the start of `input`, which has at least
+    /// their [`Self::packed_bytes`]. Fails if no text of that length has this form.
+    #[inline(always)]
+    pub fn unpack(self, input: &[u8], out: &mut [u8], count: usize) -> Option<()> {
+        match self {
+            Self::Plain => copy_prefix::<32>(input, out, count),
+            Self::Packed { alphabet: alphabet @ ..HEX_ALPHABETS } => {
+                unpack_hex(alphabet, input, out, count)
+            }
+            _ => self.unpack_exactly(&input[..self.packed_bytes(count)], out.get_mut(..count)?),
+        }
+    }
+
+    fn unpack_exactly(self, packed: &[u8], text: &mut [u8]) -> Option<()> {
         match self {
             Self::Plain => text.copy_from_slice(packed),
             Self::Packed { alphabet } if ALPHABETS[alphabet].len() == 16 => {
@@ -133,7 +148,8 @@ impl RunForm {
             Self::Uuid { alphabet, first_dash } => {
                 let (mut digits, mut uuid) = ([0; 2 * UUID_BYTES], [0; 2 * UUID_BYTES]);
                 has_room_for_dashes(text.len(), first_dash).then_some(())?;
-                unpack::<2, 1>(alphabet, packed, &mut digits[..text.len() - DASHES]);
+                uuid[..packed.len()].copy_from_slice(packed);
+                unpack_hex(alphabet, &uuid, &mut digits, text.len() - DASHES)?;
                 uuid[..16].copy_from_slice(&digits[..16]);
                 for dashes in 0..DASHES {
                     let dash = first_dash + dashes * DASH_STRIDE;
@@ -197,6 +213,36 @@ fn pack<const CHARACTERS: usize, const BYTES: usize>(
         bytes.copy_from_slice(&join(group)[..BYTES]);
     }
     last.iter_mut().zip(join(rest)).for_each(|(byte, bits)| *byte = bits);
+}
+
+/// Like [`unpack`], but in whole vectors for as long as `input` and `out` have room for them.
+#[inline(always)]
+fn unpack_hex(
+    alphabet: usize,
+    mut input: &[u8],
+    mut out: &mut [u8],
+    mut count: usize,
+) -> Option<()> {
+    let (low_bits, past_digits) =
+        (u8x16::splat(15), u8x16::splat(ALPHABETS[alphabet][10] - b'0' - 10));
+    let characters = |places: u8x16| {
+        let is_letter = places.max(u8x16::splat(10)).simd_eq(places);
+        (places + u8x16::splat(b'0') + (is_letter & past_digits)).to_array()
+    };
+    while let Some((&bytes, later_input)) = input.split_first_chunk::<16>()
+        && out.len() >= 32
+    {
+        let (text, later_out) = out.split_at_mut(32);
+        let (low, high) =
+            (u8x16::from_array(bytes) & low_bits, u8x16::from_array(bytes.map(|it| it >> 4)));
+        text[..16].copy_from_slice(&characters(u8x16::interleave_low(low, high)));
+        text[16..].copy_from_slice(&characters(u8x16::interleave_high(low, high)));
+        if count <= 32 {
+            return Some(());
+        }
+        (input, out, count) = (later_input, later_out, count - 32);
+    }
+    RunForm::Packed { alphabet }.unpack_exactly(&input[..count.div_ceil(2)], out.get_mut(..count)?)
 }
 
 /// The inverse of [`pack`].

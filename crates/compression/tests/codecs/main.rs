@@ -8,7 +8,7 @@ use proptest::prelude::*;
 use records::RecordShape;
 use stripewell_compression::{Codec, Compressor, Dictionary, MAX_DICTIONARY_BYTES, Samples, train};
 
-use crate::properties::{CODECS, check_garbage, check_round_trip};
+use crate::properties::{CODECS, check_edits, check_garbage, check_round_trip};
 
 fn trained() -> Dictionary {
     static CONTENT: LazyLock<Vec<u8>> = LazyLock::new(|| {
@@ -41,7 +41,28 @@ fn patchwork() -> impl Strategy<Value = Vec<u8>> {
     prop::collection::vec(piece, 0..12).prop_map(|pieces| pieces.concat())
 }
 
+fn edits() -> impl Strategy<Value = Vec<(usize, usize, Vec<u8>)>> {
+    let replacement = prop_oneof![
+        "[0-9]{0,3}|[0-9a-f]{0,60}|[ab]{0,40}".prop_map(String::into_bytes),
+        prop::collection::vec(any::<u8>(), 0..12),
+        (patchwork(), 0..400_usize)
+            .prop_map(|(bytes, most)| bytes[..most.min(bytes.len())].to_vec()),
+    ];
+    let length = prop_oneof![0..4_usize, 0..40_usize, 0..600_usize];
+    prop::collection::vec((any::<usize>(), length, replacement), 1..30)
+}
+
 proptest! {
+    #[test]
+    fn any_edited_value_comes_back(value in patchwork(), edits in edits()) {
+        check_edits(&trained(), value, &edits);
+    }
+
+    #[test]
+    fn edits_of_a_value_that_repeats_itself_come_back(value in "[ab]{32,300}", edits in edits()) {
+        check_edits(&Dictionary::new(b"abbabaabbb"), value.into(), &edits);
+    }
+
     #[test]
     fn any_value_comes_back(value in patchwork()) {
         check_round_trip(&trained(), &value);

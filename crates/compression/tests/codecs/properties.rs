@@ -1,6 +1,6 @@
 //! What must hold for any input. The fuzzer calls these too.
 
-use stripewell_compression::{Codec, Compressor, Dictionary};
+use stripewell_compression::{Codec, Compressor, Dictionary, ValueChange};
 
 pub const CODECS: [Codec; 2] = [Codec::Fast, Codec::Tight];
 
@@ -18,6 +18,27 @@ pub fn check_round_trip(dictionary: &Dictionary, value: &[u8]) {
         assert!(decompress(&mut restored[2..]).is_err(), "a shorter value is refused");
         decompress(&mut restored[1..]).unwrap();
         assert!(restored[1..] == *value, "{codec:?} changed a value");
+    }
+}
+
+/// Makes each edit of `value` in turn: at an offset, so many bytes give way to others. The first two are taken
+/// modulo what there is.
+pub fn check_edits(dictionary: &Dictionary, mut value: Vec<u8>, edits: &[(usize, usize, Vec<u8>)]) {
+    let (mut compressor, mut compressed) = (Compressor::default(), None::<Vec<u8>>);
+    for (offset, length, replacement) in edits {
+        compressed = compressed
+            .or_else(|| compressor.compress(Codec::Fast, dictionary, &value).map(Vec::from));
+        let start = offset % (value.len() + 1);
+        let range = start..value.len().min(start + length);
+        let change = ValueChange::between(start, &value[range.clone()], replacement);
+        value.splice(range, replacement.iter().copied());
+        compressed = compressed
+            .and_then(|old| compressor.edit(dictionary, &old, change, &value).map(Vec::from));
+        if let Some(compressed) = &compressed {
+            let mut restored = vec![0xAA; value.len()];
+            compressor.decompress(Codec::Fast, dictionary, compressed, &mut restored).unwrap();
+            assert!(restored == value, "an edit changed a value");
+        }
     }
 }
 

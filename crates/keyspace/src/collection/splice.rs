@@ -56,19 +56,6 @@ impl RunEdits {
         self.0.iter().fold(run.len(), |length, (range, bytes)| length + bytes.len() - range.len())
     }
 
-    /// A copy of `run` with the edits made.
-    pub fn applied_to(self, run: &[u8]) -> Vec<u8> {
-        let mut edited = Vec::with_capacity(run.len().max(self.length_after(run)));
-        let mut copied = 0;
-        for (range, bytes) in self.0 {
-            edited.extend_from_slice(&run[copied..range.start]);
-            edited.extend_from_slice(&bytes);
-            copied = range.end;
-        }
-        edited.extend_from_slice(&run[copied..]);
-        edited
-    }
-
     pub fn iter(&self) -> impl Iterator<Item = (&Range<usize>, &[u8])> {
         self.0.iter().map(|(range, bytes)| (range, &bytes[..]))
     }
@@ -112,7 +99,10 @@ mod tests {
             kind == RecordKind::Set,
         );
         let length = edits.length_after(run);
-        let edited = edits.applied_to(run);
+        let mut edited = run.to_vec();
+        for (range, bytes) in edits.iter() {
+            edited.splice(range.clone(), bytes.iter().copied());
+        }
         assert_eq!(edited.len(), length);
         let changed_bytes = run.iter().zip(&edited).filter(|(old, new)| old != new).count();
         (edited, changed_bytes)

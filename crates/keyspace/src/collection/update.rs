@@ -18,7 +18,7 @@ use crate::large::{Anchor, CollectionEdits, FoundMember, LargeCollection, NameKe
 use crate::member::{MAX_PACKED_BYTES, Member, max_packed_members, pack, packed_members};
 use crate::memory::{TransactionSize, TrimmedRange, TxnAbort};
 use crate::meter::{ValueError, WorkMeter};
-use crate::operations::Keyspace;
+use crate::operations::{KeyPlace, Keyspace};
 use crate::packed::pairs;
 use crate::pairs::Pair;
 
@@ -77,8 +77,8 @@ struct PendingChange<'a, 'v> {
 /// What an operation has decided to write. It borrows nothing from the lane.
 enum CollectionWrite {
     Packed(RecordKind, Vec<u8>),
-    /// The edits of a packed collection that is not compressed.
-    Spliced(RunEdits),
+    /// The edits of a packed collection.
+    Spliced(KeyPlace, RunEdits),
     /// The edits of a large collection, or without one, those that fill a new one.
     Large(Option<Box<LargeCollection>>, CollectionEdits),
 }
@@ -128,11 +128,7 @@ impl Keyspace<'_> {
                 if soonest_ms.is_none()
                     && let Some(edits) = edit_one_member(&view, stored, run, &changes) =>
             {
-                if view.is_compressed {
-                    CollectionWrite::Packed(stored, edits.applied_to(run))
-                } else {
-                    CollectionWrite::Spliced(edits)
-                }
+                CollectionWrite::Spliced(view.place.expect("it has members"), edits)
             }
             Content::Packed(stored @ (RecordKind::Hash | RecordKind::Set), run)
                 if soonest_ms.is_none()
@@ -198,7 +194,8 @@ impl Keyspace<'_> {
                     && run.len() - (end - start) + pair.len() <= MAX_PACKED_BYTES =>
             {
                 let range = ByteRange { start: start as u32, end: end as u32 };
-                self.splice(key, range, &pair)?;
+                let place = view.place.expect("the hash has members");
+                self.splice_at(key, place, range, &pair)?;
                 Ok(true)
             }
             decided => self.update_one(key, name, meter, |_| Ok(decided)),
@@ -249,10 +246,14 @@ impl Keyspace<'_> {
             CollectionWrite::Packed(kind, run) => {
                 return Ok(self.put_record(key, kind, &run, expires_at_ms)?);
             }
-            CollectionWrite::Spliced(edits) => {
+            CollectionWrite::Spliced(place, edits) => {
+                let mut place = Some(place);
                 for (range, bytes) in edits.iter() {
                     let range = ByteRange { start: range.start as u32, end: range.end as u32 };
-                    self.splice(key, range, bytes)?;
+                    match place.take() {
+                        Some(place) => self.splice_at(key, place, range, bytes)?,
+                        None => self.splice(key, range, bytes)?,
+                    }
                 }
                 return Ok(());
             }

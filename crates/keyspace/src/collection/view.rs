@@ -12,7 +12,7 @@ use crate::large::{FoundMember, LargeCollection, READ_AHEAD_MEMBERS, name_order}
 use crate::member::{Direction, Member, packed_members, weight_of};
 use crate::memory::{TxnAbort, TxnMemory};
 use crate::meter::{ValueError, WorkMeter};
-use crate::operations::Keyspace;
+use crate::operations::{KeyPlace, Keyspace};
 use crate::packed::{count_pairs, find_pair, pairs, placed_pairs};
 use crate::pairs::{Pair, compare_keys};
 use crate::tree::Scratch;
@@ -27,6 +27,7 @@ pub struct CollectionView<'a, M> {
     pub(super) content: Content<'a>,
     pub(super) key_expires_at_ms: Option<u64>,
     pub(super) is_compressed: bool,
+    pub(super) place: Option<KeyPlace>,
     seed: u64,
     meter: &'a M,
     /// The number of a packed collection's members, once a search has passed them all.
@@ -52,7 +53,8 @@ impl Keyspace<'_> {
         meter: &'a M,
     ) -> Result<CollectionView<'a, M>, M::Error> {
         let (key, seed) = (key.into(), self.hash_seed());
-        let record = self.find_record(key)?;
+        let place = self.find_place(key)?;
+        let record = place.map(|(_, found)| found.record);
         let content = match record {
             None => Content::Packed(RecordKind::packed(kind), &[]),
             Some(record) if record.meta.kind.value_kind() != kind => {
@@ -79,6 +81,7 @@ impl Keyspace<'_> {
             content,
             key_expires_at_ms,
             is_compressed,
+            place,
             seed,
             meter,
             counted,

@@ -13,9 +13,13 @@ use crate::packed::{pairs, placed_pairs};
 const MARKS_PER_BYTE: usize = 7;
 const MORE_FOLLOW: u8 = 1 << MARKS_PER_BYTE;
 
-/// Appends the marks for `run`, of which no member is removed.
-pub fn write_unmarked(run: &[u8], out: &mut Vec<u8>) {
-    let bytes = pairs(run).count().div_ceil(MARKS_PER_BYTE).max(1);
+/// The bytes that the marks of so many members take.
+pub fn bytes_for(members: usize) -> usize {
+    members.div_ceil(MARKS_PER_BYTE).max(1)
+}
+
+/// Appends so many bytes of marks, of which none is set. There may be more than the members need.
+pub fn write_unmarked(bytes: usize, out: &mut Vec<u8>) {
     out.extend(std::iter::repeat_n(MORE_FOLLOW, bytes - 1).chain([0]));
 }
 

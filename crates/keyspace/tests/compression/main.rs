@@ -1,5 +1,7 @@
 //! Compressed values, and the lives of their dictionaries.
 
+mod edits;
+
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
