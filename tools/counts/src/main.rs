@@ -4,6 +4,7 @@
 //! cache misses or the kernel: `cargo xtask measure` does. Journal 120 has the reasons.
 
 mod callgrind;
+mod inventories;
 mod nodes;
 mod table;
 mod workload;
@@ -26,6 +27,9 @@ struct Args {
     /// Pin the counts as they are now. Say in the commit's message why any has grown
     #[arg(long)]
     pin: bool,
+    /// Count only this dataset's requests, and compare nothing
+    #[arg(long, value_name = "DATASET", conflicts_with = "pin")]
+    only: Option<Dataset>,
     /// Time this dataset's requests instead, with their cache misses but no kernel, and print the medians
     #[arg(long, value_name = "DATASET")]
     time: Option<Dataset>,
@@ -44,6 +48,10 @@ fn main() -> anyhow::Result<()> {
     }
     if let Some(dataset) = args.time {
         return workload::time(dataset, args.keys);
+    }
+    if let Some(dataset) = args.only {
+        println!("{}", Table { platform: platform()?, rows: callgrind::count(dataset)? });
+        return Ok(());
     }
     let counted = count()?;
     println!("{counted}");

@@ -8,6 +8,7 @@ use records::RecordShape;
 use serde::{Deserialize, Serialize};
 use stripe::Geometry;
 
+use crate::inventories::{Inventories, InventoryRequest};
 use crate::nodes::{Nodes, PARITIES, SHORT_LANES, Tally};
 
 const KEYS: usize = 8_000;
@@ -33,6 +34,8 @@ pub enum Dataset {
     Hashes,
     /// Values of 256 B, which are written with tickets and without.
     Tickets,
+    /// Hashes of twenty fields, which compress.
+    Inventories,
 }
 
 #[derive(Clone, Copy)]
@@ -47,6 +50,7 @@ enum Request {
     Expire,
     Hget,
     Hset,
+    Inventory(InventoryRequest),
 }
 
 /// One kind of request at one depth of pipeline.
@@ -64,6 +68,15 @@ impl Dataset {
             Self::Strings => (Set, &[("GET", Get), ("SET EX", Set), ("EXPIRE", Expire)]),
             Self::Compressed => (Set, &[("GET compressed", Get), ("SET EX compressed", Set)]),
             Self::Hashes => (Hset, &[("HGET", Hget), ("HSET", Hset)]),
+            Self::Inventories => (
+                Inventory(InventoryRequest::Fill),
+                &[
+                    ("HINCRBY compressed", Inventory(InventoryRequest::AddGold)),
+                    ("HSET compressed", Inventory(InventoryRequest::ReplaceItem)),
+                    ("script of 3 calls", Inventory(InventoryRequest::Purchase)),
+                    ("MULTI of 2 writes", Inventory(InventoryRequest::Trade)),
+                ],
+            ),
             Self::Tickets => (
                 Set,
                 &[
@@ -130,13 +143,16 @@ struct Client {
     random: fastrand::Rng,
     /// The value of each key, or of each field.
     values: Vec<Vec<u8>>,
+    inventories: Inventories,
     last_ticket_number: u64,
 }
 
 impl Client {
     fn load(dataset: Dataset, nodes: Nodes, keys: usize) -> anyhow::Result<Self> {
         let (random, values) = (fastrand::Rng::with_seed(1), vec![Vec::new(); keys]);
-        let mut client = Self { dataset, nodes, random, values, last_ticket_number: 0 };
+        let inventories = Inventories::default();
+        let mut client =
+            Self { dataset, nodes, random, values, inventories, last_ticket_number: 0 };
         let (write, _) = dataset.requests();
         client.send(write, 16, 0..keys);
         // Dictionaries are trained meanwhile, and the rewrites leave the heap with its usual holes.
@@ -150,7 +166,11 @@ impl Client {
         }
         let stats = client.nodes.owner().stats();
         let is_compressed = stats.compression.saved_bytes > stats.memory.raw / 3;
-        ensure!(is_compressed == (dataset == Dataset::Compressed), "{:?}", stats.compression);
+        ensure!(
+            is_compressed == matches!(dataset, Dataset::Compressed | Dataset::Inventories),
+            "{:?}",
+            stats.compression
+        );
 
         Ok(client)
     }
@@ -179,6 +199,9 @@ impl Client {
         requests: &mut Vec<u8>,
         replies: &mut Vec<u8>,
     ) {
+        if let Request::Inventory(request) = request {
+            return self.inventories.encode((request, item), &mut self.random, requests, replies);
+        }
         let is_new = self.values[item].is_empty();
         if !matches!(request, Request::Get | Request::Expire | Request::Hget) {
             self.values[item] = self.new_value();
@@ -200,6 +223,7 @@ impl Client {
                 b"+OK\r\n".into(),
             ),
             Request::Expire => (&[b"EXPIRE", key, b"7200"], b":1\r\n".into()),
+            Request::Inventory(_) => unreachable!("it has been encoded above"),
             Request::Hget => (&[b"HGET", hash, field], bulk()),
             Request::Hset => {
                 (&[b"HSET", hash, field, value], format!(":{}\r\n", u8::from(is_new)).into())
@@ -229,7 +253,7 @@ impl Client {
             // As many in each doubling of the size.
             Dataset::Strings => self.random.u32(128..256) << self.random.u32(0..5),
             Dataset::Tickets => 256,
-            Dataset::Hashes => self.random.u32(20..=200),
+            Dataset::Hashes | Dataset::Inventories => self.random.u32(20..=200),
         };
         let mut value = vec![0; length as usize];
         self.random.fill(&mut value);
