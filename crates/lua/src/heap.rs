@@ -7,8 +7,7 @@ use crate::table::Table;
 use crate::value::{ClosureId, LuaString, TableId, Value};
 
 /// An arena of tables. The library's tables have the first ids, and are only borrowed, so no script
-/// can change them. The run's own tables follow, starting with its globals, which are read-only
-/// too.
+/// can change them. The run's own tables follow, starting with `KEYS` and `ARGV`.
 pub struct TableHeap<'a> {
     pub budget: RunBudget<'a>,
     pub library: &'a Library,
@@ -18,10 +17,10 @@ pub struct TableHeap<'a> {
 }
 
 impl<'a> TableHeap<'a> {
-    /// A heap whose globals are those of the library, `_G`, and empty `KEYS` and `ARGV`.
+    /// A heap with empty `KEYS` and `ARGV`.
     pub fn new(library: &'a Library, budget: RunBudget<'a>) -> Result<Self, StopReason> {
         let mut heap = Self { budget, library, tables: Vec::new(), free_tables: Vec::new() };
-        for table in [library.globals.clone(), Table::default(), Table::default()] {
+        for table in [Table::default(), Table::default()] {
             heap.budget.push(&mut heap.tables, table)?;
         }
         Ok(heap)
@@ -41,17 +40,17 @@ impl<'a> TableHeap<'a> {
     /// A table, with the budget that changing it needs, unless it is read-only.
     #[inline]
     pub fn write(&mut self, id: TableId) -> Option<(&mut Table, &mut RunBudget<'a>)> {
-        let index = id.0.checked_sub(Library::GLOBALS.0).filter(|index| *index > 0)?;
+        let index = id.0.checked_sub(Library::KEYS.0)?;
         Some((&mut self.tables[index], &mut self.budget))
     }
 
     pub fn add_table(&mut self, table: Table) -> Result<TableId, StopReason> {
         self.budget.spend(8)?;
         let index = self.budget.place(&mut self.tables, &mut self.free_tables, table)?;
-        Ok(TableId(Library::GLOBALS.0 + index))
+        Ok(TableId(Library::KEYS.0 + index))
     }
 
-    /// How many places the run has for tables, from its globals on.
+    /// How many places the run has for tables, from `KEYS` on.
     pub fn table_count(&self) -> usize {
         self.tables.len()
     }
@@ -153,7 +152,7 @@ impl<'a> TableHeap<'a> {
 
 #[inline]
 fn find<'t>(library: &'t Library, own: &'t [Table], id: TableId) -> &'t Table {
-    match id.0.checked_sub(Library::GLOBALS.0) {
+    match id.0.checked_sub(Library::KEYS.0) {
         Some(index) => &own[index],
         None => &library.tables[id.0],
     }

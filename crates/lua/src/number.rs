@@ -4,6 +4,8 @@ use crate::budget::{RunBudget, StopReason};
 
 /// Parsing cannot be interrupted, so a longer text is not taken for a number.
 pub const MAX_NUMBER_BYTES: usize = 64 << 10;
+/// What it takes to print a number of [`as_short_integer`].
+pub const STEPS_PER_SHORT_INTEGER: usize = 8;
 
 /// Converts as a C cast does on x86, where any value that does not fit becomes the least integer.
 pub fn truncate(value: f64) -> i64 {
@@ -30,6 +32,10 @@ fn split_sign(text: &[u8]) -> Option<(f64, &[u8])> {
 
 /// A decimal number, or a whole hexadecimal one.
 pub fn parse(text: &[u8]) -> Option<f64> {
+    // Most are counters. One of up to 15 digits is exact, and so needs no rounding.
+    if (1..=15).contains(&text.len()) && text.iter().all(u8::is_ascii_digit) {
+        return Some(text.iter().fold(0, |sum, digit| sum * 10 + i64::from(digit - b'0')) as f64);
+    }
     match split_sign(text)? {
         (sign, [b'0', b'x' | b'X', digits @ ..]) => {
             sum_of_digits(digits, 16).map(|(sum, scale)| sign * scale * sum as f64)
@@ -85,15 +91,22 @@ pub fn pay_for_digits(
     budget.spend((4 + digits + exponent) * (4 + exponent / 16))
 }
 
+/// The number, if it is whole, is not zero, which has a sign, and has up to 14 digits.
+#[inline]
+pub fn as_short_integer(value: f64) -> Option<i64> {
+    let whole = value as i64;
+    (whole as f64 == value && (1.0..1e14).contains(&value.abs())).then_some(whole)
+}
+
 /// [`format_trimmed`], paid for.
 pub fn format_general(
     value: f64,
     digits: usize,
     budget: &mut RunBudget<'_>,
 ) -> Result<String, StopReason> {
-    if digits >= 14 && value.fract() == 0.0 && (1.0..1e14).contains(&value.abs()) {
-        budget.spend(8)?;
-        return Ok(itoa::Buffer::new().format(value as i64).to_owned());
+    if let Some(whole) = as_short_integer(value).filter(|_| digits >= 14) {
+        budget.spend(STEPS_PER_SHORT_INTEGER)?;
+        return Ok(itoa::Buffer::new().format(whole).to_owned());
     }
     pay_for_digits(value, digits, budget)?;
     Ok(format_trimmed(value, digits))

@@ -23,10 +23,10 @@ const FRAMING_BYTES: usize = 16;
 /// may call uses it yet.
 pub fn read(heap: &mut TableHeap<'_>, bytes: &mut &[u8]) -> Result<Value, StopReason> {
     heap.budget.spend(STEPS_PER_VALUE)?;
-    let end = memchr::memchr(b'\r', bytes).expect("the host writes whole replies");
+    let end = bytes.iter().position(|&byte| byte == b'\r').expect("the host writes whole replies");
     let (kind, line) = (bytes[0], &bytes[1..end]);
     *bytes = &bytes[end + 2..];
-    let number = || parse_line::<i64>(line);
+    let number = || resp::parse_integer(line).expect("the host writes sound replies");
     match kind {
         b':' => Ok(number().into()),
         b',' => heap.single_field("double", parse_line::<f64>(line)),

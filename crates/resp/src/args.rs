@@ -146,6 +146,12 @@ impl OwnedArgs {
         RequestArgs { bytes: &self.bytes, spans: &self.spans }
     }
 
+    /// Removes every word, and keeps the room.
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.spans.clear();
+    }
+
     /// Frees unused capacity.
     pub fn shrink_to_fit(&mut self) {
         self.bytes.shrink_to_fit();

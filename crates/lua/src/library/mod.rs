@@ -15,9 +15,11 @@ mod search;
 mod string;
 mod table;
 
+use std::cell::Cell;
 use std::ops::Range;
 
 pub use math::Lrand48;
+use resp::OwnedArgs;
 
 use crate::budget::RunBudget;
 use crate::number;
@@ -30,10 +32,10 @@ const MAX_RESULTS: i64 = 8000;
 
 /// The tables that every script sees. They take a few kilobytes, and never change.
 pub struct Library {
-    /// The tables of [`MODULES`], and then the metatable of strings.
+    /// The tables of [`MODULES`], the metatable of strings, and the globals.
     pub(crate) tables: Vec<Table>,
-    /// The global table, of which each run gets a copy.
-    pub(crate) globals: Table,
+    /// An empty buffer for the words of the next command that a script calls.
+    spare_words: Cell<OwnedArgs>,
 }
 
 /// A table's name, its functions and its other fields.
@@ -56,6 +58,7 @@ impl Library {
     const JSON: TableId = TableId(1);
     pub(crate) const STRING_METATABLE: TableId = TableId(MODULES.len());
     pub(crate) const GLOBALS: TableId = TableId(MODULES.len() + 1);
+    /// This and the later tables belong to a run.
     pub(crate) const KEYS: TableId = TableId(MODULES.len() + 2);
     pub(crate) const ARGV: TableId = TableId(MODULES.len() + 3);
 }
@@ -76,10 +79,9 @@ impl Default for Library {
         globals.extend((0..).zip(MODULES).map(|(id, (name, ..))| (name, TableId(id).into())));
         let modules = MODULES.map(|(_, functions, constants)| table(functions, constants()));
         let string_metatable = table(&[], vec![("__index", Self::STRING.into())]);
-        Self {
-            tables: modules.into_iter().chain([string_metatable]).collect(),
-            globals: table(base::FUNCTIONS, globals),
-        }
+        let globals = table(base::FUNCTIONS, globals);
+        let tables = modules.into_iter().chain([string_metatable, globals]).collect();
+        Self { tables, spare_words: Cell::default() }
     }
 }
 

@@ -1,6 +1,6 @@
 //! The `redis` table: running commands, and building replies.
 
-use resp::{OwnedArgs, RequestArgs, RespVersion};
+use resp::{RequestArgs, RespVersion};
 
 use super::{NativeCall, NativeFunction, native};
 use crate::budget::StringBuilder;
@@ -28,6 +28,8 @@ pub const FUNCTIONS: &[NativeFunction] = &[
 
 const BAD_ARGUMENTS: &str = "ERR wrong number or type of arguments";
 const STEPS_PER_COMMAND: usize = 64;
+/// A larger buffer for the words of a command is not kept for the next.
+const MAX_SPARE_BYTES: usize = 4 << 10;
 /// SHA-1 is slow enough that a long string must be paid for piece by piece.
 const DIGEST_PIECE_BYTES: usize = 4 << 10;
 
@@ -63,15 +65,20 @@ fn with_command<T>(
     let bytes: usize = words.iter().map(|word| word.compared_bytes() + 32).sum();
     let _copies = call.budget().reserve(2 * bytes)?;
     call.budget().spend(STEPS_PER_COMMAND)?;
-    let mut words = OwnedArgs::default();
-    for index in 0..call.count() {
-        match call.value(index) {
-            Value::String(text) => {
-                call.budget().spend_on_bytes(text.len())?;
-                words.push(&text);
+    let mut words = call.vm.heap.library.spare_words.take();
+    for index in call.arguments.clone() {
+        let budget = &mut call.vm.heap.budget;
+        match call.vm.stack[index] {
+            Value::String(ref text) => {
+                budget.spend_on_bytes(text.len())?;
+                words.push(text);
+            }
+            Value::Number(value) if let Some(whole) = number::as_short_integer(value) => {
+                budget.spend(number::STEPS_PER_SHORT_INTEGER)?;
+                words.push(itoa::Buffer::new().format(whole).as_bytes());
             }
             Value::Number(value) => {
-                words.push(number::format_general(value, 17, call.budget())?.as_bytes())
+                words.push(number::format_general(value, 17, budget)?.as_bytes())
             }
             _ => {
                 let error = "ERR Lua redis lib command arguments must be strings or integers";
@@ -79,7 +86,12 @@ fn with_command<T>(
             }
         }
     }
-    work(call, words.as_args())
+    let outcome = work(call, words.as_args());
+    if words.held_bytes() <= MAX_SPARE_BYTES {
+        words.clear();
+        call.vm.heap.library.spare_words.set(words);
+    }
+    outcome
 }
 
 /// Runs the command in the call's arguments, and returns its reply or its error.

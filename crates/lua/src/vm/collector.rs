@@ -26,7 +26,7 @@ enum Object {
 
 /// What is known to be reachable.
 struct Marks {
-    /// Indexed from [`Library::GLOBALS`] on.
+    /// Indexed from [`Library::KEYS`] on.
     tables: Vec<bool>,
     closures: Vec<bool>,
     upvalues: Vec<bool>,
@@ -37,8 +37,8 @@ struct Marks {
 impl Marks {
     fn add(&mut self, value: &Value) {
         let (mark, object) = match *value {
-            Value::Table(TableId(id)) if id >= Library::GLOBALS.0 => {
-                (&mut self.tables[id - Library::GLOBALS.0], Object::Table(id as u32))
+            Value::Table(TableId(id)) if id >= Library::KEYS.0 => {
+                (&mut self.tables[id - Library::KEYS.0], Object::Table(id as u32))
             }
             Value::Closure(ClosureId(id)) => (&mut self.closures[id], Object::Closure(id as u32)),
             _ => return,
@@ -78,8 +78,7 @@ impl Vm<'_> {
             // Pages that are never used take no memory, and to grow would be one long step.
             pending: Vec::with_capacity(self.heap.table_count() + self.closures.len()),
         };
-        let fixed =
-            [Library::GLOBALS, Library::KEYS, Library::ARGV].into_iter().chain(self.json_settings);
+        let fixed = [Library::KEYS, Library::ARGV].into_iter().chain(self.json_settings);
         fixed.for_each(|table| marks.add(&table.into()));
         self.heap
             .budget
