@@ -1,5 +1,5 @@
 # 2751 Editing a compressed value
 
-Subject: compression. State: current.
+Subject: speed. State: current.
 
 A write to one field edits the compressed bytes of its hash, and no value is kept expanded.

@@ -50,10 +50,11 @@ impl TestEnvironment {
         let bench = binaries::current()?;
         let profile_guided =
             args.profile_guided.clone().map(|file| file.map_or_else(binaries::profile_guided, Ok));
+        let profile_guided = profile_guided.transpose()?;
         Ok(Self {
-            setting: setting(args, &cores, &server_cores)?,
+            setting: setting(args, profile_guided.as_deref(), &cores, &server_cores)?,
             stripewell: args.binary.clone().unwrap_or_else(|| bench.clone()),
-            profile_guided: profile_guided.transpose()?,
+            profile_guided,
             baseline: args.baseline.as_deref().map(binaries::earlier).transpose()?,
             valkey: valkey_of(args),
             only: args.only.clone(),
@@ -112,11 +113,22 @@ fn valkey_of(args: &Args) -> PathBuf {
     args.valkey.clone().unwrap_or_else(valkey_program)
 }
 
-fn setting(args: &Args, cores: &CoreSet, server_cores: &CoreSet) -> anyhow::Result<String> {
+/// A program's own word on its version, which says so if it is a profile-guided build.
+fn describe(stripewell: &Path) -> String {
+    let version = binaries::printed(stripewell, &["--version"]);
+    version.map_or_else(|| stripewell.display().to_string(), |it| it.replace("stripewell ", ""))
+}
+
+fn setting(
+    args: &Args,
+    profile_guided: Option<&Path>,
+    cores: &CoreSet,
+    server_cores: &CoreSet,
+) -> anyhow::Result<String> {
     let now = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
     let (day, _) = now.split_once('T').expect("a timestamp has a date and a time");
     let ours = match &args.binary {
-        Some(binary) => Some(binary.display().to_string()),
+        Some(binary) => Some(describe(binary)),
         None => binaries::printed("git", &["describe", "--always", "--dirty", "--exclude=*"])
             .map(|commit| format!("{commit}, a plain `cargo build --release`")),
     };
@@ -129,6 +141,7 @@ fn setting(args: &Args, cores: &CoreSet, server_cores: &CoreSet) -> anyhow::Resu
         Some(machine::describe(cores)?),
         Some(format!("{} cores for pinned servers", server_cores.count())),
         ours.map(|version| format!("Stripewell {version}")),
+        profile_guided.map(|binary| format!("beside it {}", describe(binary))),
         args.baseline.as_ref().map(|version| format!("baseline `{version}`")),
         version_of(Path::new("redis-server")).map(|version| format!("Redis {version}")),
         version_of(&valkey_of(args)).map(|version| format!("Valkey {version}")),

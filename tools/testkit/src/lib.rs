@@ -17,6 +17,7 @@
 pub mod certificates;
 mod client;
 mod cluster;
+pub mod command_load;
 mod core_waits;
 pub mod documents;
 mod etcd;

@@ -2,6 +2,7 @@
 
 mod backup;
 mod collections;
+mod commands;
 mod compression;
 mod failover;
 mod failover_run;
@@ -38,6 +39,7 @@ pub fn all() -> Vec<Suite> {
         kestrel::suite(),
         speed::suite(),
         plain_cache::suite(),
+        commands::suite(),
         server::suite(),
         speed::tls_suite(),
         overload::suite(),
