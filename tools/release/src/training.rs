@@ -5,11 +5,11 @@
 //! scripts, expiry and a rebuild. None of it is the workload that the published figures use.
 
 use std::path::Path;
-use std::process::Command;
+use std::time::Duration;
 
+use anyhow::Context;
+use testkit::command_load::{CommandLoad, KeySet, keys};
 use testkit::{ClusterPlan, ProcessId, TestCluster};
-
-use crate::printed;
 
 /// Flags for `stripewell bench`, which checks every answer.
 const STRING_LOADS: &[&str] = &[
@@ -17,51 +17,71 @@ const STRING_LOADS: &[&str] = &[
     "--pipeline 24 --expiry 10m --zipf 1.1 --read-share 0.8",
     "--pipeline 8 --min-bytes 16 --max-bytes 300 --keep-size --zipf 0 --read-share 0.5",
     "--pipeline 4 --values json --expiry 10m --read-share 0.9",
+    "--pipeline 12 --values json --expiry 10m --read-share 0.75",
     "--rate 30000 --expiry 1s --hot-share 0.1 --max-bytes 30000",
     "--phases load,delete,run,verify --max-bytes 2000",
 ];
 
-/// Commands for `redis-benchmark`, which makes each `{tag}` a slot of the node that it sends to, and
-/// each `__rand_int__` a random number.
-const COMMANDS: &[&[&str]] = &[
-    &["SET", "lock:{tag}:__rand_int__", "owner", "NX", "PX", "500"],
-    &["SET", "session:{tag}:__rand_int__", "a short session", "EX", "600"],
-    &["GETEX", "session:{tag}:__rand_int__", "EX", "900"],
-    &["EXPIRE", "session:{tag}:__rand_int__", "1200"],
-    &["MGET", "session:{tag}:__rand_int__", "session:{tag}:__rand_int__"],
-    &["DEL", "session:{tag}:__rand_int__"],
-    &["INCR", "counter:{tag}:__rand_int__"],
-    &["HSET", "player:{tag}:__rand_int__", "level", "__rand_int__", "name", "someone"],
-    &["HGET", "player:{tag}:__rand_int__", "level"],
-    &["HINCRBY", "player:{tag}:__rand_int__", "gold", "5"],
-    &["HGETALL", "player:{tag}:__rand_int__"],
-    &["HSET", "inventory:{tag}", "item:__rand_int__", "__rand_int__"],
-    &["SADD", "friends:{tag}", "__rand_int__"],
-    &["SISMEMBER", "friends:{tag}", "__rand_int__"],
-    &["ZADD", "scores:{tag}", "__rand_int__", "player:__rand_int__"],
-    &["ZRANGE", "scores:{tag}", "0", "9", "REV", "WITHSCORES"],
-    &["EVAL", RATE_LIMITER, "1", "limit:{tag}:__rand_int__"],
-];
 const RATE_LIMITER: &str = "local n = redis.call('INCR', KEYS[1]) \
                             if n == 1 then redis.call('EXPIRE', KEYS[1], 60) end return n";
+const TRADE: &str = "local coins = tonumber(redis.call('HGET', KEYS[1], 'coins')) \
+    local item = cjson.decode(ARGV[2]) \
+    if coins < item.count then return redis.error_reply('too poor') end \
+    redis.call('HINCRBY', KEYS[1], 'coins', -item.count) \
+    redis.call('HSET', KEYS[1], ARGV[1], cjson.encode(item)) \
+    return {redis.call('HINCRBY', KEYS[1], 'trades', 1), 'item:' .. item.item}";
+
+/// Keys of each type, and the operations on them, as templates of a [`CommandLoad`]. The players are compressed.
+#[rustfmt::skip]
+const COMMAND_LOADS: &[(KeySet, &[&str])] = &[
+    (KeySet { script: TRADE, ..keys("player", 20_000, ("HSET @ level 1 coins 900000", "bag#12 ITEM"), 12) }, &[
+        "HINCRBY @ coins #50", "HINCRBY @ level 1", "HSET @ bag#12 ITEM", "HSET @ level #90 bag#12 ITEM",
+        "HGET @ bag#14", "HMGET @ level coins", "HGETALL @", "HSET @ bag#16 ITEM; HDEL @ bag#16",
+        "EVALSHA SCRIPT 1 @ bag#12 ITEM", "MULTI; HINCRBY @ coins -1; HSET @ bag#12 ITEM; EXPIRE @ 900; EXEC",
+    ]),
+    (KeySet { script: RATE_LIMITER, ..keys("session", 5000, ("SET @ *60 EX 600", ""), 1) }, &[
+        "SET @lock owner NX PX 500; DEL @lock", "GETEX @ EX 900", "EXPIRE @ 12#100", "MGET @ @other; EXISTS @; TTL @",
+        "INCR @count", "EVALSHA SCRIPT 1 @limit", "APPEND @log *9; GETRANGE @log 0 20; SETBIT @seen #9000 1",
+        "PFADD @visitors #100000; PFCOUNT @visitors",
+    ]),
+    (keys("stats", 5000, ("HSET @", "#1000 #200"), 8), &["HINCRBY @ #8 1", "HSET @ #8 *12; HGET @ #8; HLEN @"]),
+    (keys("index", 4, ("HSET @", "item:#5000 *24"), 5000), &["HSET @ item:#6000 *24; HGET @ item:#6000; HDEL @ item:#6000"]),
+    (keys("friends", 2000, ("SADD @", "id#30"), 30), &["SADD @ id#40; SREM @ id#40", "SISMEMBER @ id#40; SMEMBERS @"]),
+    (keys("online", 4, ("SADD @", "id#5000"), 5000), &["SADD @ id#9000; SISMEMBER @ id#9000; SREM @ id#9000"]),
+    (keys("match", 2000, ("ZADD @", "#900 id#30"), 30), &["ZINCRBY @ #9 id#30; ZRANK @ id#30; ZRANGE @ 0 4 WITHSCORES"]),
+    (keys("scores", 4, ("ZADD @", "#90000 id#5000"), 5000), &[
+        "ZADD @ #90000 id#5000", "ZREVRANK @ id#5000; ZSCORE @ id#5000; ZRANGE @ 0 19 REV WITHSCORES",
+    ]),
+    (keys("chat", 2000, ("RPUSH @", "*30"), 10), &["LPUSH @ *30; LTRIM @ 0 9; LRANGE @ 0 4"]),
+    (keys("queue", 4, ("RPUSH @", "*30"), 3000), &["RPUSH @ *30; LPOP @; LRANGE @ 0 19"]),
+    (keys("events", 20, ("XADD @ * kind *20", ""), 300), &["XADD @ MAXLEN ~ 300 * kind *20; XRANGE @ - + COUNT 5"]),
+];
+/// The operations of each load run for this long with no pipeline, and as long again with one.
+const TIME_PER_OPERATION: Duration = Duration::from_millis(250);
+const TIME_TO_TRAIN_DICTIONARY: Duration = Duration::from_secs(8);
 
 pub fn train(stripewell: &Path) -> anyhow::Result<()> {
     let plan = ClusterPlan::with_default_stripes(stripewell);
     train_cluster(ClusterPlan { nodes: 7, ..plan.clone() })?;
-    train_cluster(ClusterPlan { nodes: 10, k: 6, keeps_lanes: true, ..plan })
+    // So many nodes form groups, in which some hold only data and some only parity.
+    train_cluster(ClusterPlan { nodes: 16, k: 6, keeps_lanes: true, ..plan })
 }
 
 fn train_cluster(plan: ClusterPlan) -> anyhow::Result<()> {
     eprintln!("Training {} nodes at {}+{}.", plan.nodes, plan.k, plan.m);
     let mut cluster = TestCluster::start(plan)?;
+    let address = cluster.address(0);
+    for &(keys, operations) in COMMAND_LOADS {
+        let mut load = CommandLoad::fill(&address, keys, 24)?;
+        if keys.script == TRADE {
+            load.run(operations[2], 4, TIME_TO_TRAIN_DICTIONARY)?;
+        }
+        for (operation, depth) in operations.iter().flat_map(|it| [(it, 1), (it, 12)]) {
+            load.run(operation, depth, TIME_PER_OPERATION).context(*operation)?;
+        }
+    }
     for (index, flags) in STRING_LOADS.iter().enumerate() {
         bench(&cluster, &format!("--prefix load{index}: {flags}"))?;
-    }
-    let address = cluster.address(0);
-    let (_, port) = address.rsplit_once(':').expect("an address has a port");
-    for (command, depth) in COMMANDS.iter().zip(["1", "12"].into_iter().cycle()) {
-        let flags = ["--cluster", "-q", "-p", port, "-n", "40000", "-r", "5000", "-P", depth];
-        printed(Command::new("redis-benchmark").args(flags).args(*command))?;
     }
 
     // A process writes its counts only if it exits by itself.
