@@ -160,6 +160,10 @@ impl SimNetwork {
         Self { is_lockstep: true, ..self }
     }
 
+    pub fn is_lockstep(&self) -> bool {
+        self.is_lockstep
+    }
+
     /// Advances time until it is some actor's turn, or until `limit`.
     pub fn next_turn(&mut self, limit: TrueTime) -> Option<ActorId> {
         loop {

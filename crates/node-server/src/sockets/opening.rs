@@ -14,8 +14,9 @@ use runtime::clock;
 
 use super::{SocketTable, enqueue, pass_on};
 use crate::acceptor::handshake_time_of;
-use crate::channel::{ConnError, ScratchBuffers};
+use crate::channel::{ConnError, ScratchBuffers, SocketChannel};
 use crate::connection::{ConnStage, DialRequest, SocketConn};
+use crate::loan::ChannelSlot;
 use crate::login::LoginOutcome;
 use crate::pending_conns::PendingClass;
 use crate::tcp::{self, StrainMeter};
@@ -278,6 +279,14 @@ impl SocketTable {
             }
             (Err(_), None) => self.standby.handle_loss(&dial.address, None, clock::instant()),
         }
+    }
+
+    /// Removes an open connection to a peer from the table, for another thread to use from now on.
+    pub fn take_out(&mut self, id: ConnId) -> Option<SocketChannel> {
+        let connection = self.remove(*self.tokens.get(&id)?);
+        let ChannelSlot::Home(channel) = connection.channel else { return None };
+        self.registry.deregister(&mut SourceFd(&channel.socket().as_raw_fd())).ok()?;
+        Some(channel)
     }
 
     pub(super) fn close(&mut self, id: ConnId) {

@@ -120,7 +120,8 @@ impl ScrubScheduler {
         while index < allowance.spans().min(self.pending.len()) {
             match table.parity_mut(self.pending[index]) {
                 Some((parity, mut io)) if parity.unscrubbed_bytes() > 0 => {
-                    pages += parity.scrub(allowance.span_pages, &mut io);
+                    pages += parity
+                        .scrub(SpanAllowance { pages: allowance.span_pages, ..allowance }, &mut io);
                     index += 1;
                 }
                 Some(_) => {
@@ -173,7 +174,7 @@ impl ScrubScheduler {
             if parity.unscrubbed_bytes() == 0 {
                 parity.restart_scrub();
             }
-            parity.scrub(span_pages, &mut io);
+            parity.scrub(SpanAllowance { pages: span_pages, span_pages }, &mut io);
         }
     }
 }

@@ -33,6 +33,10 @@ pub struct Preamble {
 }
 
 impl Preamble {
+    /// In place of a version, this marks a [bulk](super::bulk) connection. Only its dialler sends a preamble, and that
+    /// has its id for the connection in place of the map's version.
+    pub const BULK: ProtocolVersion = ProtocolVersion(u16::MAX);
+
     pub fn encode(self, out: &mut Vec<u8>) {
         let words = [self.cluster.0, self.from.0, self.to.0, self.version.0];
         out.extend(words.into_iter().flat_map(u64::to_le_bytes));

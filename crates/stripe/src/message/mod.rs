@@ -8,7 +8,7 @@ pub use self::routine::{RoutineMessage, StreamDelta};
 use crate::geometry::PageSpan;
 use crate::pages::PageSlice;
 use crate::tail::StreamTail;
-use crate::{Epoch, GrowthLimit, Incarnation, Position};
+use crate::{Epoch, GatherId, GrowthLimit, Incarnation, Position};
 
 /// A message between two holders of one stripe.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,6 +21,9 @@ pub enum LaneMessage<'a> {
     ToLayer(LayerRequest),
     /// From a frozen layer to the returning holder.
     FromLayer(#[serde(borrow)] LayerReply<'a>),
+    /// Between a lane that gathers pages and its sources, whatever their roles.
+    #[serde(with = "wire::AddedVariant::<4>")]
+    Batch(BatchMessage),
 }
 
 impl LaneMessage<'_> {
@@ -46,6 +49,10 @@ impl LaneMessage<'_> {
             Self::ToFollower(ToFollower::Fence { .. })
                 | Self::ToLayer(_)
                 | Self::ToOwner(ToOwner::PageRequest { fill_end: 1.., .. })
+                | Self::Batch(BatchMessage::Request(BatchRequest {
+                    purpose: BatchPurpose::Fill,
+                    ..
+                }))
         )
     }
 
@@ -213,6 +220,34 @@ pub struct SnapshotRequest {
     pub(crate) epoch: Epoch,
     pub(crate) span: PageSpan,
     pub(crate) priority: PagePriority,
+}
+
+/// The part of a gather that travels on the links.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum BatchMessage {
+    Request(BatchRequest),
+    /// The pages are on their way. For each span, this has what [`ToOwner::Snapshot`] would.
+    Versions {
+        gather: GatherId,
+        versions: Vec<Vec<PageVersion>>,
+    },
+}
+
+/// Asks any holder to send a snapshot of each span on the bulk connection.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BatchRequest {
+    pub(crate) gather: GatherId,
+    pub(crate) epoch: Epoch,
+    pub(crate) purpose: BatchPurpose,
+    pub(crate) spans: Vec<PageSpan>,
+}
+
+/// What a gather is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BatchPurpose {
+    Decode,
+    Fill,
+    Scrub,
 }
 
 /// Some pages of one data lane were the same at every position from `since` to `until`.

@@ -52,6 +52,10 @@ impl Scratch {
         }
     }
 
+    pub fn span(&self) -> PageSpan {
+        self.pages.span()
+    }
+
     pub fn size_bytes(&self) -> usize {
         self.pages.size_bytes()
     }
@@ -93,9 +97,7 @@ impl Parity {
                 }),
             );
         }
-        // To read pages that no delta has reached would fault them in, only to find zeros.
-        let is_zero =
-            is_for_fill && self.log.seam().is_some_and(|seam| seam.changed.mask(span) == 0);
+        let is_zero = is_for_fill && self.is_untouched(span);
         let geometry = *self.pages.geometry();
         let pages = if is_zero { PageBuf::zeros(geometry, span) } else { self.pages.copy(span) };
         let absent = vec![0; self.config.k()];
@@ -138,7 +140,7 @@ impl Parity {
         for scratch in std::mem::take(&mut self.unsent_residuals) {
             match scratch.purpose {
                 ScratchPurpose::Decode { owner, request, .. } if io.has_bandwidth(owner) => {
-                    io.send_bulk(owner, &self.residual(&scratch, request));
+                    io.send_background(owner, &self.residual(&scratch, request));
                 }
                 _ => self.unsent_residuals.push_back(scratch),
             }

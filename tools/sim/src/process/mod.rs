@@ -2,6 +2,7 @@
 //! machine.
 
 mod backup_store;
+mod bulk;
 mod controller;
 mod node;
 pub mod stopwatch;

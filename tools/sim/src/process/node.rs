@@ -11,6 +11,7 @@ use node::{
 };
 use rustc_hash::FxHashMap;
 
+use super::bulk::SimBulkThreads;
 use super::stopwatch::Stopwatch;
 use crate::actor::{ActorId, PortKind};
 use crate::network::{Readiness, SimNetwork, SocketId};
@@ -43,6 +44,7 @@ pub struct NodeProcess {
     pub lends_writes: bool,
     /// What each of those writes has sent.
     lent_writes: Vec<(ConnId, Vec<u8>)>,
+    pub bulk: SimBulkThreads,
     /// What the backup's store has answered, by request, for the next turn.
     pub store_outcomes: Vec<(u64, StoreOutcome)>,
 }
@@ -61,13 +63,20 @@ impl NodeProcess {
         clock: MachineClock,
         network: &SimNetwork,
     ) -> Self {
+        let seed = settings.seed;
+        let mut node = with_import_user(match state {
+            Some(state) => Node::recovered(settings, state, clock.read(network.now)),
+            None => Node::new(settings, clock.read(network.now)),
+        });
+        // The search leaves nothing to chance, and the threads' lag is random.
+        if !network.is_lockstep() {
+            node.enable_bulk();
+        }
         Self {
-            busy_since: settings.seed.is_multiple_of(3).then(|| clock.read(network.now).instant),
-            stopwatch: Some(Stopwatch::new(settings.seed)),
-            node: with_import_user(match state {
-                Some(state) => Node::recovered(settings, state, clock.read(network.now)),
-                None => Node::new(settings, clock.read(network.now)),
-            }),
+            busy_since: seed.is_multiple_of(3).then(|| clock.read(network.now).instant),
+            stopwatch: Some(Stopwatch::new(seed)),
+            bulk: SimBulkThreads::new(seed, &node),
+            node,
             kill: None,
             is_told_to_stop: false,
             training: None,
@@ -103,6 +112,7 @@ impl NodeProcess {
         let now = self.clock.read(network.now);
         self.sockets.clear();
         self.backlog.clear();
+        self.bulk.lose_connections(network.now);
         self.conns
             .drain()
             .for_each(|(_, conn)| self.node.handle_close(conn.id, CloseReason::Broken, now));
@@ -136,10 +146,16 @@ impl NodeProcess {
                     self.adopt(conn, socket);
                     self.serve(socket, network, now);
                 }
-                Readiness::Ready(socket) => self.serve(socket, network, now),
+                Readiness::Ready(socket) => {
+                    self.bulk.handle_ready(socket, network.now);
+                    self.serve(socket, network, now);
+                }
             }
         }
         self.report_lent_writes(earlier_writes, network);
+        if !self.is_killed() {
+            self.bulk.run(&mut self.node, network, now);
+        }
         for (id, outcome) in self.store_outcomes.drain(..) {
             self.node.handle_store_outcome(id, outcome, now);
         }
@@ -151,6 +167,9 @@ impl NodeProcess {
         while let Some(action) = self.node.poll_action() {
             self.act(action, network);
         }
+        self.bulk.take_tasks(&mut self.node, network.now, |conn| {
+            self.sockets.remove(&conn).inspect(|socket| _ = self.conns.remove(socket))
+        });
         self.report_queues(network, now.instant);
         self.train(now.instant);
         if let Some(since) = &mut self.busy_since {
@@ -158,7 +177,7 @@ impl NodeProcess {
         }
         let idle = self.backlog.is_empty() && self.lent_writes.is_empty();
         let next = if idle { self.clock.reaches(self.node.deadline()) } else { network.now };
-        network.wake(self.actor, next);
+        network.wake(self.actor, self.bulk.runs_at().map_or(next, |at| at.min(next)));
     }
 
     fn report_queues(&mut self, network: &SimNetwork, now: MonoTime) {

@@ -212,6 +212,8 @@ fn a_stopping_node_that_is_given_its_lane_back_begins_no_watch() {
     let others = vec![world.holder(1), world.holder(2)];
     world.inject(Fault::Pause(others, millis(700)));
     world.wait_until(|it| it.holder(0) == node);
+    // Each other client that the node turns away lengthens its stop, and the watch is held only for 1.5 s.
+    world.set_load_level(LoadLevel::Idle);
     world.wait(750);
     assert_eq!(client.ask_briefly(&mut world, &["EXISTS", &key], millis(100)), ":0\r\n");
     client.send_and_forget(&mut world, &["WATCH", &key]);

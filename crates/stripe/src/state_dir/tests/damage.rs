@@ -34,7 +34,7 @@ fn a_checksum_that_has_been_repaired_costs_no_lane_at_the_next_start() {
     assert_eq!(lane.owner.take_damaged_pages(), 1);
 
     flip(&path.path().join("1.sums"), 9);
-    lane.parity.scrub(4, &mut lane.io);
+    lane.parity.scrub(crate::SpanAllowance { pages: 4, span_pages: 4 }, &mut lane.io);
     lane.deliver();
     lane.owner.answer_scrub_requests(&mut lane.io);
     lane.deliver();

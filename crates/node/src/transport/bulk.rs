@@ -1,0 +1,347 @@
+//! Bulk connections, which carry the pages of gathers and nothing else (`journal/2500`).
+//!
+//! A node that wants pages dials their source, with the usual handshake and a preamble that says what the
+//! connection is for. Each end then gives it to a thread of its driver, and the source says so on the link.
+//! Pages flow only from the source. Nothing is resent: when a connection ends, so do the gathers that use it,
+//! and their lanes ask on the links instead. The same goes for a peer that is on a detour, or speaks version 3.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use cluster::{LaneId, NodeId};
+use probes::{Rule, follows_rule};
+use stripe::{BulkPath, GatherId, GatherPlan, GatherStage, GatherSums};
+
+use crate::ConnId;
+
+/// Handshakes run on the nodes' threads, which have a failover to attend to.
+const MAX_DIALS: usize = 4;
+/// A lane waits this many ticks for a connection, and then goes on without it.
+const PATIENCE_TICKS: u32 = 2;
+/// A connection is closed if it takes this many ticks to open, or to deliver what has been sent on it.
+const STALL_TICKS: u32 = 15;
+/// A peer is dialled again after as many ticks, doubled this often at most while its connections keep failing.
+const MAX_BACKOFF_DOUBLINGS: u32 = 4;
+/// A connection that no lane has wanted for this many ticks is closed.
+const IDLE_TICKS: u32 = 100;
+/// The sender has the next batch of a connection at hand while it writes one.
+const UNSENT_BATCHES_PER_CONN: usize = 2;
+
+/// Work for the driver's bulk threads. Tasks must be carried out in order, and be passed on before the output of
+/// the turn that has made them.
+pub enum BulkTask {
+    /// Take the connection from the node. Only write to it from now on.
+    SendOn(ConnId),
+    /// Take the connection from the node, and pass all its input to the [`PageAdder`](stripe::PageAdder).
+    ReceiveOn(ConnId),
+    /// Close a connection that has been taken. No event need follow.
+    Close(ConnId),
+    /// Write these bytes, and then answer [`BulkEvent::Sent`] even if the connection has ended.
+    Send(ConnId, Vec<u8>),
+    /// For the adder.
+    Start(GatherId, GatherPlan),
+    /// For the adder.
+    Cancel(GatherId),
+}
+
+/// News from the driver's bulk threads.
+pub enum BulkEvent {
+    /// Returns the buffer of a [`BulkTask::Send`].
+    Sent(ConnId, Vec<u8>),
+    /// The adder has finished a gather.
+    Sums(GatherId, GatherSums),
+    /// A connection has ended, or could not be taken.
+    Closed(ConnId),
+}
+
+#[derive(Default)]
+pub struct BulkConns {
+    pub is_enabled: bool,
+    ticks: u32,
+    sources: BTreeMap<NodeId, Source>,
+    /// Whether a source may be waiting for its dial.
+    may_dial: bool,
+    heirs: BTreeMap<NodeId, Heir>,
+    gathers: BTreeMap<GatherId, OpenGather>,
+    gathers_made: u64,
+    /// The gathers whose lanes have yet to hear that they have failed.
+    lost: Vec<(LaneId, GatherId)>,
+    tasks: VecDeque<BulkTask>,
+    /// The memory of the sums that are being made, and of the buffers that the sender has.
+    gathered_bytes: usize,
+    unsent_bytes: usize,
+    spare_buffers: Vec<Vec<u8>>,
+}
+
+/// A peer from which this node wants pages.
+struct Source {
+    state: SourceState,
+    /// The ticks at which it entered that state, and at which a lane last wanted it.
+    since: u32,
+    wanted_at: u32,
+    /// How many of its connections have failed since the last sum.
+    failures: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SourceState {
+    Wanted,
+    /// The transport still has the connection, for its preamble.
+    Dialled(ConnId),
+    /// The driver's thread has it, and the peer has yet to say that it is open.
+    Greeted(ConnId),
+    Open(ConnId),
+    Failed,
+}
+
+/// A peer to which this node sends pages.
+struct Heir {
+    conn: ConnId,
+    unsent_batches: usize,
+    /// When a batch was last sent, or there last was none to send.
+    progressed_at: u32,
+}
+
+struct OpenGather {
+    lane: LaneId,
+    sources: Vec<NodeId>,
+    size_bytes: usize,
+    /// For how many ticks all its pages have been on their way.
+    ticks_since_sent: u32,
+}
+
+impl BulkConns {
+    /// The state of the connection from `peer`, which is dialled if it has none.
+    pub fn path_from(&mut self, peer: NodeId) -> BulkPath {
+        let now = self.ticks;
+        let wanted = Source { state: SourceState::Wanted, since: now, wanted_at: now, failures: 0 };
+        let source = self.sources.entry(peer).or_insert(wanted);
+        source.wanted_at = now;
+        let backoff_ticks =
+            STALL_TICKS << source.failures.saturating_sub(1).min(MAX_BACKOFF_DOUBLINGS);
+        if (source.state == SourceState::Failed) && (now - source.since >= backoff_ticks) {
+            (source.state, source.since) = (SourceState::Wanted, now);
+        }
+        self.may_dial |= source.state == SourceState::Wanted;
+        match source.state {
+            SourceState::Open(_) => BulkPath::Open,
+            SourceState::Failed => BulkPath::Closed,
+            _ if (source.failures == 0) && (now - source.since < PATIENCE_TICKS) => {
+                BulkPath::Opening
+            }
+            _ => BulkPath::Closed,
+        }
+    }
+
+    pub fn gathered_bytes(&self) -> usize {
+        self.gathered_bytes
+    }
+
+    pub fn start_gather(
+        &mut self,
+        lane: LaneId,
+        sources: Vec<NodeId>,
+        plan: GatherPlan,
+    ) -> GatherId {
+        // Pages name only their gather, which has one epoch and one holder at each end. [fresh-gather-ids]
+        if !follows_rule(Rule::FreshGatherIds) {
+            self.gathers_made = self.gathers.keys().last().map_or(0, |id| id.0);
+        }
+        self.gathers_made += 1;
+        let (id, size_bytes) = (GatherId(self.gathers_made), plan.size_bytes());
+        self.gathered_bytes += size_bytes;
+        self.gathers.insert(id, OpenGather { lane, sources, size_bytes, ticks_since_sent: 0 });
+        self.tasks.push_back(BulkTask::Start(id, plan));
+        id
+    }
+
+    /// Whether a batch may be queued for `peer`, if all the queued ones may take `most_bytes`.
+    pub fn has_room_for(&self, peer: NodeId, most_bytes: usize) -> bool {
+        self.heirs.get(&peer).is_none_or(|heir| {
+            (heir.unsent_batches < UNSENT_BATCHES_PER_CONN) && (self.unsent_bytes <= most_bytes)
+        })
+    }
+
+    /// Queues what `write` appends for `peer`, if that has a connection. Returns its size.
+    pub fn send(&mut self, peer: NodeId, write: &mut dyn FnMut(&mut Vec<u8>)) -> usize {
+        let Some(heir) = self.heirs.get_mut(&peer) else { return 0 };
+        let mut buffer = self.spare_buffers.pop().unwrap_or_default();
+        write(&mut buffer);
+        if heir.unsent_batches == 0 {
+            heir.progressed_at = self.ticks;
+        }
+        heir.unsent_batches += 1;
+        self.unsent_bytes += buffer.capacity();
+        let bytes = buffer.len();
+        self.tasks.push_back(BulkTask::Send(heir.conn, buffer));
+        bytes
+    }
+
+    #[inline]
+    pub fn poll_task(&mut self) -> Option<BulkTask> {
+        self.tasks.pop_front()
+    }
+
+    /// The next gather that has failed.
+    pub fn poll_lost(&mut self) -> Option<(LaneId, GatherId)> {
+        self.lost.pop()
+    }
+
+    /// Takes news from the driver. Returns sums with the lane that they are for.
+    pub fn handle_event(&mut self, event: BulkEvent) -> Option<(LaneId, GatherId, GatherSums)> {
+        match event {
+            BulkEvent::Sent(conn, mut buffer) => {
+                self.unsent_bytes -= buffer.capacity();
+                buffer.clear();
+                self.spare_buffers.push(buffer);
+                let heir = self.heirs.values_mut().find(|heir| heir.conn == conn)?;
+                heir.unsent_batches -= 1;
+                heir.progressed_at = self.ticks;
+            }
+            BulkEvent::Closed(conn) => self.handle_close(conn),
+            BulkEvent::Sums(id, sums) => {
+                let gather = self.end_gather(id)?;
+                for peer in gather.sources {
+                    self.sources.entry(peer).and_modify(|source| source.failures = 0);
+                }
+                return Some((gather.lane, id, sums));
+            }
+        }
+        None
+    }
+
+    /// `peer` has taken the connection that this node knows as `conn`.
+    pub fn handle_opened(&mut self, peer: NodeId, conn: ConnId) {
+        if let Some(source) = self.sources.get_mut(&peer)
+            && (source.state == SourceState::Greeted(conn))
+        {
+            source.state = SourceState::Open(conn);
+            self.may_dial = true;
+        }
+    }
+
+    /// The open gathers, with their lanes.
+    pub fn gathers(&self) -> Vec<(LaneId, GatherId)> {
+        self.gathers.iter().map(|(&id, gather)| (gather.lane, id)).collect()
+    }
+
+    /// Takes a lane's word, once in a tick, on what its gather waits for. It has none if it no longer wants the gather.
+    pub fn review_gather(&mut self, id: GatherId, stage: Option<GatherStage>) {
+        let Some(gather) = self.gathers.get_mut(&id) else { return };
+        gather.ticks_since_sent += u32::from(stage == Some(GatherStage::Sent));
+        if stage.is_none() {
+            self.cancel_gather(id);
+        } else if gather.ticks_since_sent > STALL_TICKS {
+            gather.sources.clone().into_iter().for_each(|peer| self.fail_source(peer));
+        }
+    }
+
+    pub fn buffer_bytes(&self) -> usize {
+        let spare_bytes: usize = self.spare_buffers.iter().map(Vec::capacity).sum();
+        self.gathered_bytes + self.unsent_bytes + spare_bytes
+    }
+
+    /// Closes the connections that have stalled or are idle, and those of the peers that `has_path` denies.
+    pub(super) fn tick(&mut self, has_path: impl Fn(NodeId) -> bool) {
+        self.ticks += 1;
+        let now = self.ticks;
+        let is_stuck =
+            |heir: &Heir| (heir.unsent_batches > 0) && (now - heir.progressed_at > STALL_TICKS);
+        for (_, heir) in self.heirs.extract_if(.., |&peer, heir| !has_path(peer) || is_stuck(heir))
+        {
+            self.tasks.push_back(BulkTask::Close(heir.conn));
+        }
+        for peer in Vec::from_iter(self.sources.keys().copied()) {
+            let Source { state, since, wanted_at, .. } = self.sources[&peer];
+            let is_overdue = matches!(state, SourceState::Dialled(_) | SourceState::Greeted(_))
+                && (now - since > STALL_TICKS);
+            let is_in_use = || self.gathers.values().any(|it| it.sources.contains(&peer));
+            let is_idle = (now - wanted_at > IDLE_TICKS) && !is_in_use();
+            if is_overdue || is_idle || !has_path(peer) {
+                self.fail_source(peer);
+            }
+            if is_idle {
+                self.sources.remove(&peer);
+            }
+        }
+        // Buffers are needed again within moments, if at all.
+        self.spare_buffers.pop();
+    }
+
+    #[inline]
+    pub(super) fn may_dial(&self) -> bool {
+        self.may_dial
+    }
+
+    /// Has `dial` connect to some of the sources that are wanted. It gives `None` if one has no direct path.
+    pub(super) fn dial_sources(&mut self, mut dial: impl FnMut(NodeId) -> Option<ConnId>) {
+        self.may_dial = false;
+        let is_dialled =
+            |it: &&Source| matches!(it.state, SourceState::Dialled(_) | SourceState::Greeted(_));
+        let room = MAX_DIALS.saturating_sub(self.sources.values().filter(is_dialled).count());
+        let wanted = self.sources.iter_mut().filter(|(_, it)| it.state == SourceState::Wanted);
+        for (&peer, source) in wanted.take(room) {
+            source.state = dial(peer).map_or(SourceState::Failed, SourceState::Dialled);
+            source.since = self.ticks;
+        }
+    }
+
+    /// The preamble of a dial has been written. Returns false if the connection is no longer wanted.
+    pub(super) fn handle_greeted(&mut self, conn: ConnId) -> bool {
+        let source = self.sources.values_mut().find(|it| it.state == SourceState::Dialled(conn));
+        let Some(source) = source else { return false };
+        source.state = SourceState::Greeted(conn);
+        self.tasks.push_back(BulkTask::ReceiveOn(conn));
+        true
+    }
+
+    /// `peer` has dialled this node for pages, and so has given any earlier connection up.
+    pub(super) fn handle_accept(&mut self, peer: NodeId, conn: ConnId) {
+        let heir = Heir { conn, unsent_batches: 0, progressed_at: self.ticks };
+        self.tasks.extend(self.heirs.insert(peer, heir).map(|it| BulkTask::Close(it.conn)));
+        self.tasks.push_back(BulkTask::SendOn(conn));
+    }
+
+    pub(super) fn handle_close(&mut self, conn: ConnId) {
+        use SourceState::{Dialled, Greeted, Open};
+        self.heirs.retain(|_, heir| heir.conn != conn);
+        let uses = |it: &Source| matches!(it.state, Dialled(own) | Greeted(own) | Open(own) if own == conn);
+        if let Some((&peer, _)) = self.sources.iter().find(|(_, source)| uses(source)) {
+            self.fail_source(peer);
+        }
+    }
+
+    /// Closes every connection, as the node takes a new id.
+    pub(super) fn close_all(&mut self) {
+        self.tick(|_| false);
+        self.sources.clear();
+    }
+
+    fn fail_source(&mut self, peer: NodeId) {
+        let Some(source) = self.sources.get_mut(&peer) else { return };
+        match std::mem::replace(&mut source.state, SourceState::Failed) {
+            SourceState::Failed => return,
+            SourceState::Greeted(conn) | SourceState::Open(conn) => {
+                self.tasks.push_back(BulkTask::Close(conn));
+            }
+            SourceState::Wanted | SourceState::Dialled(_) => {}
+        }
+        source.since = self.ticks;
+        source.failures += 1;
+        self.may_dial = true;
+        for (lane, id) in self.gathers() {
+            if self.gathers[&id].sources.contains(&peer) {
+                self.cancel_gather(id);
+                self.lost.push((lane, id));
+            }
+        }
+    }
+
+    fn cancel_gather(&mut self, id: GatherId) {
+        self.end_gather(id);
+        self.tasks.push_back(BulkTask::Cancel(id));
+    }
+
+    fn end_gather(&mut self, id: GatherId) -> Option<OpenGather> {
+        self.gathers.remove(&id).inspect(|gather| self.gathered_bytes -= gather.size_bytes)
+    }
+}

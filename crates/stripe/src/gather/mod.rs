@@ -1,0 +1,237 @@
+//! Gathers: batches of snapshots whose bytes travel on bulk connections, and are added up by another thread.
+//!
+//! ```text
+//!  heir's loop ---- request (link) ----> source's loop: names the versions, copies the pages
+//!       ^  ^------- versions (link) ----'      |
+//!       | sums                                 v
+//!  heir's adder <--- pages (bulk) ------ source's sender
+//! ```
+//!
+//! No other thread ever looks at a lane. A source copies its pages in the same step that names their versions,
+//! so the copy is an ordinary snapshot, however late it arrives. The heir's loop decides whether the versions
+//! agree. A gather is only a shortcut: a span that it does not give, for whatever reason, is asked for again on
+//! the links, where nothing is lost and no write can spoil it.
+
+mod adder;
+mod source;
+
+use probes::{RarePath, Rule, follows_rule, reach};
+use serde::{Deserialize, Serialize};
+
+pub use self::adder::{GatherPlan, GatherSums, MalformedRecord, PageAdder, RecordReader};
+pub(crate) use self::source::BatchQueue;
+use crate::geometry::PageSpan;
+use crate::message::{BatchMessage, BatchPurpose, BatchRequest, PageVersion};
+use crate::pages::PageBuf;
+use crate::snapshot::CommonVersions;
+use crate::{BulkPath, Epoch, HolderId, LaneIo, LaneMessage};
+
+/// Identifies a gather among all those of its node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct GatherId(pub u64);
+
+/// What a gather still waits for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum GatherStage {
+    /// Some source has yet to answer. Its rate limit may put that off for any time.
+    Requested,
+    /// Every source has sent its pages.
+    Sent,
+}
+
+/// How a lane's next background pages should come.
+pub(crate) enum Route {
+    /// From some of these holders, on bulk connections.
+    Bulk(Vec<HolderId>),
+    /// Enough bulk connections will be open in a moment.
+    Wait,
+    Links,
+}
+
+impl Route {
+    /// The route for pages that take `needed` of the `candidates`. One span is not worth a connection.
+    pub fn choose(
+        candidates: impl Iterator<Item = HolderId>,
+        needed: usize,
+        spans_left: u32,
+        io: &mut dyn LaneIo,
+    ) -> Self {
+        let candidates = Vec::from_iter(candidates);
+        let is_worthwhile =
+            (spans_left > 1) && (candidates.len() >= needed) && probes::takes_shortcuts();
+        let Some(bulk) = io.bulk().filter(|_| is_worthwhile) else { return Self::Links };
+        let (mut open, mut opening_count) = (Vec::new(), 0);
+        for source in candidates {
+            match bulk.path_from(source) {
+                BulkPath::Open => open.push(source),
+                BulkPath::Opening => opening_count += 1,
+                BulkPath::Closed => {}
+            }
+        }
+        if open.len() >= needed {
+            Self::Bulk(open)
+        } else if open.len() + opening_count >= needed {
+            Self::Wait
+        } else {
+            Self::Links
+        }
+    }
+}
+
+/// One lane's gathers in flight.
+#[derive(Default)]
+pub(crate) struct Gathers {
+    open: Vec<Gather>,
+    /// How many spans each place has been asked for.
+    asked_spans: Vec<u64>,
+}
+
+pub(crate) struct Gather {
+    id: GatherId,
+    pub purpose: BatchPurpose,
+    /// The sources whose versions have yet to come.
+    awaited: Vec<HolderId>,
+    spans: Vec<GatheredSpan>,
+    sums: Option<GatherSums>,
+}
+
+pub(crate) struct GatheredSpan {
+    pub span: PageSpan,
+    /// `None` once a source has lacked the pages, or two have disagreed.
+    versions: Option<CommonVersions>,
+    /// A parity's copy of its own pages, unless those are zeros.
+    own_pages: Option<PageBuf>,
+}
+
+impl Gathers {
+    /// The `count` of the `open` holders that are to send the next batch. It passes over those that answer late,
+    /// since a gather waits for the slowest. A holder whose host has twice the work is chosen half as often, as far as
+    /// the others can make up for that.
+    pub fn choose_sources(
+        &self,
+        open: &[HolderId],
+        count: usize,
+        io: &mut dyn LaneIo,
+    ) -> Vec<HolderId> {
+        let mut sources = open.to_vec();
+        sources.sort_by_cached_key(|&source| {
+            let asked = self.asked_spans.get(usize::from(source.place)).unwrap_or(&0);
+            let host_load = io.bulk().map_or(1, |bulk| bulk.host_load(source));
+            (io.is_late(source), (asked + 1) * u64::from(host_load))
+        });
+        sources.truncate(count);
+        sources
+    }
+
+    /// Asks `sources` for the spans of `plan`.
+    pub fn start(
+        &mut self,
+        sources: Vec<HolderId>,
+        plan: GatherPlan,
+        (epoch, purpose): (Epoch, BatchPurpose),
+        io: &mut dyn LaneIo,
+    ) -> GatherId {
+        let spans = plan.spans().to_vec();
+        let id = io.bulk().expect("the route was a bulk one").start_gather(&sources, plan);
+        let request = BatchRequest { gather: id, epoch, purpose, spans: spans.clone() };
+        let request = LaneMessage::Batch(BatchMessage::Request(request));
+        for &source in &sources {
+            let place = usize::from(source.place);
+            self.asked_spans.resize(self.asked_spans.len().max(place + 1), 0);
+            self.asked_spans[place] += spans.len() as u64;
+            io.send(source, &request);
+        }
+        let gathered = |span| GatheredSpan {
+            span,
+            versions: Some(CommonVersions::default()),
+            own_pages: None,
+        };
+        let spans = spans.into_iter().map(gathered).collect();
+        self.open.push(Gather { id, purpose, awaited: sources, spans, sums: None });
+        id
+    }
+
+    /// Takes a source's versions of each span, apart from those of the data lane `ignored`. If it was the last
+    /// source to answer, this returns the spans.
+    pub fn handle_versions(
+        &mut self,
+        from: HolderId,
+        id: GatherId,
+        versions: Vec<Vec<PageVersion>>,
+        ignored: Option<u8>,
+    ) -> Option<&mut [GatheredSpan]> {
+        let gather = self.open.iter_mut().find(|it| it.id == id)?;
+        gather.awaited.swap_remove(gather.awaited.iter().position(|&it| it == from)?);
+        let mut versions = versions.into_iter();
+        for span in &mut gather.spans {
+            let mut versions = versions.next().unwrap_or_default();
+            let has_pages = !versions.is_empty();
+            versions.retain(|version| Some(version.lane) != ignored);
+            span.versions.take_if(|common| !(has_pages && common.add(&versions)));
+        }
+        gather.awaited.is_empty().then_some(&mut gather.spans[..])
+    }
+
+    /// Takes what the adder has made, or with no `sums`, gives the gather up.
+    pub fn handle_sums(&mut self, id: GatherId, sums: Option<GatherSums>) {
+        let Some(gather) = self.open.iter_mut().find(|it| it.id == id) else {
+            return reach(RarePath::SumsOutlivedGather);
+        };
+        if sums.is_none() {
+            reach(RarePath::GatherLost);
+            gather.awaited.clear();
+        }
+        gather.sums = Some(sums.unwrap_or_default());
+    }
+
+    /// Removes the gather, if both its versions and its sums have come.
+    pub fn take_if_finished(&mut self, id: GatherId) -> Option<Gather> {
+        let is_finished = |it: &Gather| (it.id == id) && it.awaited.is_empty() && it.sums.is_some();
+        self.open.iter().position(is_finished).map(|index| self.open.swap_remove(index))
+    }
+
+    pub fn stage(&self, id: GatherId) -> Option<GatherStage> {
+        let gather = self.open.iter().find(|it| it.id == id)?;
+        Some(if gather.awaited.is_empty() { GatherStage::Sent } else { GatherStage::Requested })
+    }
+
+    /// How many pages are being gathered for `purpose`.
+    pub fn pages_for(&self, purpose: BatchPurpose) -> u32 {
+        let gathers = self.open.iter().filter(|it| it.purpose == purpose);
+        gathers.flat_map(|it| &it.spans).map(|it| it.span.count).sum()
+    }
+
+    /// Forgets the other gathers. The node notices that at its next tick.
+    pub fn retain(&mut self, mut is_wanted: impl FnMut(GatherId, BatchPurpose) -> bool) {
+        self.open.retain(|it| is_wanted(it.id, it.purpose));
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        let own_pages = self.open.iter().flat_map(|it| &it.spans).flat_map(|it| &it.own_pages);
+        own_pages.map(PageBuf::size_bytes).sum()
+    }
+}
+
+impl GatheredSpan {
+    /// Counts a parity's own pages as one more snapshot, so that the sum is what they lack. [fill-agrees]
+    pub fn add_own(&mut self, versions: &[PageVersion], copy: impl FnOnce() -> Option<PageBuf>) {
+        self.versions.take_if(|common| follows_rule(Rule::FillAgrees) && !common.add(versions));
+        self.own_pages = self.versions.is_some().then(copy).flatten();
+    }
+}
+
+impl Gather {
+    /// Each span, with its sum if that may be used.
+    pub fn into_sums(self) -> impl Iterator<Item = (PageSpan, Option<PageBuf>)> {
+        let mut sums = self.sums.unwrap_or_default().0.into_iter();
+        self.spans.into_iter().map(move |GatheredSpan { span, versions, own_pages }| {
+            let mut sum = sums.next().flatten().filter(|_| versions.is_some());
+            match (&mut sum, own_pages) {
+                (Some(sum), Some(own)) => sum.add_slice(1, own.slice(span)),
+                (Some(_), None) => {}
+                (None, _) => reach(RarePath::GatheredSpanSpoilt),
+            }
+            (span, sum)
+        })
+    }
+}
