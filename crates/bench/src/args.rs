@@ -119,8 +119,8 @@ pub(crate) struct TrafficArgs {
     /// Requests a second, in open loop, where one that gets OVERLOADED is dropped [default: closed loop, as fast as answers come]
     #[arg(long)]
     pub rate: Option<NonZeroU32>,
-    /// Begin with these multiples of --rate, each for its time, such as 0.5x10s,2x15s
-    #[arg(long, value_name = "FACTORxTIME", value_delimiter = ',', requires = "rate")]
+    /// Begin with these multiples of --rate, each for its time, such as 0.5x10s,2x15s. With @EXPONENT, a step has a --zipf of its own
+    #[arg(long, value_name = "FACTORxTIME[@EXPONENT]", value_delimiter = ',', requires = "rate")]
     pub steps: Vec<RateStep>,
     /// The most requests in flight on one connection [default: 1; 4096 in open loop]
     #[arg(long)]
@@ -172,6 +172,9 @@ pub(crate) struct ClientArgs {
     /// Give up on a request after this long
     #[arg(long, default_value = "15s", value_parser = parse_duration)]
     pub give_up_after: Duration,
+    /// End each phase but run after this long. Each node then takes its keys at its own pace, in batches of --pipeline
+    #[arg(long, value_parser = parse_duration)]
+    pub sweep_for: Option<Duration>,
     /// A file that holds the clients' password [default: $STRIPEWELL_PASSWORD]
     #[arg(long, value_name = "FILE")]
     pub password_file: Option<PathBuf>,

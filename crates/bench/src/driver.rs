@@ -1,6 +1,7 @@
 //! Runs the phases: starts each one's threads together, and gathers what they saw.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, channel};
 use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
@@ -19,20 +20,54 @@ use crate::worker::{IntervalStats, Worker};
 use crate::workload::{Workload, unix_ms, until};
 
 pub(crate) fn drive(args: &BenchArgs) -> anyhow::Result<BenchReport> {
-    let mut workload = Workload::new(args)?;
-    signal_hook::flag::register(signal_hook::consts::SIGUSR1, workload.should_end_run.clone())?;
-    let dialer = Arc::new(Dialer::new(&args.client)?);
-    let watch = SlotMapWatcher::start(&args.at, dialer.clone())?;
-    if let Some(address) = &args.traffic.apart {
-        let slots = watch.latest().get(&NodeAddress(address.clone())).cloned();
-        workload.slots_apart =
-            slots.with_context(|| format!("--apart: no node at {address} has keys"))?;
-    }
+    let benchmark = Benchmark::new(args)?;
+    let should_end_run = benchmark.workload.should_end_run.clone();
+    signal_hook::flag::register(signal_hook::consts::SIGUSR1, should_end_run)?;
     let phases = args.phases.iter().map(|&phase| {
-        let plan = PhasePlan::new(phase, args, watch.latest().len(), dialer.clone());
-        PhaseDriver { phase, args, workload: &workload, watch: &watch, plan: &plan }.run()
+        let start_at = args.traffic.start_at.filter(|_| phase == BenchPhase::Run);
+        benchmark.run_phase(phase, args, || start_at.unwrap_or(0))
     });
     Ok(BenchReport { phases: phases.collect::<anyhow::Result<_>>()? })
+}
+
+/// A set of keys in one cluster, with what earlier phases have saved in each.
+pub struct Benchmark {
+    workload: Workload,
+    dialer: Arc<Dialer>,
+    watch: SlotMapWatcher,
+}
+
+impl Benchmark {
+    /// Fetches the cluster's map, and sends nothing else yet.
+    pub fn new(args: &BenchArgs) -> anyhow::Result<Self> {
+        let mut workload = Workload::new(args)?;
+        let dialer = Arc::new(Dialer::new(&args.client)?);
+        let watch = SlotMapWatcher::start(&args.at, dialer.clone())?;
+        if let Some(address) = &args.traffic.apart {
+            let slots = watch.latest().get(&NodeAddress(address.clone())).cloned();
+            workload.slots_apart =
+                slots.with_context(|| format!("--apart: no node at {address} has keys"))?;
+        }
+        Ok(Self { workload, dialer, watch })
+    }
+
+    /// Opens a phase's connections, asks `start_unix_ms` when to begin, and runs the phase.
+    /// `args` may differ from those of [`Self::new`] in the client's settings and `--pipeline`.
+    pub fn run_phase(
+        &self,
+        phase: BenchPhase,
+        args: &BenchArgs,
+        start_unix_ms: impl FnOnce() -> u64,
+    ) -> anyhow::Result<PhaseReport> {
+        let Self { workload, dialer, watch } = self;
+        let plan = PhasePlan::new(phase, args, watch.latest().len(), dialer.clone());
+        PhaseDriver { phase, args, workload, watch, plan: &plan }.run(start_unix_ms)
+    }
+
+    /// Ends the run phase, as `SIGUSR1` does.
+    pub fn end_run(&self) {
+        self.workload.should_end_run.store(true, Ordering::Relaxed);
+    }
 }
 
 struct PhaseDriver<'a> {
@@ -44,15 +79,13 @@ struct PhaseDriver<'a> {
 }
 
 impl PhaseDriver<'_> {
-    fn run(&self) -> anyhow::Result<PhaseReport> {
+    fn run(&self, start_unix_ms: impl FnOnce() -> u64) -> anyhow::Result<PhaseReport> {
         let Self { phase, args, workload, watch, plan } = *self;
         let workers = thread::scope(|scope| {
             let connect = |_| scope.spawn(|| Worker::connect(plan, workload, watch));
             join((0..plan.threads).map(connect).collect())
         })?;
-        if let (BenchPhase::Run, Some(moment)) = (phase, args.traffic.start_at) {
-            thread::sleep(until(moment));
-        }
+        thread::sleep(until(start_unix_ms()));
 
         let (start, started_unix_ms) = (Instant::now(), unix_ms());
         let timeline = thread::scope(|scope| {

@@ -60,7 +60,8 @@ impl LatencyRecorder {
         self.0.count_between(0, limit.as_nanos() as u64)
     }
 
-    pub(crate) fn record(&mut self, latency: Duration) {
+    /// Counts one request.
+    pub fn record(&mut self, latency: Duration) {
         self.0.record(latency.as_nanos() as u64).expect("the histogram grows as needed");
     }
 }

@@ -11,6 +11,7 @@ mod connection;
 mod dataset;
 mod dial;
 mod driver;
+mod host_tally;
 mod latencies;
 mod map;
 mod plan;
@@ -34,6 +35,8 @@ use std::process::ExitCode;
 use anyhow::Context;
 
 pub use crate::args::{BenchArgs, BenchPhase};
+pub use crate::driver::Benchmark;
+pub use crate::host_tally::{HostTally, PROMPT_WITHIN};
 pub use crate::latencies::{LatencyRecorder, Percentiles};
 pub use crate::rate_steps::RateStep;
 pub use crate::report::{BenchReport, PhaseReport, RequestStats};

@@ -39,6 +39,9 @@ pub(crate) struct PhasePlan {
     /// A sweep visits keys this far apart. With the same stride each time, rewrites would free
     /// memory in the order in which it was filled, which flatters any allocator.
     pub stride: u64,
+    /// When a sweep ends, done or not. Such a sweep queues all its keys at once, so that a slow node
+    /// holds up only its own, and times each request from when it is first sent.
+    pub sweep_limit: Option<Duration>,
     pub timeout: Duration,
     pub give_up_after: Duration,
     pub interval: Duration,
@@ -66,7 +69,10 @@ impl PhasePlan {
                     given(traffic.pipeline, OPEN_PIPELINE),
                 )
             }
-            _ => (LoadMode::Sweep, connections.min(2), 64),
+            _ => {
+                let pipeline = traffic.pipeline.filter(|_| client.sweep_for.is_some());
+                (LoadMode::Sweep, connections.min(2), given(pipeline, 64))
+            }
         };
         Self {
             mode,
@@ -77,6 +83,7 @@ impl PhasePlan {
             pipeline,
             shares_connections: client.share_connections,
             stride: coprime_to(args.data.keys.get().into()),
+            sweep_limit: client.sweep_for.filter(|_| mode == LoadMode::Sweep),
             timeout: client.timeout,
             give_up_after: client.give_up_after,
             interval: output.interval.unwrap_or(Duration::from_secs(1)),
@@ -98,6 +105,7 @@ impl PhasePlan {
     pub fn window(&self, pools: usize) -> usize {
         let full = pools * self.connections * self.pipeline;
         match self.mode {
+            LoadMode::Sweep if self.sweep_limit.is_some() => usize::MAX,
             LoadMode::Sweep => full.min(SWEEP_WINDOW),
             LoadMode::ClosedLoop => {
                 pools * self.busy_connections.unwrap_or(self.connections) * self.pipeline

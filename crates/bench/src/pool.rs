@@ -138,7 +138,9 @@ impl<'a> ConnPool<'a> {
             self.dial(registry, verifier, now);
         }
         let give_up_after = self.plan.give_up_after;
-        while let Some(request) = self.queue.pop_front_if(|it| now - it.due > give_up_after) {
+        let is_timed = |it: &BenchRequest| it.failures > 0 || self.plan.sweep_limit.is_none();
+        let is_overdue = |it: &mut BenchRequest| is_timed(it) && now - it.due > give_up_after;
+        while let Some(request) = self.queue.pop_front_if(is_overdue) {
             verifier.give_up(request, now);
         }
         if self.queue.front().is_some_and(|request| now - request.due > BATCH_LINGER) {

@@ -7,6 +7,7 @@ use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 
 use crate::args::BenchPhase;
+use crate::host_tally::HostTally;
 use crate::latencies::LatencyRecorder;
 
 const MAX_EXAMPLES: usize = 10;
@@ -73,6 +74,9 @@ pub struct RequestStats {
     pub wrong: u64,
     /// The first few wrong answers.
     pub wrong_examples: Vec<String>,
+    /// The requests by host. JSON leaves these out, since they would outweigh the rest of a timeline.
+    #[serde(skip)]
+    pub hosts: BTreeMap<String, HostTally>,
 }
 
 fn is_empty(latencies: &LatencyRecorder) -> bool {
@@ -118,8 +122,8 @@ impl PhaseReport {
         self.timeline.iter().take(end as usize).skip(first as usize).collect()
     }
 
-    /// An instance that started late lengthens the phase, so throughput is never overstated.
-    fn merge(&mut self, mut later: Self) {
+    /// Adds the same phase of another instance. One that started late lengthens the phase, so throughput is never overstated.
+    pub fn merge(&mut self, mut later: Self) {
         if later.started_unix_ms < self.started_unix_ms {
             std::mem::swap(self, &mut later);
         }
@@ -185,6 +189,9 @@ impl RequestStats {
         self.wrong += other.wrong;
         self.wrong_examples.extend_from_slice(&other.wrong_examples);
         self.wrong_examples.truncate(MAX_EXAMPLES);
+        for (host, tally) in &other.hosts {
+            self.hosts.entry(host.clone()).or_default().add(tally);
+        }
     }
 }
 

@@ -24,6 +24,8 @@ pub(crate) struct RequestRouter<'a> {
     pub pools: Vec<ConnPool<'a>>,
     /// The pools that may have something to send.
     dirty_pools: Vec<usize>,
+    /// The nodes that have named another owner for a slot since the last map.
+    redirecting_nodes: Vec<u32>,
 }
 
 impl<'a> RequestRouter<'a> {
@@ -35,6 +37,7 @@ impl<'a> RequestRouter<'a> {
             owners: vec![NodeIndex(0); Slot::COUNT.into()],
             pools: Vec::new(),
             dirty_pools: Vec::new(),
+            redirecting_nodes: Vec::new(),
         };
         router.adopt(map);
         router
@@ -51,10 +54,18 @@ impl<'a> RequestRouter<'a> {
         stalled.map(|pools| pools[0].address().clone()).collect()
     }
 
-    pub fn enqueue(&mut self, request: BenchRequest) {
+    pub fn enqueue(&mut self, mut request: BenchRequest) {
         let pool = self.pool_for(&request);
+        if request.failures == 0 {
+            request.first_pool = pool as u32;
+        }
         let queue = &mut self.pools[pool].queue;
-        queue.push_back(request);
+        // In a timed sweep, the queue holds all the rest of the node's keys.
+        if request.failures > 0 && self.plan.sweep_limit.is_some() {
+            queue.push_front(request);
+        } else {
+            queue.push_back(request);
+        }
         if queue.len() == 1 || queue.len() == self.plan.pipeline {
             self.dirty_pools.push(pool);
         }
@@ -83,7 +94,11 @@ impl<'a> RequestRouter<'a> {
     }
 
     pub fn redirect(&mut self, slot: Slot, owner: &NodeAddress) {
-        self.owners[usize::from(slot.0)] = self.find_or_add_node(owner);
+        let new = self.find_or_add_node(owner);
+        let old = std::mem::replace(&mut self.owners[usize::from(slot.0)], new);
+        if old != new {
+            self.redirecting_nodes.push(old.0);
+        }
     }
 
     /// A slot that the map gives to nobody stays where it was, and is refused there.
@@ -102,14 +117,22 @@ impl<'a> RequestRouter<'a> {
         for slot in 0..self.owners.len() {
             self.mark_in_map(self.owners[slot]);
         }
-        if self.owners != before {
-            self.requeue();
-        }
+        let changes = before.iter().zip(&self.owners).filter(|(old, new)| old != new);
+        let mut changed = Vec::from_iter(changes.flat_map(|(old, new)| [old.0, new.0]));
+        changed.append(&mut self.redirecting_nodes);
+        changed.sort_unstable();
+        changed.dedup();
+        self.requeue(&changed);
     }
 
-    fn requeue(&mut self) {
-        let queued = self.pools.iter_mut().flat_map(|pool| pool.queue.drain(..));
-        let mut queued: Vec<_> = queued.collect();
+    /// Routes again what waits for some nodes, each given by its first pool.
+    fn requeue(&mut self, nodes: &[u32]) {
+        let mut queued = Vec::new();
+        for &first in nodes {
+            for pool in &mut self.pools[first as usize..][..self.plan.pools_per_node()] {
+                queued.extend(pool.queue.drain(..));
+            }
+        }
         queued.sort_by_key(|request| request.due);
         queued.into_iter().for_each(|request| self.enqueue(request));
     }

@@ -11,14 +11,14 @@ use crate::args::{BenchArgs, BenchPhase};
 use crate::dataset::KeyRank;
 use crate::plan::{LoadMode, PhasePlan};
 use crate::popularity::Popularity;
-use crate::rate_steps::{RateStep, factor_at};
+use crate::rate_steps::{RateStep, step_at};
 use crate::verifier::Operation;
 use crate::workload::Workload;
 
 /// One thread's share of a phase.
 pub(crate) enum RequestSource<'a> {
     Sweep(Operation, Box<dyn Iterator<Item = KeyRank> + Send + 'a>),
-    Mix(RequestMix<'a>),
+    Mix(Box<RequestMix<'a>>),
 }
 
 pub(crate) enum NextRequest {
@@ -30,6 +30,7 @@ pub(crate) enum NextRequest {
 pub(crate) struct RequestMix<'a> {
     pace: LoadMode,
     popularity: Popularity,
+    step_popularities: &'a [Popularity],
     read_share: f64,
     hot: Option<(KeyRank, f64)>,
     steps: Vec<RateStep>,
@@ -61,9 +62,10 @@ impl<'a> RequestSource<'a> {
                     keys.filter(move |&key| workload.dataset.stable_hash(key) < delete_share);
                 Self::Sweep(Operation::Delete, Box::new(doomed))
             }
-            BenchPhase::Run => Self::Mix(RequestMix {
+            BenchPhase::Run => Self::Mix(Box::new(RequestMix {
                 pace: plan.mode,
                 popularity: workload.popularity,
+                step_popularities: &workload.step_popularities,
                 read_share: args.traffic.read_share,
                 hot: workload.hot_key.map(|key| (key, args.traffic.hot_share)),
                 steps: args.traffic.steps.clone(),
@@ -72,7 +74,7 @@ impl<'a> RequestSource<'a> {
                 end: start + args.traffic.duration,
                 should_end: &workload.should_end_run,
                 rng: SmallRng::from_os_rng(),
-            }),
+            })),
         }
     }
 
@@ -95,15 +97,18 @@ impl RequestMix<'_> {
         if due > now {
             return NextRequest::NotBefore(due);
         }
+        let (step_factor, popularity) = match step_at(&self.steps, due - self.start) {
+            Some(step) => (self.steps[step].factor, &self.step_popularities[step]),
+            None => (1.0, &self.popularity),
+        };
         if let LoadMode::OpenLoop { thread_rate } = self.pace {
             // Requests from independent users arrive as a Poisson process.
-            let step_factor = factor_at(&self.steps, due - self.start);
-            let rate = thread_rate * self.popularity.rate_factor() * step_factor;
+            let rate = thread_rate * popularity.rate_factor() * step_factor;
             self.next_due += Duration::from_secs_f64(self.rng.sample::<f64, _>(Exp1) / rate);
         }
         let key = match self.hot {
             Some((key, share)) if self.rng.random_bool(share) => key,
-            _ => self.popularity.sample(&mut self.rng),
+            _ => popularity.sample(&mut self.rng),
         };
         let is_read = self.rng.random_bool(self.read_share);
         NextRequest::Due(if is_read { Operation::Get } else { Operation::Set }, key, due)

@@ -6,7 +6,9 @@ use resp::{RespReply, encode_request};
 
 use crate::dataset::KeyRank;
 use crate::dial::NodeAddress;
+use crate::host_tally::HostTally;
 use crate::map::Slot;
+use crate::plan::PhasePlan;
 use crate::report::RequestStats;
 use crate::version_oracle::{Millis, MinVersion, PendingWrite, WriteOutcome, WrongAnswer};
 use crate::workload::Workload;
@@ -30,6 +32,8 @@ pub(crate) struct BenchRequest {
     /// When the request should have been sent. Its latency counts from here.
     pub due: Instant,
     pub failures: u32,
+    /// The router's pool for the first attempt.
+    pub first_pool: u32,
     /// Whether the last attempt was answered with `ASK`, so that the next must follow `ASKING`.
     pub needs_asking: bool,
     /// The write of that attempt. It stays in flight, since the server expects the same bytes again.
@@ -51,25 +55,30 @@ pub(crate) struct RetryRequest {
 pub(crate) struct ReplyVerifier<'a> {
     pub workload: &'a Workload,
     pub stats: RequestStats,
+    /// The requests of `stats`, by their first pool.
+    pub pool_tallies: Vec<HostTally>,
     pub retries: Vec<RetryRequest>,
     /// Requests that are neither answered nor given up.
     pub open: usize,
     pub has_given_up: bool,
     /// An open loop's retries would add to the load, so it drops what an overloaded node refuses.
     drops_overloaded: bool,
+    times_from_sending: bool,
     name: Vec<u8>,
     value: Vec<u8>,
 }
 
 impl<'a> ReplyVerifier<'a> {
-    pub fn new(workload: &'a Workload, drops_overloaded: bool) -> Self {
+    pub fn new(workload: &'a Workload, plan: &PhasePlan) -> Self {
         Self {
             workload,
             stats: RequestStats::default(),
+            pool_tallies: Vec::new(),
             retries: Vec::new(),
             open: 0,
             has_given_up: false,
-            drops_overloaded,
+            drops_overloaded: plan.is_open_loop(),
+            times_from_sending: plan.sweep_limit.is_some(),
             name: Vec::new(),
             value: Vec::new(),
         }
@@ -84,6 +93,7 @@ impl<'a> ReplyVerifier<'a> {
             slot,
             due,
             failures: 0,
+            first_pool: 0,
             needs_asking: false,
             asked_write: None,
         }
@@ -91,12 +101,14 @@ impl<'a> ReplyVerifier<'a> {
 
     pub fn encode(
         &mut self,
-        request: BenchRequest,
+        mut request: BenchRequest,
         now: Instant,
         out: &mut Vec<u8>,
     ) -> SentRequest {
         let Workload { dataset, oracle, expiry, .. } = self.workload;
-        if request.failures == 0 {
+        if request.failures == 0 && self.times_from_sending {
+            request.due = now;
+        } else if request.failures == 0 {
             let unsent_ms = (now - request.due).as_micros() as f64 / 1e3;
             self.stats.unsent_ms = self.stats.unsent_ms.max(unsent_ms);
         }
@@ -156,12 +168,33 @@ impl<'a> ReplyVerifier<'a> {
     }
 
     pub fn give_up(&mut self, request: BenchRequest, now: Instant) {
+        self.withdraw(request);
+        self.stats.unanswered += 1;
+        self.tally(request).failed += 1;
+        self.has_given_up = true;
+        self.close(request, now);
+    }
+
+    /// Drops a request that is not in flight, because its sweep's time is up.
+    pub fn leave_out(&mut self, request: BenchRequest) {
+        self.withdraw(request);
+        self.stats.count_errors("left out", 1);
+        self.tally(request).left_out += 1;
+        self.open -= 1;
+    }
+
+    fn withdraw(&self, request: BenchRequest) {
         if let Some(write) = request.asked_write {
             self.workload.oracle.settle(request.key, write, WriteOutcome::Refused);
         }
-        self.stats.unanswered += 1;
-        self.has_given_up = true;
-        self.close(request, now);
+    }
+
+    fn tally(&mut self, request: BenchRequest) -> &mut HostTally {
+        let pool = request.first_pool as usize;
+        if self.pool_tallies.len() <= pool {
+            self.pool_tallies.resize(pool + 1, HostTally::default());
+        }
+        &mut self.pool_tallies[pool]
     }
 
     /// Drops a request that was never sent.
@@ -202,6 +235,7 @@ impl<'a> ReplyVerifier<'a> {
         self.stats.count_errors(kind, 1);
         if self.drops_overloaded && kind == "OVERLOADED" {
             self.stats.dropped += 1;
+            self.tally(request).failed += 1;
             self.open -= 1;
             return;
         }
@@ -241,6 +275,7 @@ impl<'a> ReplyVerifier<'a> {
     }
 
     fn record(&mut self, request: BenchRequest, waited: Duration) {
+        self.tally(request).record(request.operation == Operation::Get, waited);
         let hot = self.workload.hot_key == Some(request.key)
             || self.workload.slots_apart.iter().any(|slots| slots.contains(&request.slot.0));
         match (request.operation, hot) {

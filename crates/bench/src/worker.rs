@@ -62,7 +62,7 @@ impl<'a> Worker<'a> {
             plan,
             watch,
             router: RequestRouter::new(plan, watch.latest()),
-            verifier: ReplyVerifier::new(workload, plan.is_open_loop()),
+            verifier: ReplyVerifier::new(workload, plan),
             poll: Poll::new()?,
             events: Events::with_capacity(1024),
             delayed_retries: VecDeque::new(),
@@ -97,6 +97,10 @@ impl<'a> Worker<'a> {
             }
             self.retry(now);
             let pause = self.make_requests(&mut source, now);
+            if self.plan.sweep_limit.is_some_and(|limit| now - start >= limit) {
+                let queued = self.router.pools.iter_mut().flat_map(|pool| pool.queue.drain(..));
+                queued.for_each(|request| self.verifier.leave_out(request));
+            }
             let whole_batches =
                 self.plan.mode == LoadMode::ClosedLoop && pause != PauseReason::Done;
             let least = if whole_batches { self.plan.pipeline } else { 1 };
@@ -105,8 +109,7 @@ impl<'a> Worker<'a> {
             let finished = pause == PauseReason::Done && self.verifier.open == 0;
             let current = (now - start).div_duration_f64(self.plan.interval) as usize;
             if finished || current != index {
-                _ = out
-                    .send(IntervalStats { index, stats: std::mem::take(&mut self.verifier.stats) });
+                _ = out.send(IntervalStats { index, stats: self.take_stats() });
                 index = current;
             }
             match pause {
@@ -119,9 +122,18 @@ impl<'a> Worker<'a> {
         }
     }
 
+    fn take_stats(&mut self) -> RequestStats {
+        let mut stats = std::mem::take(&mut self.verifier.stats);
+        for (pool, tally) in self.router.pools.iter().zip(self.verifier.pool_tallies.drain(..)) {
+            stats.hosts.entry(pool.address().host().to_owned()).or_default().add(&tally);
+        }
+        stats
+    }
+
     fn make_requests(&mut self, source: &mut RequestSource, now: Instant) -> PauseReason {
         // The sweep has failed, and to wait out each window of the rest could take hours.
-        if self.plan.mode == LoadMode::Sweep && self.verifier.has_given_up {
+        let is_unlimited = self.plan.mode == LoadMode::Sweep && self.plan.sweep_limit.is_none();
+        if is_unlimited && self.verifier.has_given_up {
             return PauseReason::Done;
         }
         for _ in self.verifier.open..self.window {

@@ -18,6 +18,8 @@ pub(crate) struct Workload {
     pub oracle: VersionOracle,
     pub expiry: ExpiryPolicy,
     pub popularity: Popularity,
+    /// The law of each of `--steps`.
+    pub step_popularities: Vec<Popularity>,
     pub hot_key: Option<KeyRank>,
     /// The slots whose keys are reported along with the hot key.
     pub slots_apart: Vec<RangeInclusive<u16>>,
@@ -56,6 +58,9 @@ impl Workload {
             },
             (None, None) => ExpiryPolicy::Never,
         };
+        let instance = traffic.instance.unwrap_or(Instance::ONLY);
+        let law =
+            |zipf: Option<f64>| Popularity::new(data.keys, zipf.unwrap_or(traffic.zipf), instance);
         Ok(Self {
             dataset: Dataset::new(data)?,
             oracle: VersionOracle::new(
@@ -63,11 +68,12 @@ impl Workload {
                 if data.loaded { Millis::FOREVER } else { Millis::START },
             ),
             expiry,
-            popularity: Popularity::new(
-                data.keys,
-                traffic.zipf,
-                traffic.instance.unwrap_or(Instance::ONLY),
-            )?,
+            popularity: law(None)?,
+            step_popularities: traffic
+                .steps
+                .iter()
+                .map(|step| law(step.zipf))
+                .collect::<Result<_, _>>()?,
             // Use the least popular key as the hot one, so that the others keep their popularity.
             hot_key: (traffic.hot_share > 0.0).then_some(KeyRank(keys - 1)),
             slots_apart: Vec::new(),

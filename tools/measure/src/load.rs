@@ -90,12 +90,6 @@ impl RunningBench {
         self.finish()
     }
 
-    /// Ends the run phase now, and returns the report whatever it says.
-    pub fn stop_unchecked(mut self) -> anyhow::Result<BenchReport> {
-        self.process.signal(Signal::USR1);
-        self.wait()
-    }
-
     pub fn has_ended(&mut self) -> bool {
         self.process.ended().is_some()
     }

@@ -10,18 +10,16 @@ use bench::{unix_ms, until};
 use serde::Deserialize;
 use status::Health;
 use tempfile::TempDir;
-use testkit::ChildProcess;
+use testkit::{ChildProcess, TEST_TIMEOUT, wait_for};
 
 use super::cues::{CUES_BESIDE_FAULTS, CueGiver, CueTaker};
 use super::loader;
 use super::plan::{ABSENCE, CLIENT_PORT, CONTROLLER_PORT, DrillPlan, Fault, FaultKind};
-use super::record::{Act, LOG_NAME, MachineRecord};
+use super::record::{Act, DrillSetting, LOG_NAME, MachineRecord};
 use crate::machine::ProcessGroup;
 
 /// Time for a cue to reach every machine.
 const CUE_LEAD: Duration = Duration::from_millis(100);
-/// Time for the loaders to open their connections.
-const TRAFFIC_LEAD: Duration = Duration::from_secs(4);
 /// The calm before each fault.
 const CALM: Duration = Duration::from_secs(3);
 /// `status` may be this far behind, so a fault is watched for at least this long after it has ended.
@@ -91,6 +89,7 @@ struct PlacedNode {
     host: String,
     pod: u32,
     living: bool,
+    unfinished_lanes: usize,
 }
 
 struct Conductor<'a> {
@@ -104,46 +103,81 @@ impl Conductor<'_> {
     fn conduct(mut self) -> anyhow::Result<()> {
         let _link_test = self.cues.give(CUE_LEAD, &[])?;
 
-        self.cues.give(Duration::ZERO, &[])?;
-        let start = Instant::now();
-        let mut formation = Act::default();
-        let is_formed = self.watch(&mut formation, Duration::ZERO, FORMATION_TIMEOUT, |_| true);
-        ensure!(is_formed, "the cluster did not form: {:?}", formation.summaries.last());
-        self.record.formed_seconds = start.elapsed().as_secs_f64();
-        eprintln!("formed after {:.1} s", self.record.formed_seconds);
+        let start = self.cues.give(CUE_LEAD, &[])?;
+        start.sleep_until_due();
+        let mut forming = Act::named("forming", start.unix_ms);
+        let is_formed = self.watch(&mut forming, Duration::ZERO, FORMATION_TIMEOUT, |_| true);
+        ensure!(is_formed, "the cluster did not form: {:?}", forming.summaries.last());
+        self.record.forming = forming.ended();
+        self.record.setting = DrillSetting {
+            keys: loader::keys_each(self.plan) * self.plan.loaders.len(),
+            nodes: self.plan.nodes,
+            is_read_back_a_sample: self.plan.read_back_for.is_some(),
+            one_law: self.plan.one_law,
+            pods: self
+                .awaited_status()?
+                .nodes
+                .into_iter()
+                .map(|node| (node.host, node.pod))
+                .collect(),
+        };
 
-        self.cues.give(Duration::ZERO, &[])?;
-        let start = Instant::now();
-        let traffic = self.cues.give(TRAFFIC_LEAD, &[])?;
-        self.record.loaded_seconds = start.elapsed().as_secs_f64();
-        self.record.keys = loader::keys_each(self.plan) * self.plan.loaders.len();
-        eprintln!("loaded after {:.1} s", self.record.loaded_seconds);
+        let _dialling = self.cues.give(Duration::ZERO, &[])?;
+        self.record.loading = self.sweep("loading")?;
 
-        self.follow_steps(traffic.unix_ms);
-        self.plan.faults.iter().try_for_each(|fault| self.inflict(fault))?;
+        let traffic = self.cues.give(CUE_LEAD, &[])?;
+        self.follow_steps(traffic.unix_ms)?;
+        if self.plan.faults_in.is_none() {
+            self.inflict_all()?;
+        }
 
         let _end_of_traffic = self.cues.give(CUE_LEAD, &[])?;
+        self.record.reading_back = self.sweep("reading back")?;
         let _end_of_cluster = self.cues.give(Duration::ZERO, &[])?;
         Ok(())
     }
 
+    fn sweep(&mut self, name: &str) -> anyhow::Result<Act> {
+        let act = Act::named(name, self.cues.give(CUE_LEAD, &[])?.unix_ms);
+        self.cues.wait_for_all()?;
+        Ok(act.ended())
+    }
+
     /// The loaders keep to the steps by themselves, so these need no cues.
-    fn follow_steps(&mut self, mut from_unix_ms: u64) {
-        thread::sleep(until(from_unix_ms));
-        for step in &self.plan.steps {
+    fn follow_steps(&mut self, mut to_unix_ms: u64) -> anyhow::Result<()> {
+        for (index, step) in self.plan.steps.iter().enumerate() {
+            let from_unix_ms = to_unix_ms;
+            to_unix_ms += step.length.as_millis() as u64;
+            thread::sleep(until(from_unix_ms));
+            if self.plan.faults_in == Some(index) {
+                self.inflict_all()?;
+                thread::sleep(until(to_unix_ms));
+                continue;
+            }
             let cpu_before = self.controller.cpu_seconds();
-            let to_unix_ms = from_unix_ms + step.length.as_millis() as u64;
             thread::sleep(until(to_unix_ms));
             self.record.acts.push(Act {
-                name: format!("{}x", step.factor),
+                name: format!("{}x", step.factor)
+                    + &step.zipf.map_or(String::new(), |it| format!(", Zipf {it}")),
+                zipf: step.zipf.unwrap_or(self.plan.zipf),
                 from_unix_ms,
                 to_unix_ms,
                 rate: step.factor * self.plain_rate(),
                 controller_cpu_seconds: self.controller.cpu_seconds() - cpu_before,
                 ..Act::default()
             });
-            from_unix_ms = to_unix_ms;
+            self.save()?;
         }
+        Ok(())
+    }
+
+    fn inflict_all(&mut self) -> anyhow::Result<()> {
+        self.plan.faults.iter().try_for_each(|fault| self.inflict(fault))
+    }
+
+    /// If the conductor is killed, the others end and keep their records, which need its acts.
+    fn save(&self) -> anyhow::Result<()> {
+        self.record.save(&self.plan.record_dir())
     }
 
     /// A fault that does not heal is recorded as such, and the drill goes on.
@@ -151,10 +185,16 @@ impl Conductor<'_> {
         thread::sleep(CALM);
         let rounds = match fault.kind {
             FaultKind::Roll => self.rounds_of_roll(fault.rounds)?,
+            _ if fault.any_servers > 0 => vec![self.choose_victims(fault.any_servers)?],
             _ => vec![fault.servers.clone()],
         };
         let cpu_before = self.controller.cpu_seconds();
-        let mut act = Act { name: fault.name.clone(), rate: self.plain_rate(), ..Act::default() };
+        let mut act = Act {
+            name: fault.name.clone(),
+            rate: self.plain_rate(),
+            zipf: self.plan.zipf,
+            ..Act::default()
+        };
         let is_planned = matches!(fault.kind, FaultKind::Restart | FaultKind::Roll);
         let mut may_go_on = true;
         for (round, victims) in rounds.iter().enumerate() {
@@ -184,12 +224,9 @@ impl Conductor<'_> {
                 |host: &str| status.nodes.iter().any(|node| node.living && node.host == host);
             victims.iter().all(|host| lives(host) == should_live)
         });
-        act.to_unix_ms = unix_ms();
         act.controller_cpu_seconds = self.controller.cpu_seconds() - cpu_before;
-        let seconds = (act.to_unix_ms - act.from_unix_ms) / 1000;
-        eprintln!("{} after {seconds} s: {:?}", act.name, act.summaries.last().map(|it| &it.1));
-        self.record.acts.push(act);
-        Ok(())
+        self.record.acts.push(act.ended());
+        self.save()
     }
 
     /// Notes what `status` says, until the cluster is protected and at rest. Returns whether it is.
@@ -225,13 +262,39 @@ impl Conductor<'_> {
         false
     }
 
-    /// For each round, the next living server of every pod.
-    fn rounds_of_roll(&self, rounds: usize) -> anyhow::Result<Vec<Vec<usize>>> {
+    /// Servers in different racks of the healthiest pod, so that they share stripes. No earlier fault may have
+    /// struck that pod, unless the last one has healed. If there is no such pod, there are no victims.
+    fn choose_victims(&self, count: usize) -> anyhow::Result<Vec<usize>> {
+        let MachineRecord { setting, acts, .. } = &*self.record;
+        let is_healed = acts.last().is_some_and(|act| act.protected_unix_ms.is_some());
+        let victims = acts.iter().flat_map(|act| &act.victims).filter(|_| !is_healed);
+        let struck = BTreeSet::from_iter(victims.filter_map(|host| setting.pods.get(host)));
+        let status = self.awaited_status()?;
+        let unwell_nodes = |pod: u32| {
+            let nodes = status.nodes.iter().filter(|node| node.pod == pod);
+            nodes.filter(|node| !node.living || node.unfinished_lanes > 0).count()
+        };
+        let pods = self.living_servers_by_pod(&status).into_iter();
+        let pods = pods.filter(|(pod, _)| !struck.contains(pod));
+        let servers = pods.min_by_key(|(pod, _)| unwell_nodes(*pod)).unwrap_or_default().1;
+        let mut racks = BTreeSet::new();
+        let apart =
+            servers.into_iter().filter(|it| racks.insert(it % usize::from(self.plan.racks)));
+        Ok(apart.take(count).collect())
+    }
+
+    fn living_servers_by_pod(&self, status: &DrillStatus) -> BTreeMap<u32, BTreeSet<usize>> {
         let mut pods = BTreeMap::<u32, BTreeSet<usize>>::new();
-        for node in self.status()?.nodes.iter().filter(|node| node.living) {
+        for node in status.nodes.iter().filter(|node| node.living) {
             let server = self.plan.servers.iter().position(|name| *name == node.host);
             pods.entry(node.pod).or_default().extend(server);
         }
+        pods
+    }
+
+    /// For each round, the next living server of every pod.
+    fn rounds_of_roll(&self, rounds: usize) -> anyhow::Result<Vec<Vec<usize>>> {
+        let pods = self.living_servers_by_pod(&self.awaited_status()?);
         let victims =
             |round| pods.values().filter_map(|it| it.iter().nth(round)).copied().collect();
         Ok((0..rounds).map(victims).collect())
@@ -253,6 +316,10 @@ impl Conductor<'_> {
             act.name += " (cut short)";
         }
         Ok(output.status.success())
+    }
+
+    fn awaited_status(&self) -> anyhow::Result<DrillStatus> {
+        wait_for("the cluster's status", TEST_TIMEOUT, || self.status())
     }
 
     fn status(&self) -> anyhow::Result<DrillStatus> {

@@ -1,15 +1,16 @@
 //! The barrier that keeps a drill's machines in step.
 //!
 //! Each machine knows its steps from its own command line. A cue only says when the next one begins.
-//! In order, the cues are for: the test of the links, the start of the cluster, the writing of every
-//! key, the traffic, each round of each fault, the end of the traffic, and the end of the cluster.
+//! In order, the cues are for: the test of the links, the start of the cluster, the loaders' dialling,
+//! the writing of every key, the traffic, each round of each fault, the end of the traffic, the reading
+//! back, and the end of the cluster.
 
-use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use bench::{unix_ms, until};
 use serde::{Deserialize, Serialize};
 use testkit::wait_for;
@@ -19,8 +20,9 @@ use super::plan::{DrillPlan, INTERVAL_MS};
 const CUE_PORT: u16 = 6990;
 /// Hundreds of machines may be started minutes apart.
 const GATHERING_TIMEOUT: Duration = Duration::from_secs(300);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The cues before the first fault's, and those after the last fault's.
-pub const CUES_BESIDE_FAULTS: usize = 6;
+pub const CUES_BESIDE_FAULTS: usize = 8;
 
 #[derive(Serialize, Deserialize)]
 pub struct Cue {
@@ -36,10 +38,23 @@ impl Cue {
     }
 }
 
-/// The conductor's end. If any machine leaves, the next cue fails, and so all the others leave too.
+/// The conductor's end. Unless the plan has a limit on its patience, the next cue fails if any machine
+/// has left, and so all the others leave too.
 pub struct CueGiver {
-    machines: Vec<TcpStream>,
-    are_all_waiting: bool,
+    machines: Vec<CuedMachine>,
+    cues_given: usize,
+    patience: Option<Duration>,
+}
+
+struct CuedMachine {
+    stream: TcpStream,
+    address: SocketAddr,
+    /// How many cues the machine has asked for.
+    cues_asked: usize,
+    /// Some steps keep only the loaders busy, so their stragglers are counted apart.
+    is_loader: bool,
+    /// Whether the drill has gone on without it. It still gets every cue.
+    is_left_behind: bool,
 }
 
 impl CueGiver {
@@ -49,50 +64,99 @@ impl CueGiver {
         listener.set_nonblocking(true)?;
         let mut machines = Vec::new();
         wait_for("the other machines", GATHERING_TIMEOUT, || {
-            machines.extend(listener.incoming().map_while(Result::ok));
+            while let Ok((stream, address)) = listener.accept() {
+                stream.set_nonblocking(true)?;
+                machines.push(CuedMachine {
+                    stream,
+                    address,
+                    cues_asked: 0,
+                    is_loader: false,
+                    is_left_behind: false,
+                });
+            }
             ensure!(machines.len() == others, "{} of {others} have called", machines.len());
             Ok(())
         })?;
-        Ok(Self { machines, are_all_waiting: false })
+        Ok(Self { machines, cues_given: 0, patience: plan.patience })
     }
 
     /// Waits until every machine has finished its last step.
     pub fn wait_for_all(&mut self) -> anyhow::Result<()> {
-        if std::mem::replace(&mut self.are_all_waiting, true) {
-            return Ok(());
+        let mut most_ready_at = None;
+        loop {
+            for machine in &mut self.machines {
+                let mut asks = [0; 64];
+                match machine.stream.read(&mut asks) {
+                    Ok(asked @ 1..) => {
+                        machine.cues_asked += asked;
+                        machine.is_loader = asks[0] == 1;
+                    }
+                    Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                    _ if self.patience.is_some() => machine.leave_behind(),
+                    _ => bail!("{} has left the drill", machine.address),
+                }
+            }
+            let loaders = self.machines.iter().filter(|it| it.is_loader).count();
+            let others = self.machines.len() - loaders;
+            let is_awaited =
+                |it: &&mut CuedMachine| it.cues_asked <= self.cues_given && !it.is_left_behind;
+            let awaited = Vec::from_iter(self.machines.iter_mut().filter(is_awaited));
+            if awaited.is_empty() {
+                return Ok(());
+            }
+            let awaited_loaders = awaited.iter().filter(|it| it.is_loader).count();
+            if let Some(patience) = self.patience
+                && awaited_loaders * 10 <= loaders
+                && (awaited.len() - awaited_loaders) * 10 <= others
+                && most_ready_at.get_or_insert_with(Instant::now).elapsed() > patience
+            {
+                awaited.into_iter().for_each(CuedMachine::leave_behind);
+            }
+            thread::sleep(POLL_INTERVAL);
         }
-        self.machines.iter_mut().try_for_each(|machine| {
-            let address = machine.peer_addr()?;
-            machine.read_exact(&mut [0]).with_context(|| format!("{address} has left the drill"))
-        })
     }
 
     /// Waits for every machine, and cues the next step for at least `lead` later.
     pub fn give(&mut self, lead: Duration, victims: &[usize]) -> anyhow::Result<Cue> {
         self.wait_for_all()?;
-        self.are_all_waiting = false;
+        self.cues_given += 1;
         let unix_ms = (unix_ms() + lead.as_millis() as u64).next_multiple_of(INTERVAL_MS);
         let cue = Cue { unix_ms, victims: victims.to_vec() };
         let line = serde_json::to_string(&cue)? + "\n";
-        self.machines.iter_mut().try_for_each(|machine| machine.write_all(line.as_bytes()))?;
+        for machine in &mut self.machines {
+            // The next wait tells of a machine that has left.
+            _ = machine.stream.write_all(line.as_bytes());
+        }
         Ok(cue)
     }
 }
 
+impl CuedMachine {
+    fn leave_behind(&mut self) {
+        if !std::mem::replace(&mut self.is_left_behind, true) {
+            eprintln!("the drill goes on without {}", self.address);
+        }
+    }
+}
+
 /// Every other machine's end.
-pub struct CueTaker(BufReader<TcpStream>);
+pub struct CueTaker {
+    stream: BufReader<TcpStream>,
+    is_loader: bool,
+}
 
 impl CueTaker {
     pub fn join(plan: &DrillPlan) -> anyhow::Result<Self> {
         let dial = || Ok(TcpStream::connect((plan.controllers[0].as_str(), CUE_PORT))?);
-        Ok(Self(BufReader::new(wait_for("the conductor", GATHERING_TIMEOUT, dial)?)))
+        let stream = BufReader::new(wait_for("the conductor", GATHERING_TIMEOUT, dial)?);
+        Ok(Self { stream, is_loader: plan.loaders.contains(&plan.me) })
     }
 
     /// Says that this machine is ready, and returns the next cue as soon as it is given.
     pub fn take(&mut self) -> anyhow::Result<Cue> {
-        self.0.get_mut().write_all(&[0])?;
+        self.stream.get_mut().write_all(&[self.is_loader.into()])?;
         let mut line = String::new();
-        self.0.read_line(&mut line)?;
+        self.stream.read_line(&mut line)?;
         serde_json::from_str(&line).ok().context("the conductor has left the drill")
     }
 }

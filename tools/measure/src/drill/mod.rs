@@ -7,14 +7,19 @@ mod conductor;
 mod counters;
 mod cues;
 mod digest;
+mod echoes;
 mod loader;
 mod messages;
 mod namespaces;
+mod node_metrics;
 mod outcome;
+mod phases;
 mod plan;
 mod record;
 mod server;
 mod summary;
+mod threads;
+mod time_table;
 
 use std::path::PathBuf;
 
@@ -39,9 +44,12 @@ pub enum DrillCommand {
     #[command(name = "drill-report")]
     Report {
         records: PathBuf,
-        /// Print each half second instead, as CSV
+        /// Print each second instead, as CSV
         #[arg(long)]
         timeline: bool,
+        /// Print each machine's figures in each phase instead, as CSV
+        #[arg(long, conflicts_with = "timeline")]
+        machines: bool,
     },
 }
 
@@ -51,13 +59,16 @@ impl DrillCommand {
         let outcome = match self {
             Self::Play(plan) => return play(&plan),
             Self::Here(drill) => drill.run()?,
-            Self::Report { records, timeline: false } => DrillOutcome::read(&records)?,
-            Self::Report { records, timeline: true } => {
-                print!("{}", summary::timeline(&DrillOutcome::read(&records)?));
+            Self::Report { records, timeline: false, machines: false } => {
+                DrillOutcome::read(&records)?
+            }
+            Self::Report { records, timeline, .. } => {
+                let csv = if timeline { summary::timeline } else { time_table::machines };
+                print!("{}", csv(&DrillOutcome::read(&records)?));
                 return Ok(());
             }
         };
-        print!("{}", summary::text(&outcome));
+        print!("{}\n{}", time_table::text(&outcome), summary::text(&outcome));
         ensure!(outcome.wrong_answers() == 0, "some answers were wrong");
         Ok(())
     }
@@ -71,13 +82,13 @@ fn play(plan: &DrillPlan) -> anyhow::Result<()> {
     std::fs::create_dir(&dir).with_context(|| format!("cannot make {}", dir.display()))?;
 
     let mut record = MachineRecord::new(&plan.me, role);
-    let sampler = CounterSampler::start();
+    let sampler = CounterSampler::start(plan, role)?;
     let outcome = match role {
         Role::Controller(index) => conductor::play(plan, index, &mut record),
         Role::Server(index) => server::play(plan, index, &mut record),
         Role::Loader(index) => loader::play(plan, index, &mut record),
     };
-    record.counters = sampler.finish();
+    record.samples = sampler.finish();
     record.save(&dir)?;
     outcome
 }

@@ -24,7 +24,7 @@ pub struct NamespaceDrill {
     /// How many loaders there are. Each has a core to itself
     #[arg(long, default_value_t = 2)]
     pub loaders: usize,
-    /// How many cores the three controllers share with etcd
+    /// How many cores the three controllers share with etcd. With 0, every machine may use every core
     #[arg(long, default_value_t = 2)]
     pub controller_cores: usize,
     /// The speed of each server's link, each way
@@ -44,8 +44,10 @@ impl NamespaceDrill {
         let cores = CoreSet::allowed()?.split(self.loaders);
         let cores =
             cores.and_then(|(first, rest)| Some((first, rest.split(self.controller_cores)?)));
-        let (loader_cores, (controller_cores, server_cores)) =
-            cores.context("the loaders and the controllers leave no core for the servers")?;
+        let (loader_cores, (controller_cores, server_cores)) = match self.controller_cores {
+            0 => (CoreSet::allowed()?, (CoreSet::allowed()?, CoreSet::allowed()?)),
+            _ => cores.context("the loaders and the controllers leave no core for the servers")?,
+        };
 
         fs::create_dir_all(&self.records)?;
         let network = ThinNetwork::new(hosts, &self.records.join("network.log"))?;

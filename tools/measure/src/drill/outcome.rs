@@ -5,24 +5,25 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use bench::{PhaseReport, RequestStats};
+use bench::{BenchPhase, PROMPT_WITHIN, PhaseReport, RequestStats};
 
-use super::counters::Counters;
+use super::counters::Counter;
 use super::digest::Complaint;
 use super::plan::{INTERVAL_MS, Role};
-use super::record::{Act, LOG_NAME, MachineRecord};
+use super::record::{Act, DrillSetting, LOG_NAME, MachineRecord};
 
 /// An answer is good if it comes within the timeout that the guide gives clients.
 const GOOD_WITHIN: Duration = Duration::from_secs(2);
-/// A request that takes longer counts towards the time lost.
-const PROMPT_WITHIN: Duration = Duration::from_millis(20);
 /// The most hosts in a pod, by default.
 const POD_HOSTS: usize = 24;
 
 pub struct DrillOutcome {
     pub conductor: MachineRecord,
     pub machines: Vec<MachineRecord>,
+    pub loading: RequestStats,
     pub traffic: PhaseReport,
+    /// Under one Zipf law, the traffic of all loaders but the first tenth, which have the hottest keys.
+    pub cooler_traffic: Option<PhaseReport>,
     pub read_back: RequestStats,
     pub complaints: Vec<Complaint>,
 }
@@ -36,23 +37,44 @@ impl DrillOutcome {
         let conductor = machines.iter().position(|it| it.role == Role::Controller(0));
         let conductor = machines.remove(conductor.context("the conductor's record is missing")?);
 
-        let mut reports = machines.iter_mut().filter_map(|it| it.bench.take());
-        let mut report = reports.next().context("no loader has finished")?;
-        reports.try_for_each(|other| report.merge(other))?;
-        let read_back = report.phases.pop().context("nothing was read back")?.total;
-        let traffic = report.phases.pop().context("there was no traffic")?;
+        machines.sort_by_key(|it| it.role);
+        let phases =
+            Vec::from_iter(machines.iter_mut().flat_map(|it| std::mem::take(&mut it.phases)));
+        let total =
+            |phase| phases.iter().filter(|it| it.phase == phase).map(|it| &it.total).collect();
+        let (loading, read_back) = (total(BenchPhase::Load), total(BenchPhase::Verify));
+        let mut runs = Vec::from_iter(phases.into_iter().filter(|it| it.phase == BenchPhase::Run));
+        let merge = |mut sum: PhaseReport, other| {
+            sum.merge(other);
+            sum
+        };
+        let hot_loaders =
+            if conductor.setting.one_law { runs.len().div_ceil(10) } else { runs.len() };
+        let cooler_traffic = runs.split_off(hot_loaders).into_iter().reduce(merge);
+        let traffic = runs.into_iter().chain(cooler_traffic.clone()).reduce(merge);
+        let traffic = traffic.context("there was no traffic")?;
 
         // The processes are killed in no order at the end, and complain of that.
         let end = conductor.acts.last().map_or(0, |act| act.to_unix_ms);
         let complaints = dirs.iter().flat_map(|dir| Complaint::read_all(&dir.join(LOG_NAME)));
         let complaints = complaints.filter(|it| it.unix_ms < end).collect();
-        Ok(Self { conductor, machines, traffic, read_back, complaints })
+        Ok(Self { conductor, machines, loading, traffic, cooler_traffic, read_back, complaints })
     }
 
-    /// Wrong answers, and keys that were not read back at the end.
+    /// Wrong answers, and keys that were not read back at the end, unless that was a sample.
     pub fn wrong_answers(&self) -> u64 {
-        let unread = (self.conductor.keys as u64).saturating_sub(self.read_back.answered());
-        self.traffic.total.wrong + self.read_back.wrong + unread
+        let DrillSetting { keys, is_read_back_a_sample, .. } = self.conductor.setting;
+        let due = if is_read_back_a_sample { 1 } else { keys as u64 };
+        let unread = due.saturating_sub(self.read_back.answered());
+        self.loading.wrong + self.traffic.total.wrong + self.read_back.wrong + unread
+    }
+
+    pub fn servers(&self) -> impl Iterator<Item = &MachineRecord> {
+        self.machines.iter().filter(|it| matches!(it.role, Role::Server(_)))
+    }
+
+    pub fn loaders(&self) -> impl Iterator<Item = &MachineRecord> {
+        self.machines.iter().filter(|it| matches!(it.role, Role::Loader(_)))
     }
 
     /// Hosts that were called absent or slow, though no fault had struck them yet.
@@ -71,18 +93,22 @@ impl DrillOutcome {
         self.conductor.acts.iter().map(|act| {
             let intervals = (act.to_unix_ms - act.from_unix_ms) / INTERVAL_MS;
             let seconds = (intervals * INTERVAL_MS) as f64 / 1e3;
-            Span { outcome: self, act, seconds, stats: self.stats(act.from_unix_ms, intervals) }
+            Span { outcome: self, act, seconds, stats: stats_of_act(&self.traffic, act) }
         })
     }
+}
 
-    /// The requests that ended in some intervals of the timeline.
-    fn stats(&self, from_unix_ms: u64, intervals: u64) -> RequestStats {
-        // The loaders start a moment after their cue, so take the nearest interval.
-        let since_start =
-            (from_unix_ms + INTERVAL_MS / 2).saturating_sub(self.traffic.started_unix_ms);
-        let first = (since_start / INTERVAL_MS) as usize;
-        self.traffic.timeline.iter().skip(first).take(intervals as usize).collect()
-    }
+/// The requests that ended in an act's whole intervals.
+pub fn stats_of_act(traffic: &PhaseReport, act: &Act) -> RequestStats {
+    // The loaders start a moment after their cue, so take the nearest interval.
+    let since_start = (act.from_unix_ms + INTERVAL_MS / 2).saturating_sub(traffic.started_unix_ms);
+    let intervals = (act.to_unix_ms - act.from_unix_ms) / INTERVAL_MS;
+    traffic
+        .timeline
+        .iter()
+        .skip((since_start / INTERVAL_MS) as usize)
+        .take(intervals as usize)
+        .collect()
 }
 
 /// One act, with the requests that ended in it.
@@ -108,8 +134,7 @@ impl Span<'_> {
 
     /// The requests that were not answered promptly, divided by the rate of one pod.
     pub fn pod_time_lost_ms(&self) -> f64 {
-        let is_server = |it: &&MachineRecord| matches!(it.role, Role::Server(_));
-        let pods = self.outcome.machines.iter().filter(is_server).count().div_ceil(POD_HOSTS);
+        let pods = self.outcome.servers().count().div_ceil(POD_HOSTS);
         let late = self.ended() - self.count_within(PROMPT_WITHIN);
         1e3 * late as f64 / (self.act.rate / pods as f64)
     }
@@ -126,17 +151,12 @@ impl Span<'_> {
     pub fn worst_ratio(
         &self,
         has_role: impl Fn(Role) -> bool,
-        part_and_whole: impl Fn(&Counters) -> (u64, u64),
+        part: Counter,
+        whole: Counter,
     ) -> f64 {
-        let ratio = |machine: &MachineRecord| {
-            let times = self.act.from_unix_ms..=self.act.to_unix_ms;
-            let mut samples = machine.counters.iter().filter(|it| times.contains(&it.unix_ms));
-            let first = part_and_whole(samples.next()?);
-            let last = part_and_whole(samples.next_back()?);
-            Some((last.0 - first.0) as f64 / (last.1 - first.1).max(1) as f64)
-        };
         let machines = self.outcome.machines.iter().filter(|it| has_role(it.role));
-        machines.filter_map(ratio).fold(0.0, f64::max)
+        let growths = machines.map(|it| it.growth(self.act.from_unix_ms, self.act.to_unix_ms));
+        growths.map(|growth| growth.ratio(part, whole)).fold(0.0, f64::max)
     }
 
     fn ended(&self) -> u64 {

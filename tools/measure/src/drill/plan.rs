@@ -1,5 +1,6 @@
 //! The command line of a drill: its machines, its cluster, its load and its faults.
 
+use std::net::{IpAddr, Ipv4Addr};
 use std::path::PathBuf;
 use std::process::Command;
 use std::str::FromStr;
@@ -12,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 pub const CLIENT_PORT: u16 = 7000;
 pub const CONTROLLER_PORT: u16 = 6999;
-/// The step of the loaders' timelines.
-pub const INTERVAL_MS: u64 = 500;
+/// The step of the loaders' timelines, and of every machine's samples.
+pub const INTERVAL_MS: u64 = 1000;
 /// How long a pause lasts, and how long a crashed server stays down.
 pub const ABSENCE: Duration = Duration::from_secs(5);
 
@@ -29,7 +30,7 @@ pub struct DrillPlan {
     /// Each runs `stripewell server`
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOST")]
     pub servers: Vec<String>,
-    /// Each runs `stripewell bench`. Nobody dials these names, so one machine may play several
+    /// Each makes load as `stripewell bench` does. Nobody dials these names, so one machine may play several
     #[arg(long, required = true, value_delimiter = ',', value_name = "NAME")]
     pub loaders: Vec<String>,
     /// Where each machine makes a directory for its record and its logs
@@ -38,9 +39,12 @@ pub struct DrillPlan {
     /// The `stripewell` to measure
     #[arg(long, default_value = "stripewell", value_name = "FILE")]
     pub binary: PathBuf,
-    /// The `stripewell` that makes the load [default: --binary]
-    #[arg(long, value_name = "FILE")]
-    pub bench: Option<PathBuf>,
+    /// The programs that carry this machine's packets, if they go through a tunnel. Their CPU time is reported apart
+    #[arg(long, value_delimiter = ',', value_name = "NAME")]
+    pub tunnel: Vec<String>,
+    /// Once nine machines in ten have finished a step, go on without those that take this much longer [default: fail if any leaves]
+    #[arg(long, value_parser = humantime::parse_duration, value_name = "TIME")]
+    pub patience: Option<Duration>,
 
     /// Nodes on each server
     #[arg(long, default_value_t = 4)]
@@ -54,6 +58,12 @@ pub struct DrillPlan {
     /// Keys for each server, of 1.1 KB on average
     #[arg(long, default_value_t = 100_000)]
     pub keys: usize,
+    /// Go on with the keys that are loaded after this long. Each master then loads at its own pace
+    #[arg(long, value_parser = humantime::parse_duration, value_name = "TIME")]
+    pub load_for: Option<Duration>,
+    /// Read back only a random sample of the keys, for this long
+    #[arg(long, value_parser = humantime::parse_duration, value_name = "TIME")]
+    pub read_back_for: Option<Duration>,
     /// Requests a second for each server
     #[arg(long, default_value_t = 21_667)]
     pub rate: usize,
@@ -72,16 +82,19 @@ pub struct DrillPlan {
     /// Each loader publishes 50 messages a second to this many channels. Every node that has one of their slots links to all other nodes
     #[arg(long, default_value_t = 512, value_parser = clap::value_parser!(u64).range(1..))]
     pub channels: u64,
-    /// Multiples of --rate to offer before the faults, such as 0.5x10s,2x15s
-    #[arg(long, value_delimiter = ',', value_name = "FACTORxTIME")]
+    /// Multiples of --rate to offer before the faults, such as 0.5x10s,2x15s. With @EXPONENT, a step has a --zipf of its own
+    #[arg(long, value_delimiter = ',', value_name = "FACTORxTIME[@EXPONENT]")]
     pub steps: Vec<RateStep>,
-    /// Faults, each once the last has healed: kill, crash, pause, death, replace, restart or roll. Servers count from 0, and roll takes a number of rounds. With @TIME the drill goes on then, healed or not
+    /// Faults, each once the last has healed: kill, crash, pause, death, replace, restart or roll. Servers count from 0, or are each `any` of the healthiest pod, and roll takes a number of rounds. With @TIME the drill goes on then, healed or not
     #[arg(long, value_delimiter = ',', value_name = "KIND:SERVER[+SERVER][@TIME]")]
     pub faults: Vec<Fault>,
+    /// Inflict the faults during this one of the steps, counting from 0, which must outlast them [default: after the steps]
+    #[arg(long, value_name = "STEP")]
+    pub faults_in: Option<usize>,
 }
 
 /// What a machine does, and its position among those that do the same.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Role {
     Controller(usize),
     Server(usize),
@@ -113,6 +126,8 @@ pub struct Fault {
     pub kind: FaultKind,
     /// The victims, unless the conductor chooses them.
     pub servers: Vec<usize>,
+    /// How many victims the conductor is to choose from one pod.
+    pub any_servers: usize,
     pub rounds: usize,
     pub go_on_after: Option<Duration>,
 }
@@ -127,12 +142,15 @@ impl FromStr for Fault {
         };
         let (kind, numbers) = fault.split_once(':').context("write a fault such as pause:3")?;
         let kind = FaultKind::from_str(kind, false).map_err(|error| anyhow!(error))?;
+        let is_any = kind != FaultKind::Roll && numbers.split('+').all(|it| it == "any");
+        let any_servers = if is_any { numbers.split('+').count() } else { 0 };
         let (servers, rounds) = match kind {
             FaultKind::Roll => (Vec::new(), numbers.parse()?),
+            _ if is_any => (Vec::new(), 1),
             _ => (numbers.split('+').map(str::parse).collect::<Result<_, _>>()?, 1),
         };
         ensure!(rounds > 0, "a roll needs a round");
-        Ok(Self { name: text.to_owned(), kind, servers, rounds, go_on_after })
+        Ok(Self { name: text.to_owned(), kind, servers, any_servers, rounds, go_on_after })
     }
 }
 
@@ -143,6 +161,9 @@ impl DrillPlan {
             let exist = fault.servers.iter().all(|&server| server < self.servers.len());
             ensure!(exist, "{} names a server that --servers lacks", fault.name);
         }
+        let is_plain = |step: &RateStep| step.factor == 1.0 && step.zipf.is_none();
+        let has_step = self.faults_in.is_none_or(|at| self.steps.get(at).is_some_and(is_plain));
+        ensure!(has_step, "--faults-in must name a step of 1x, with no exponent of its own");
         let find = |names: &[String]| names.iter().position(|name| *name == self.me);
         (find(&self.controllers).map(Role::Controller))
             .or(find(&self.servers).map(Role::Server))
@@ -156,7 +177,12 @@ impl DrillPlan {
 
     pub fn listen_ip(&self) -> &str {
         // Machines that share a host each keep to their own address.
-        if self.me.parse::<std::net::IpAddr>().is_ok() { &self.me } else { "0.0.0.0" }
+        if self.me.parse::<IpAddr>().is_ok() { &self.me } else { "0.0.0.0" }
+    }
+
+    /// Where this machine's nodes serve their metrics, which only the machine itself reads.
+    pub fn metrics_ip(&self) -> IpAddr {
+        self.me.parse().unwrap_or(Ipv4Addr::LOCALHOST.into())
     }
 
     pub fn controller_flag(&self) -> String {
@@ -188,7 +214,17 @@ mod tests {
         assert_eq!(deaths.go_on_after, Some(Duration::from_secs(10)));
         let roll: Fault = "roll:24".parse().unwrap();
         assert_eq!((roll.servers, roll.rounds), (vec![], 24));
-        for text in ["death", "death:", "flood:1", "roll:0", "roll:1+2", "pause:1@"] {
+        assert_eq!("death:any+any".parse::<Fault>().unwrap().any_servers, 2);
+        for text in [
+            "death:any+1",
+            "roll:any",
+            "death",
+            "death:",
+            "flood:1",
+            "roll:0",
+            "roll:1+2",
+            "pause:1@",
+        ] {
             assert!(text.parse::<Fault>().is_err(), "{text}");
         }
     }

@@ -12,6 +12,8 @@ use tempfile::TempDir;
 use testkit::{ChildProcess, TEST_TIMEOUT, wait_for};
 
 use super::cues::CueTaker;
+use super::echoes;
+use super::node_metrics::HTTP_PORT;
 use super::plan::{ABSENCE, CLIENT_PORT, DrillPlan, FaultKind};
 use super::record::{LOG_NAME, MachineRecord};
 
@@ -21,17 +23,19 @@ const LINK_TEST_LENGTH: Duration = Duration::from_secs(2);
 
 pub fn play(plan: &DrillPlan, index: usize, record: &mut MachineRecord) -> anyhow::Result<()> {
     let listener = TcpListener::bind((plan.listen_ip(), LINK_TEST_PORT))?;
+    echoes::serve(plan)?;
     let mut cues = CueTaker::join(plan)?;
 
     cues.take()?.sleep_until_due();
     let next = &plan.servers[(index + 1) % plan.servers.len()];
     record.link_bytes_per_s = Some(time_link(&listener, next)?);
 
-    cues.take()?;
+    cues.take()?.sleep_until_due();
     let state_dir = new_state_dir()?;
     let process = spawn_server(plan, index, &state_dir)?;
     let mut server = DrillServer { plan, index, process, state_dir };
 
+    let _formed = cues.take()?;
     let _load = cues.take()?;
     let _traffic = cues.take()?;
     for kind in plan.strikes() {
@@ -42,6 +46,7 @@ pub fn play(plan: &DrillPlan, index: usize, record: &mut MachineRecord) -> anyho
         }
     }
     let _end_of_traffic = cues.take()?;
+    let _read_back = cues.take()?;
     let _end_of_cluster = cues.take()?;
     Ok(())
 }
@@ -68,8 +73,9 @@ fn spawn_server(plan: &DrillPlan, index: usize, state: &TempDir) -> anyhow::Resu
     let ip = plan.listen_ip();
     let words = format!(
         "server --nodes {nodes} --total-memory {memory} --listen {ip}:{CLIENT_PORT} \
-         --peer-listen {ip}:{PEER_PORT} --advertise-host {me} --state-dir {} \
+         --peer-listen {ip}:{PEER_PORT} --http {}:{HTTP_PORT} --advertise-host {me} --state-dir {} \
          -- {} --host {me} --rack rack{}",
+        plan.metrics_ip(),
         state.path().display(),
         plan.controller_flag(),
         index % usize::from(plan.racks),

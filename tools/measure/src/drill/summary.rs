@@ -1,6 +1,6 @@
 //! A drill's figures as text.
 
-use super::counters::Counters;
+use super::counters::Counter;
 use super::digest;
 use super::messages::MessageCounts;
 use super::outcome::{DrillOutcome, Span};
@@ -12,7 +12,7 @@ const COLUMNS: &str = "|act|s|offered|good reads|good writes|good %|read p99 ms|
     |longest ms|pod ms lost|protected s|misjudged|CPU % server/loader/controller|stolen %|resent %|Mbit/s|";
 
 pub fn text(outcome: &DrillOutcome) -> String {
-    let DrillOutcome { conductor, traffic, read_back, .. } = outcome;
+    let DrillOutcome { conductor, loading, traffic, read_back, .. } = outcome;
     let mut links = Vec::from_iter(outcome.machines.iter().filter_map(|it| it.link_bytes_per_s));
     links.sort_by(f64::total_cmp);
     let mib = |bytes: Option<&f64>| rounded(bytes.unwrap_or(&0.0) / f64::from(1 << 20));
@@ -26,8 +26,8 @@ pub fn text(outcome: &DrillOutcome) -> String {
             mib(links.get(links.len() / 2)),
             mib(links.first()),
             mib(links.last()),
-            conductor.formed_seconds,
-            conductor.loaded_seconds,
+            conductor.forming.seconds(),
+            conductor.loading.seconds(),
         ),
         COLUMNS.to_owned(),
     ];
@@ -35,14 +35,16 @@ pub fn text(outcome: &DrillOutcome) -> String {
     lines.push(format!(
         "{} answers, {} WRONG, {} given up. {} of {} keys read back. {} hosts misjudged. {:?}",
         traffic.total.answered(),
-        traffic.total.wrong + read_back.wrong,
+        loading.wrong + traffic.total.wrong + read_back.wrong,
         traffic.total.unanswered,
         read_back.found,
-        conductor.keys,
+        conductor.setting.keys,
         outcome.misjudged_hosts(0, u64::MAX).len(),
         traffic.total.errors,
     ));
-    lines.extend([&traffic.total, read_back].iter().flat_map(|it| it.wrong_examples.clone()));
+    lines.extend(
+        [loading, &traffic.total, read_back].iter().flat_map(|it| it.wrong_examples.clone()),
+    );
     lines.push(format!(
         "Messages: {} published, {} heard, {} missed, {} repeated.",
         messages(|it| it.published),
@@ -59,7 +61,6 @@ fn row(outcome: &DrillOutcome, span: &Span) -> String {
     let Span { act, stats, .. } = span;
     let is_server = |role| matches!(role, Role::Server(_));
     let is_loader = |role| matches!(role, Role::Loader(_));
-    let busy = |it: &Counters| (it.busy_ticks, it.ticks);
     let cells = [
         act.name.clone(),
         span.seconds.to_string(),
@@ -75,16 +76,16 @@ fn row(outcome: &DrillOutcome, span: &Span) -> String {
         outcome.misjudged_hosts(act.from_unix_ms, act.to_unix_ms).len().to_string(),
         format!(
             "{:.0}/{:.0}/{:.0}",
-            100.0 * span.worst_ratio(is_server, busy),
-            100.0 * span.worst_ratio(is_loader, busy),
+            100.0 * span.worst_ratio(is_server, Counter::Busy, Counter::Cores),
+            100.0 * span.worst_ratio(is_loader, Counter::Busy, Counter::Cores),
             100.0 * act.controller_cpu_seconds / span.seconds,
         ),
-        format!("{:.0}", 100.0 * span.worst_ratio(is_server, |it| (it.stolen_ticks, it.ticks))),
+        format!("{:.0}", 100.0 * span.worst_ratio(is_server, Counter::Stolen, Counter::Cores)),
         format!(
             "{:.1}",
-            100.0 * span.worst_ratio(is_server, |it| (it.resent_segments, it.sent_segments))
+            100.0 * span.worst_ratio(is_server, Counter::ResentSegments, Counter::SentSegments)
         ),
-        rounded(span.worst_ratio(is_server, |it| (8 * it.sent_bytes, 1000 * it.unix_ms))),
+        rounded(8.0 * span.worst_ratio(is_server, Counter::SentBytes, Counter::Elapsed)),
     ];
     format!("|{}|", cells.join("|"))
 }
@@ -104,7 +105,7 @@ pub fn timeline(outcome: &DrillOutcome) -> String {
         text += &format!(
             "{:.1},{},{},{},{},{},{:.1},{:.1},{:.1},{:.0},{:.0}\n",
             since_start_ms as f64 / 1e3,
-            act.map_or("", |act| &act.name),
+            act.map_or(String::new(), |act| act.name.replace(',', "")),
             reads.count,
             writes.count,
             stats.dropped,

@@ -53,7 +53,6 @@ pub fn suite() -> Suite {
 fn drill(trial: &Trial) -> anyhow::Result<RunResult> {
     let mut drill_flags = Vec::from_iter(DRILL.split_whitespace().map(str::to_owned));
     drill_flags.push(format!("--binary={}", trial.stripewell.display()));
-    drill_flags.push(format!("--bench={}", trial.bench.display()));
     let (hosts, loaders) = if trial.quick { (24, 1) } else { (240, 4) };
     let records = binaries::target().join(format!("drills/{}", bench::unix_ms()));
     eprintln!("  The records and logs are in {}", records.display());
@@ -63,7 +62,7 @@ fn drill(trial: &Trial) -> anyhow::Result<RunResult> {
 
     let spans = Vec::from_iter(outcome.spans());
     let mut run = RunResult::default()
-        .with(Figure::ReadySeconds, outcome.conductor.formed_seconds)
+        .with(Figure::ReadySeconds, outcome.conductor.forming.seconds())
         .with(Figure::FalseVerdicts, outcome.misjudged_hosts(0, u64::MAX).len() as f64)
         .with(Figure::WrongAnswers, outcome.wrong_answers() as f64);
     for (case, span) in CASES.iter().zip(&spans) {
