@@ -6,7 +6,7 @@
 //!
 //! The modules form layers. Each uses only those that come later in this list:
 //!
-//! 1. `screening`, `route`, `unblocking`, `late_write`, `dry_run`, `lone_read`, `dispatch`,
+//! 1. `screening`, `route`, `unblocking`, `late_write`, `dry_run`, `lone_read`, `refusal`, `dispatch`,
 //!    `dropped_request`, `engine`, `acl_file`, `lookahead` and `manual`: the entry
 //!    points.
 //! 2. `long_script` runs a script on a fork of its lane, and `groups` has the commands themselves, and the table of them all.
@@ -59,6 +59,7 @@ mod meter;
 mod observers;
 mod pubsub;
 mod random;
+mod refusal;
 mod relayed_reads;
 mod request;
 mod route;
@@ -114,6 +115,7 @@ pub use pubsub::{
     InterestChange, KEYEVENT_PREFIX, Message, MessageOrigin, PubSubAction, Subscriptions,
     TopicKind, TopicMatch, TopicName, TopicTable,
 };
+pub use refusal::RefusalTerms;
 pub use relayed_reads::{ReaderPlace, RelayedRead};
 pub use request::leaves_no_receipt;
 pub use route::{Route, route, written_keys};

@@ -36,7 +36,7 @@ pub trait LoneReadHost {
 impl ClientSession {
     /// The bits that follow from the session. Every field is named, so that a new one must be judged here.
     #[inline]
-    fn find_unusual(&self, client: ClientId, observers: &TxnObservers) -> Unusual {
+    pub(crate) fn find_unusual(&self, client: ClientId, observers: &TxnObservers) -> Unusual {
         let Self {
             user,
             queue,

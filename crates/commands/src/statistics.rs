@@ -75,14 +75,18 @@ impl RequestStats {
     }
 
     pub fn record_error(&mut self, error: &str) {
+        self.record_errors(error, 1);
+    }
+
+    pub fn record_errors(&mut self, error: &str, times: u64) {
         let code = error.split(' ').next().unwrap_or_default();
         let is_code = (1..=MAX_ERROR_CODE_BYTES).contains(&code.len())
             && code.bytes().all(|byte| byte.is_ascii_uppercase());
         let code = if is_code { code } else { "ERR" };
         if let Some(count) = self.errors_by_code.get_mut(code) {
-            *count += 1;
+            *count += times;
         } else if self.errors_by_code.len() < MAX_ERROR_CODES {
-            self.errors_by_code.insert(code.to_owned(), 1);
+            self.errors_by_code.insert(code.to_owned(), times);
         }
     }
 

@@ -15,6 +15,12 @@ impl SeededHash {
     pub fn of(key: &[u8], seed: u64) -> Self {
         Self { seed, value: SipHasher13::new_with_keys(seed, !seed).hash(key) }
     }
+
+    /// The hash as a number, by which to tell keys apart.
+    #[inline]
+    pub fn value(self) -> u64 {
+        self.value
+    }
 }
 
 /// A key's bytes, and perhaps its hash. Any reference to bytes converts to one.

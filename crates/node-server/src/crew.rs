@@ -29,6 +29,8 @@ pub struct CrewPlan {
     pub name: &'static str,
     pub threads: usize,
     pub jobs_per_batch: usize,
+    /// Whether its threads give way to the event loops of the host's nodes.
+    pub gives_way: bool,
 }
 
 /// Wakes the event loop, with no system call unless it sleeps.
@@ -250,7 +252,13 @@ impl Crew {
             let (todo, done) = (self.todo.1.clone(), self.done.0.clone());
             let doorbell = self.doorbell.clone();
             let name = format!("{}-{}", self.plan.name, self.started_threads);
-            let work = move || work(&todo, &done, &doorbell);
+            let gives_way = self.plan.gives_way;
+            let work = move || {
+                if gives_way {
+                    runtime::process::lower_thread_priority();
+                }
+                work(&todo, &done, &doorbell);
+            };
             match std::thread::Builder::new().name(name).spawn(work) {
                 Ok(_) => self.started_threads += 1,
                 Err(error) => {

@@ -60,8 +60,15 @@ impl Crews {
             name: "handshake",
             threads: (cores - 1).clamp(1, MAX_HANDSHAKE_THREADS),
             jobs_per_batch: 1,
+            // After an outage every node of a host has a storm of handshakes, and a loop that gets no core looks dead.
+            gives_way: true,
         };
-        let io = CrewPlan { name: "io", threads: io_threads.count, jobs_per_batch: JOBS_PER_BATCH };
+        let io = CrewPlan {
+            name: "io",
+            threads: io_threads.count,
+            jobs_per_batch: JOBS_PER_BATCH,
+            gives_way: false,
+        };
         // A node that is saturated has no time to start them, and operators may want to pin them.
         let mut io = Crew::new(io, doorbell.clone());
         io.start_threads();
@@ -204,6 +211,7 @@ impl SocketTable {
         for Job { token, channel, work, error } in batch.jobs.drain(..) {
             // The connection may have been removed meanwhile. Dropping its channel then closes the socket.
             let Some(connection) = self.connections.get_mut(&token) else { continue };
+            let has_more = channel.is_readable();
             let may_write = connection.channel.take_back(channel);
             let outcome = match (error, work, connection.open()) {
                 (Some(error), ..) => Err(error),
@@ -212,7 +220,8 @@ impl SocketTable {
                     if connection.channel.get().is_ending() {
                         node.handle_hangup(id, now.instant);
                     }
-                    pass_on(connection, &batch.bytes[start..][..length], node, now);
+                    pass_on(connection, &batch.bytes[start..][..length], has_more, node, now);
+                    connection.handle_read(length > 0, token, &self.registry);
                     Ok(())
                 }
                 (None, Work::Read { start, length, .. }, None) => {

@@ -195,6 +195,13 @@ impl SocketTable {
                 self.gone.push(token);
             }
         }
+        if (connection.queued || connection.has_unread_input)
+            && (connection.kind == ConnKind::Client)
+            && connection.open().is_some()
+            && connection.channel.home().is_some_and(|it| it.is_readable())
+        {
+            connection.handle_needless_event(token, &self.registry);
+        }
         let may_write = connection.channel.handle_events(events);
         self.schedule(token, may_write);
     }
@@ -467,12 +474,19 @@ impl SocketTable {
         connection.queued = false;
         let open = connection.open();
         let Some(channel) = connection.channel.home() else { return };
-        let Some(id) = open else { return self.read_unopened(token, scratch, node) };
+        let Some(id) = open else {
+            connection.handle_read(false, token, &self.registry);
+            return self.read_unopened(token, scratch, node);
+        };
         if channel.is_ending() {
             node.handle_hangup(id, clock::instant());
         }
-        if channel.has_ended() || !node.wants_input(id) {
+        if channel.has_ended() {
             return;
+        }
+        if !node.wants_input(id) {
+            let is_readable = channel.is_readable();
+            return report_unread_input(connection, is_readable, node);
         }
         let is_client = connection.kind == ConnKind::Client;
         let limit = if is_client { node.client_read_bytes(id) } else { PEER_READ_BYTES };
@@ -485,7 +499,11 @@ impl SocketTable {
         }
         match channel.receive(scratch, limit) {
             // Read the clock after the socket: a lease must be seen to hold after the request arrived.
-            Ok(input) => pass_on(connection, input, node, clock::now()),
+            Ok(input) => {
+                let has_more = channel.is_readable();
+                pass_on(connection, input, has_more, node, clock::now());
+                connection.handle_read(!input.is_empty(), token, &self.registry);
+            }
             Err(error) => return self.fail(token, error, node),
         }
         if connection.channel.get().is_readable() {
@@ -588,10 +606,26 @@ fn prefetch_clients(
     node.prefetch_clients(tokens.filter_map(|token| connections.get(&token)?.id), prefetches);
 }
 
-/// Tells the node what a read from an open connection gave.
+/// Tells the node whether a client's socket has input left, if that is news.
 #[inline]
-fn pass_on(connection: &mut SocketConn, input: &[u8], node: &mut Node, now: ClockReading) {
+fn report_unread_input(connection: &mut SocketConn, has_unread_input: bool, node: &mut Node) {
+    if (connection.has_unread_input != has_unread_input) && (connection.kind == ConnKind::Client) {
+        connection.has_unread_input = has_unread_input;
+        node.handle_unread_input(connection.open().expect("it is open"), has_unread_input);
+    }
+}
+
+/// Tells the node what a read from an open connection gave, and whether it `has_more`.
+#[inline]
+fn pass_on(
+    connection: &mut SocketConn,
+    input: &[u8],
+    has_more: bool,
+    node: &mut Node,
+    now: ClockReading,
+) {
     let id = connection.open().expect("it is open");
+    report_unread_input(connection, has_more, node);
     if !input.is_empty() {
         connection.last_read_bytes = input.len() as u32;
         node.handle_bytes(id, input, now);

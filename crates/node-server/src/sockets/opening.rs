@@ -180,7 +180,13 @@ impl SocketTable {
         }
         if let Some(input) = first_input {
             self.admit(token, node, now);
-            pass_on(self.connections.get_mut(&token).expect("it is open"), &input, node, now);
+            pass_on(
+                self.connections.get_mut(&token).expect("it is open"),
+                &input,
+                false,
+                node,
+                now,
+            );
         } else if connection.has_sent_too_much() {
             return Err(io::Error::from(ErrorKind::QuotaExceeded).into());
         }

@@ -6,14 +6,14 @@ use cluster::{HashSlot, MonoTime};
 
 use super::ClientConns;
 use super::WaitReason;
-use super::conn::ClientConn;
+use super::conn::{ClientConn, READ_BYTES};
 use super::pipeline::ClientState;
+use crate::io::ActionQueue;
 use crate::overload::{
     AnsweredRequest, BacklogCause, BacklogSample, Decision, LinkReading, OverloadControl,
-    RequestOutcome,
 };
 use crate::transport::Outbox;
-use crate::{ConnId, SocketBacklog};
+use crate::{ConnId, IoAction, SocketBacklog};
 
 /// A lease or a save can take this long if the peers are short of CPU too. A failover that is over by then is too
 /// brief to begin an overload.
@@ -24,27 +24,25 @@ pub struct AdmissionCheck {
     conn: ConnId,
     /// A request that has waited for a lane has had its turn at the links, and must keep its deadline.
     has_waited: bool,
-    is_over_quota: bool,
-    decided: Option<(HashSlot, Decision)>,
+    decided: Option<Decision>,
 }
 
 impl AdmissionCheck {
-    pub fn new(conn: ConnId, has_waited: bool, is_over_quota: bool) -> Self {
-        Self { conn, has_waited, is_over_quota, decided: None }
+    pub fn new(conn: ConnId, has_waited: bool) -> Self {
+        Self { conn, has_waited, decided: None }
     }
 
     /// Decides on the request that begins at `offset`. A request with several steps is decided on once.
     #[cold]
     pub fn decide(&mut self, admission: &OverloadControl, offset: u64, slot: HashSlot) -> Decision {
-        let decide = || match admission.decide(self.conn, offset, slot, self.is_over_quota) {
-            Decision::Hold if self.has_waited => (slot, Decision::Run),
-            decision => (slot, decision),
-        };
-        self.decided.get_or_insert_with(decide).1
+        *self.decided.get_or_insert_with(|| match admission.decide(self.conn, offset, slot) {
+            Decision::Hold if self.has_waited => Decision::Run,
+            decision => decision,
+        })
     }
 
     pub fn is_held(&self) -> bool {
-        matches!(self.decided, Some((_, Decision::Hold)))
+        self.decided == Some(Decision::Hold)
     }
 
     /// Reports that the request has been answered.
@@ -52,17 +50,12 @@ impl AdmissionCheck {
     pub fn report(
         &self,
         admission: &mut OverloadControl,
-        has_read: bool,
         request_bytes: usize,
         reply_bytes: usize,
     ) {
-        let Some((slot, decision)) = self.decided else { return };
-        let outcome = match decision {
-            Decision::Refuse => RequestOutcome::Refused,
-            _ if has_read => RequestOutcome::Read,
-            _ => RequestOutcome::Wrote,
-        };
-        let request = AnsweredRequest { slot, outcome, request_bytes, reply_bytes };
+        let Some(decision) = self.decided else { return };
+        let is_refused = decision == Decision::Refuse;
+        let request = AnsweredRequest { is_refused, request_bytes, reply_bytes };
         admission.handle_answered(self.conn, request);
     }
 }
@@ -82,8 +75,13 @@ impl ClientConn {
         match self.pipeline.state {
             _ if self.pipeline.is_scanning => None,
             ClientState::Stopping | ClientState::Closing => None,
+            // A long request that is still arriving is no queue.
+            ClientState::Idle if self.input_bytes() > READ_BYTES => None,
             ClientState::Idle => (unread_bytes > 0).then_some(BacklogCause::Cpu),
-            ClientState::Yielded | ClientState::Deferred => Some(BacklogCause::Cpu),
+            ClientState::Yielded
+            | ClientState::Deferred
+            | ClientState::InHotLine
+            | ClientState::Called => Some(BacklogCause::Cpu),
             ClientState::Waiting { wait, .. } if wait.reason == WaitReason::Keys => None,
             ClientState::Paced => Some(BacklogCause::Links),
             ClientState::Waiting { wait, .. }
@@ -108,7 +106,9 @@ impl ClientConn {
 impl ClientConns {
     #[inline]
     pub fn wants_survey(&mut self, has_unread_input: bool, now: MonoTime) -> bool {
-        self.runner.admission.wants_survey(has_unread_input || self.runner.slice.is_contended, now)
+        let is_behind =
+            has_unread_input || self.runner.slice.is_contended || !self.runner.hot_line.is_empty();
+        self.runner.admission.wants_survey(is_behind, now)
     }
 
     pub fn handle_survey(&mut self, unread: impl Iterator<Item = SocketBacklog>, now: MonoTime) {
@@ -122,8 +122,9 @@ impl ClientConns {
                 offset: client_conn.pipeline.consumed_bytes(),
                 bytes: client_conn.input_bytes() + unread_bytes,
                 cause: client_conn.backlog_cause(unread_bytes, may_blame_client, now)?,
-                drains,
-                drained_offset,
+                habit: client_conn.habit,
+                has_read: client_conn.pipeline.prefetched.has_read,
+                usual_pipeline_bytes: drained_offset / drains.max(1),
             })
         });
         for conn in self.runner.admission.handle_survey(samples, now) {
@@ -151,6 +152,37 @@ impl ClientConns {
         }
         if admission.needs_room() {
             outbox.yield_to_clients();
+        }
+    }
+
+    /// The driver says whether a client's socket has input that it has left there.
+    pub fn handle_unread_input(&mut self, conn: ConnId, has_unread_input: bool) {
+        let Some(client_conn) = self.conns.get_mut(&conn) else { return };
+        client_conn.pipeline.has_unread_input = has_unread_input;
+        if client_conn.pipeline.state == ClientState::Called {
+            client_conn.pipeline.state = ClientState::Yielded;
+            client_conn.wake(conn, &mut self.woken);
+        }
+    }
+
+    /// Lets this turn's part of the line for the hot key run. What a connection has sent meanwhile is read first, so
+    /// that one write answers all of it.
+    #[cold]
+    pub(super) fn call_hot_line(&mut self, now: MonoTime, actions: &mut ActionQueue) {
+        for conn in self.runner.hot_line.begin_turn(now) {
+            let Some(client_conn) = self.conns.get_mut(&conn) else { continue };
+            assert!(
+                client_conn.pipeline.state == ClientState::InHotLine,
+                "only its turn ends that"
+            );
+            if client_conn.pipeline.has_unread_input {
+                client_conn.pipeline.state = ClientState::Called;
+                client_conn.is_reading = true;
+                actions.push(IoAction::Read(conn));
+            } else {
+                client_conn.pipeline.state = ClientState::Yielded;
+                client_conn.wake(conn, &mut self.woken);
+            }
         }
     }
 

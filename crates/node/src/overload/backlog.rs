@@ -1,53 +1,22 @@
-//! One connection's requests that wait to run, and which of them an overloaded node refuses.
-//!
-//! A request's age is known from the *marks* of the surveys that saw it. How long it may wait is a
-//! trade-off (journal/910). A connection's requests are read and answered together, so a long queue makes
-//! large batches, which cost far less. But a queue that outgrows its socket goes on in the client, where it
-//! cannot be dated. So a connection may keep one batch for long, and anything more only briefly.
+//! One connection's requests that wait to run: how old they are, and whether their client outruns the node.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use cluster::HashSlot;
 use cluster::timeouts::REQUEST_HOLD_TIMEOUT;
 
+use super::habit::SendingHabit;
 use crate::ConnId;
 
-/// A backlog of this size makes an efficient batch.
-pub const BATCH_BYTES: usize = 8 << 10;
-/// A backlog of this size may have filled its socket, whose default buffer holds little more.
-const FULL_BYTES: usize = 32 << 10;
-/// A loader that is fed through a pipe sends pieces of twice this size or more, however slowly.
-const MAX_SINGLE_WRITE_BYTES: usize = 2 << 10;
-/// A connection can count as interactive once its input has run out this often.
-const MIN_INTERACTIVE_DRAINS: u64 = 16;
-
-/// The ages at which a request that has yet to run is judged differently.
-#[derive(Clone, Copy)]
-pub struct AgeLimits {
-    /// A request for a hot slot is refused. Connections are served in turn, so the other slots wait about
-    /// this long times the factor of the overload.
-    hot: Duration,
-    /// A request with a whole batch behind it is refused.
-    surplus: Duration,
-    /// The request counts as evidence of an overload. One that waits for the links is refused, since there
-    /// a larger batch saves nothing.
-    late: Duration,
-    /// Any request is refused.
-    overdue: Duration,
-}
-
-impl AgeLimits {
-    pub fn new(calm_round_trip: Duration) -> Self {
-        // A request may wait for a probe and for a lease, however little the node has to do.
-        let limit = |ms| Duration::from_millis(ms) + 4 * calm_round_trip;
-        Self {
-            hot: Duration::from_millis(50),
-            surplus: limit(100),
-            late: limit(250),
-            overdue: limit(500),
-        }
-    }
-}
+/// A backlog of this size may have filled its socket, so that the rest of the queue is in the client.
+pub const FULL_BYTES: usize = 48 << 10;
+/// A client that has this many of its usual pipelines unanswered is not waiting for its replies.
+const MAX_PIPELINES: u64 = 4;
+/// A request that has waited this long is a sign of overload.
+const LATE: Duration = Duration::from_millis(250);
+/// An overloaded node refuses a request that has waited this long. Surveys find it up to one of their intervals late.
+const OVERDUE: Duration = Duration::from_millis(800);
 
 /// One connection's backlog, as a survey finds it.
 #[derive(Clone, Copy)]
@@ -57,17 +26,11 @@ pub struct BacklogSample {
     pub offset: u64,
     pub bytes: usize,
     pub cause: BacklogCause,
-    /// How often the connection's input has run out, and its offset when it last did.
-    pub drains: u64,
-    pub drained_offset: u64,
-}
-
-impl BacklogSample {
-    /// Whether the client has been sending requests as they arose, in pieces of under `bytes`, as one that
-    /// multiplexes an application's requests does. A bulk job or a deep benchmark sends much from its start.
-    fn is_interactive(&self, bytes: usize) -> bool {
-        self.drains >= MIN_INTERACTIVE_DRAINS && self.drained_offset / self.drains < bytes as u64
-    }
+    pub habit: SendingHabit,
+    /// Whether there was a read among the latest requests that the node has looked at.
+    pub has_read: bool,
+    /// How much the client has sent, on average, between two moments at which its input had run out.
+    pub usual_pipeline_bytes: u64,
 }
 
 /// What the first request of a backlog waits for.
@@ -79,29 +42,26 @@ pub enum BacklogCause {
     Recovery,
 }
 
-/// What a backlog says about its node.
-#[derive(Clone, Copy)]
-pub struct BacklogSigns {
-    /// It is long enough for its requests to be looked at one by one.
-    pub is_long: bool,
-    /// In an overload, refusals keep it from growing.
-    pub needs_refusals: bool,
-    /// It is late, and its client asks for more than it gets.
-    pub is_pressing: bool,
-    /// An interactive client's backlog is late and growing, or has filled its socket and grows unseen.
-    pub is_flooded: bool,
-    /// Its first request has waited for the thread for longer than a request may be held.
-    pub is_starved: bool,
-    pub round: RoundLength,
+/// What a backlog says about its client.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Pressure {
+    /// It is served in time, or waits for its replies.
+    None,
+    /// It may have more requests than it gets answers. So may a benchmark or a job, so it takes a crowd of these.
+    Likely,
+    /// It has a pace of its own, which is faster than it is served.
+    Certain,
+    /// Its first request has waited for the thread for as long as a request may be held.
+    Starved,
 }
 
-/// How long a connection waits between two visits of the node.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum RoundLength {
-    Short,
-    FillsSockets,
-    Late,
-    Overdue,
+/// The requests of a connection that are to be refused.
+#[derive(Clone, Copy)]
+pub struct Surplus {
+    /// They begin in this much of its input.
+    pub bytes: usize,
+    /// Set if they are only this slot's.
+    pub slot: Option<HashSlot>,
 }
 
 /// How far a connection's input reached at one survey.
@@ -112,122 +72,169 @@ struct Mark {
     at: Duration,
 }
 
-/// A connection that has had a backlog at every survey since the first of its marks.
+/// A connection that has had a backlog at each of the last surveys.
 #[derive(Default)]
 pub struct Backlog {
-    /// Oldest first. At most one is older than the overdue limit.
+    /// The marks that the node has yet to pass, oldest first. At most one is overdue.
     marks: VecDeque<Mark>,
-    /// An overloaded node refuses the requests that begin before the first offset, or before the second if
-    /// their slot is hot.
-    refused_until: u64,
-    hot_until: u64,
-    late_since: Option<Duration>,
-    full_since: Option<Duration>,
+    /// The requests that begin before this offset are overdue.
+    overdue_until: u64,
+    /// Those before this offset are late for the links. A larger batch saves nothing there, so they wait no longer.
+    late_for_links_until: u64,
     /// The offset of the first request, and since when that has waited for the thread.
     unserved: Option<(u64, Duration)>,
-    /// Whether an overloaded node refuses all its input. The requests that have queued in the client look
-    /// new when they arrive, however old they are.
-    is_flushed: bool,
-    /// Whether it has been large, and its client has not been sending one request at a time.
-    looks_bulky: bool,
-    has_read: bool,
+    /// Where the input ended at the first survey since it last ran out.
+    first_end: Option<u64>,
+    /// How many requests have run since that survey, and how many may.
+    served: u32,
+    share: Option<u32>,
+    /// Whether the client has sent more while earlier requests waited.
+    sends_ahead: bool,
+    /// Whether it only writes, in large pieces.
+    looks_like_loader: bool,
+    /// Whether it has been under pressure.
+    has_pressed: bool,
+    /// Whether it has grown while it was late and its socket had room, since the input last ran out.
+    has_grown_slowly: bool,
+    is_late: bool,
 }
 
 impl Backlog {
-    pub fn is_bulk_load(&self) -> bool {
-        self.looks_bulky && !self.has_read
+    pub fn looks_like_loader(&self) -> bool {
+        self.looks_like_loader
     }
 
-    pub fn late_since(&self) -> Option<Duration> {
-        self.late_since
+    pub fn has_pressed(&self) -> bool {
+        self.has_pressed
     }
 
-    /// The requests that begin before this offset are too old.
+    /// So many clients have given up that this one, if it is late, is unlikely to be a loader.
+    pub fn handle_crowd_leaving(&mut self) {
+        self.has_pressed |= self.is_late;
+    }
+
+    pub fn is_late(&self) -> bool {
+        self.is_late
+    }
+
+    /// Whether it has waited from one survey to the next.
+    pub fn is_long(&self) -> bool {
+        self.marks.len() > 1
+    }
+
+    pub fn has_overdue_requests(&self) -> bool {
+        self.marks.front().is_some_and(|first| first.end <= self.overdue_until)
+    }
+
+    /// What an overloaded node refuses of the input from `offset` on. To refuse a `hot` slot may be enough, and then the
+    /// others lose nothing.
     #[inline]
-    pub fn too_old_until(&self, is_hot: bool) -> u64 {
-        match is_hot {
-            _ if self.is_flushed => u64::MAX,
-            true => self.hot_until,
-            false => self.refused_until,
+    pub fn surplus(&self, offset: u64, hot: Option<HashSlot>) -> Option<Surplus> {
+        let (until, slot) = if offset < self.overdue_until {
+            (self.overdue_until, None)
+        } else if self.share.is_some_and(|share| self.served >= share) {
+            (u64::MAX, hot)
+        } else {
+            (self.late_for_links_until, hot)
+        };
+        (offset < until).then(|| Surplus { bytes: (until - offset) as usize, slot })
+    }
+
+    /// Limits how many requests run until the input next runs out, unless that is settled or the client waits for its
+    /// replies. An overdue backlog gets none, since its round has taken too long already.
+    pub fn limit(&mut self, cause: BacklogCause, take_share: impl FnOnce() -> u32) {
+        match cause {
+            _ if !self.sends_ahead => {}
+            BacklogCause::Cpu if self.has_overdue_requests() => self.share = Some(0),
+            BacklogCause::Cpu | BacklogCause::Links => {
+                _ = self.share.get_or_insert_with(take_share)
+            }
+            BacklogCause::Recovery => {}
         }
     }
 
-    pub fn handle_read(&mut self) {
-        self.has_read = true;
+    pub fn handle_served(&mut self) {
+        self.served = self.served.saturating_add(1);
     }
 
-    /// The input has ended with a whole request, as it seldom does while the client has more to send.
-    pub fn handle_drained(&mut self) {
-        self.full_since = None;
-        self.is_flushed = false;
+    /// The input has run out, in the socket too. Returns how much of its share the connection has left unused.
+    pub fn handle_drained(&mut self) -> u32 {
+        self.first_end = None;
+        self.has_grown_slowly = false;
+        // With TLS, the marks are ahead of the requests that they stand for.
+        self.marks.clear();
+        self.overdue_until = 0;
+        self.late_for_links_until = 0;
+        self.share.take().unwrap_or(0).saturating_sub(self.served)
     }
 
+    /// Dates the backlog by the surveys' `clock`. A request may wait `allowance` for probes and leases, however little
+    /// the node has to do.
     pub fn handle_survey(
         &mut self,
         sample: BacklogSample,
-        limits: AgeLimits,
-        has_hot_slot: bool,
+        allowance: Duration,
         clock: Duration,
-    ) -> BacklogSigns {
+    ) -> Pressure {
         let end = sample.offset + sample.bytes as u64;
+        if self.first_end.is_none() {
+            self.served = 0;
+        }
+        self.sends_ahead |= end > *self.first_end.get_or_insert(end);
+        self.looks_like_loader = sample.habit.sends_large_pieces() && !sample.has_read;
+
+        let overdue = OVERDUE + allowance;
         self.marks.retain(|mark| mark.end > sample.offset);
         self.marks.push_back(Mark { end, backlog_bytes: sample.bytes, at: clock });
-        while self.marks.get(1).is_some_and(|mark| clock - mark.at >= limits.overdue) {
+        while self.marks.get(1).is_some_and(|mark| clock - mark.at >= overdue) {
             self.marks.pop_front();
         }
-        let [hot, surplus, late, overdue] =
-            [limits.hot, limits.surplus, limits.late, limits.overdue]
-                .map(|age| self.marks.iter().rfind(|mark| clock - mark.at >= age).copied());
-        let end_of = |mark: Option<Mark>| mark.map_or(0, |mark| mark.end);
-        self.hot_until = end_of(hot);
-        self.refused_until = match sample.cause {
-            BacklogCause::Links => end_of(late),
-            // To refuse the hot slot may be enough, and then the others lose nothing.
-            BacklogCause::Cpu if !has_hot_slot => {
-                end_of(surplus).min(end.saturating_sub(BATCH_BYTES as u64)).max(end_of(overdue))
-            }
-            BacklogCause::Cpu | BacklogCause::Recovery => end_of(overdue),
-        };
-
-        let is_refusable = sample.cause != BacklogCause::Recovery;
-        let since = |since: Option<Duration>, holds: bool| {
-            (holds && is_refusable).then(|| since.unwrap_or(clock))
-        };
-        // A flush empties the socket faster than the client's queue can refill it.
-        let full_bytes = if self.is_flushed { BATCH_BYTES } else { FULL_BYTES };
-        self.full_since = since(self.full_since, sample.bytes >= full_bytes);
-        self.late_since = since(self.late_since, late.is_some());
-        self.is_flushed = self.full_since.is_some_and(|since| clock - since >= limits.late);
-        self.looks_bulky |=
-            sample.bytes >= BATCH_BYTES && !sample.is_interactive(MAX_SINGLE_WRITE_BYTES);
+        let newest_at_age = |age| self.marks.iter().rfind(|mark| clock - mark.at >= age);
+        self.overdue_until = newest_at_age(overdue).map_or(0, |mark| mark.end);
+        let late = newest_at_age(LATE + allowance).copied();
+        self.late_for_links_until =
+            late.filter(|_| sample.cause == BacklogCause::Links).map_or(0, |mark| mark.end);
+        self.is_late = late.is_some() && (sample.cause != BacklogCause::Recovery);
 
         let unserved = self.unserved.filter(|&(offset, _)| offset == sample.offset);
         self.unserved =
             (sample.cause == BacklogCause::Cpu).then(|| unserved.unwrap_or((sample.offset, clock)));
+        let pressure = match self.unserved {
+            _ if sample.cause == BacklogCause::Recovery => Pressure::None,
+            Some((_, since))
+                if clock - since >= REQUEST_HOLD_TIMEOUT && !self.looks_like_loader =>
+            {
+                Pressure::Starved
+            }
+            _ => self.pressure_of(sample, late),
+        };
+        self.has_pressed |= pressure != Pressure::None;
+        pressure
+    }
 
-        let is_delayed = if has_hot_slot { hot.is_some() } else { surplus.is_some() };
-        // A pooled connection has one request at a time, so its backlog never grows. Its queue is in the
-        // client, and a refusal lets the next request through. That gains nothing unless the links are full.
-        let may_be_pooled = sample.cause == BacklogCause::Links && sample.bytes < BATCH_BYTES;
-        let has_grown = late.is_some_and(|mark| sample.bytes > mark.backlog_bytes / 8 * 9);
-        BacklogSigns {
-            is_long: is_delayed || self.full_since.is_some(),
-            needs_refusals: is_refusable && (is_delayed || self.is_flushed),
-            is_pressing: self.late_since.is_some() && (may_be_pooled || has_grown),
-            is_flooded: sample.is_interactive(BATCH_BYTES)
-                && (self.is_flushed || (is_refusable && has_grown)),
-            is_starved: self
-                .unserved
-                .is_some_and(|(_, since)| clock - since >= REQUEST_HOLD_TIMEOUT),
-            round: if is_refusable && overdue.is_some() {
-                RoundLength::Overdue
-            } else if self.late_since.is_some() {
-                RoundLength::Late
-            } else if self.full_since.is_some() {
-                RoundLength::FillsSockets
-            } else {
-                RoundLength::Short
-            },
+    /// `late` is the newest mark that is late.
+    fn pressure_of(&mut self, sample: BacklogSample, late: Option<Mark>) -> Pressure {
+        let BacklogSample { bytes, habit, .. } = sample;
+        let is_full = bytes >= FULL_BYTES;
+        // A loader fills its socket long before it is late, and its backlog then grows only with the socket's buffer.
+        let grown_from = late.map(|mark| mark.backlog_bytes).filter(|&from| bytes > from / 8 * 9);
+        let has_grown =
+            grown_from.is_some_and(|from| (from < FULL_BYTES) || !self.looks_like_loader);
+        self.has_grown_slowly |= grown_from.is_some() && !is_full;
+        let is_many_pipelines = bytes as u64 > MAX_PIPELINES * sample.usual_pipeline_bytes;
+        let has_own_pace = habit.is_interactive()
+            || (habit.has_sent_batches() && is_many_pipelines)
+            || (self.has_grown_slowly && late.is_some());
+        let hides_queue = is_full && self.sends_ahead && self.is_long() && has_own_pace;
+        // A pooled connection has one request at a time, so its backlog never grows. Its queue is in the client, and a
+        // refusal lets the next request through. That gains nothing unless the links are full.
+        let may_be_pooled = (sample.cause == BacklogCause::Links) && !is_full;
+        if has_grown || hides_queue {
+            if habit.sends_large_pieces() { Pressure::Likely } else { Pressure::Certain }
+        } else if late.is_some() && may_be_pooled && !self.looks_like_loader {
+            Pressure::Likely
+        } else {
+            Pressure::None
         }
     }
 }

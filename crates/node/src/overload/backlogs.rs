@@ -1,48 +1,43 @@
-//! Decides whether the requests that wait to run are an overload.
+//! Decides whether the requests that wait to run are an overload, and shares the node out if they are.
 //!
-//! As in CoDel, a queue is judged by how long it stands and not by its size. While the node is behind, a
-//! *survey* notes how far each connection's input reaches, with what is still in its socket.
+//! As in CoDel, a queue is judged by how long it stands and not by its size. While the node is behind, a *survey* notes
+//! how far each connection's input reaches, with what is still in its socket. A late connection is not enough, since a
+//! refusal is an error that few clients retry: a burst drains by itself, and a loader or a benchmark only sends more
+//! when it is served. So an overload begins once several clients have outrun the node for some time.
 //!
-//! A late connection is not enough, since a refusal is an error that few clients retry. A burst drains by
-//! itself, and a bulk loader or a benchmark only sends more when it is served. So an overload begins only
-//! on one of four kinds of evidence:
-//!
-//! - For a second, a crowd of late connections has been *pressing*: sending faster than it is served, or
-//!   waiting for the links with a few requests. The queue as a whole is not draining.
-//! - For a second, a few interactive clients have been *flooded*: their backlogs grow, or their sockets stay full.
-//! - A crowd is *starved*: none of its requests has run for as long as a request may be held. Costly requests
-//!   make such a queue with few bytes (`journal/1406`).
-//! - Several clients have given up on connections that had long been late.
+//! To read a socket and write to it costs as much as ten requests, and to refuse a lone request costs as much as to run
+//! it. So an overloaded node does not keep its queue short. It goes round its connections as slowly as their clients
+//! can bear, runs each one's share, and refuses all the rest of its input. The share is what the node has lately served
+//! in such a round, divided among the connections that wait (`journal/2650`).
 
-use std::collections::VecDeque;
-use std::ops::Range;
 use std::time::Duration;
 
 use cluster::MonoTime;
 use cluster::timeouts::{PAUSE_THRESHOLD, SHORTEST_CLIENT_TIMEOUT};
 use rustc_hash::FxHashMap;
 
-use super::backlog::{AgeLimits, Backlog, BacklogSample, RoundLength};
-use super::quota::{Quota, Visit};
+use super::backlog::{Backlog, BacklogSample, Pressure};
 use crate::ConnId;
 
+/// The least time between two surveys. Each takes a system call for each backlog, so that grows with their number.
 const SURVEY_INTERVAL: Duration = Duration::from_millis(50);
-/// With this many backlogs, surveys come half as often.
-const MANY_BACKLOGS: usize = 128;
-/// How long a crowd must press. At three times capacity, the queue is then about a second long.
-const MAX_BURST: Duration = Duration::from_secs(1);
+const SURVEY_INTERVAL_PER_CONN: Duration = Duration::from_micros(200);
+/// How long clients must outrun the node. At five times its capacity, the queue is then almost a second long.
+const MAX_BURST: Duration = Duration::from_millis(700);
 /// The fewest connections that make a crowd.
 const CROWD_CONNS: usize = 16;
-/// One flooded connection may be a job that has borrowed an application's connection.
-const MIN_FLOODED_CONNS: usize = 3;
-/// A reset counts as giving up if the connection had been late for this long.
-const MIN_ABANDONED_AFTER: Duration = Duration::from_millis(500);
 /// One reset may be a client that was killed.
 const MIN_ABANDONED_CONNS: usize = 2;
-/// Clients that have given up come back with empty connections, and need time to be late again.
-const ABANDONMENT_MEMORY: Duration = SHORTEST_CLIENT_TIMEOUT;
-/// An overload ends once no request has been too old, or been refused, for this long.
+/// One or two connections that outrun the node may be jobs that have borrowed an application's connections.
+const MIN_CERTAIN_CONNS: usize = 3;
+/// An overload ends once nothing has been refused for this long.
 const CALM_PERIOD: Duration = Duration::from_secs(1);
+/// How long an overloaded node takes to go round its connections.
+const ROUND: Duration = Duration::from_millis(700);
+/// A smaller share is saved up over several connections, since half of a pipeline is of little use to a client.
+const MIN_SHARE: f32 = 16.0;
+/// A larger share would make requests wait, and save nothing more.
+const MAX_SHARE: f32 = 64.0;
 
 #[derive(Default)]
 pub struct Backlogs {
@@ -53,21 +48,45 @@ pub struct Backlogs {
     /// The time that surveys have covered. It leaves out the node's pauses, which are no overload.
     clock: Duration,
     has_long_queue: bool,
-    /// A moving average of the bytes in all backlogs.
+    /// The bytes in the backlogs that may be refused, as a moving average.
     average_bytes: usize,
-    /// The time in which a crowd has pressed, less the time in which none has.
+    /// The time in which clients have outrun the node, less the time in which they have not.
     pressure: Duration,
-    /// When connections were lately abandoned, by `clock`. There are at most [`CROWD_CONNS`].
-    abandoned_at: VecDeque<Duration>,
+    /// When late connections were lately reset, by `clock`. A client that gives up has outrun the node.
+    abandoned_at: Vec<Duration>,
     overloaded_until: Option<Duration>,
-    /// A crowd that only writes looks like so many bulk loaders, until it times out.
-    refuses_bulk_loads: bool,
-    quota: Quota,
-    /// Whether a request has been refused since the last survey.
+    /// Whether so many writers outrun the node that they cannot all be loaders.
+    has_crowd_of_writers: bool,
+    /// What has become of the backlogs' requests since the last survey.
+    served: u32,
     has_refused: bool,
+    shares: Shares,
+}
+
+/// Hands out each connection's share of a round, in requests.
+#[derive(Default)]
+struct Shares {
+    each: f32,
+    /// What connections have been due and have not run, or with a minus have run in advance.
+    credit: f32,
+}
+
+impl Shares {
+    fn take(&mut self) -> u32 {
+        self.credit += self.each;
+        let share =
+            if self.credit > 0.0 { self.each.clamp(MIN_SHARE, MAX_SHARE) as u32 } else { 0 };
+        self.credit = (self.credit - share as f32).min(MAX_SHARE);
+        share
+    }
+
+    fn give_back(&mut self, requests: u32) {
+        self.credit += requests as f32;
+    }
 }
 
 impl Backlogs {
+    #[inline]
     pub fn is_overloaded(&self) -> bool {
         self.overloaded_until.is_some()
     }
@@ -80,144 +99,142 @@ impl Backlogs {
         self.has_long_queue || self.is_overloaded()
     }
 
-    /// Whether to refuse the request that begins at `offset`. A request for a slot that `is_hot` is refused
-    /// much sooner. That keeps the queue under the target if it is enough, and so spares other slots.
-    pub fn is_too_old(&self, conn: ConnId, offset: u64, is_hot: bool) -> bool {
-        self.refusable(conn).is_some_and(|backlog| offset < backlog.too_old_until(is_hot))
-    }
-
-    pub fn begin_visit(&mut self, conn: ConnId, input: Range<u64>) -> Visit {
-        let Some(backlog) = self.refusable(conn) else { return Visit::whole(input) };
-        let start = backlog.too_old_until(false).clamp(input.start, input.end);
-        let taken_bytes = self.quota.take((input.end - start) as usize);
-        Visit { runs: start..start + taken_bytes as u64, end: input.end }
+    /// A connection's backlog, if any of it may be refused.
+    #[inline]
+    pub fn refusable(&self, conn: ConnId) -> Option<&Backlog> {
+        let backlog = self.overloaded_until.and_then(|_| self.conns.get(&conn))?;
+        may_refuse(backlog, self.has_crowd_of_writers).then_some(backlog)
     }
 
     pub fn handle_refusal(&mut self) {
         self.has_refused = true;
     }
 
-    /// A connection's backlog, if any of it may be refused.
-    fn refusable(&self, conn: ConnId) -> Option<&Backlog> {
-        let backlog = self.overloaded_until.and_then(|_| self.conns.get(&conn))?;
-        (self.refuses_bulk_loads || !backlog.is_bulk_load()).then_some(backlog)
-    }
-
-    pub fn handle_read(&mut self, conn: ConnId) {
+    pub fn handle_served(&mut self, conn: ConnId) {
         if let Some(backlog) = self.conns.get_mut(&conn) {
-            backlog.handle_read();
+            backlog.handle_served();
+            self.served += u32::from(may_refuse(backlog, self.has_crowd_of_writers));
         }
     }
 
     pub fn handle_drained(&mut self, conn: ConnId) {
         if let Some(backlog) = self.conns.get_mut(&conn) {
-            backlog.handle_drained();
+            self.shares.give_back(backlog.handle_drained());
         }
     }
 
     pub fn handle_reset(&mut self, conn: ConnId) {
-        let late_since = self.conns.remove(&conn).and_then(|backlog| backlog.late_since());
-        if late_since.is_some_and(|since| self.clock - since >= MIN_ABANDONED_AFTER) {
-            self.abandoned_at.push_front(self.clock);
-            self.abandoned_at.truncate(CROWD_CONNS);
+        let was_overdue = |backlog: Backlog| backlog.is_late() && backlog.has_overdue_requests();
+        if self.conns.remove(&conn).is_some_and(was_overdue) {
+            self.abandoned_at.push(self.clock);
         }
     }
 
     #[inline]
     pub fn wants_survey(&mut self, is_behind: bool, now: MonoTime) -> bool {
         self.is_survey_due |= is_behind;
-        self.is_survey_due && now - self.surveyed_at >= self.survey_interval()
+        self.is_survey_due && (now - self.surveyed_at >= self.survey_interval())
     }
 
-    /// A survey makes a system call for each backlog.
+    /// An overload must be found soon. After that, one survey in each round is enough.
     fn survey_interval(&self) -> Duration {
-        if self.conns.len() < MANY_BACKLOGS { SURVEY_INTERVAL } else { 2 * SURVEY_INTERVAL }
+        let longest = if self.is_overloaded() { ROUND / 3 } else { ROUND / 7 };
+        (SURVEY_INTERVAL_PER_CONN * self.conns.len() as u32).clamp(SURVEY_INTERVAL, longest)
     }
 
-    /// Returns the connections whose first request may now be too old.
+    /// Returns the connections whose first request is now to be refused.
     pub fn handle_survey(
         &mut self,
         samples: impl Iterator<Item = BacklogSample>,
         calm_round_trip: Duration,
-        has_hot_slot: bool,
         now: MonoTime,
     ) -> Vec<ConnId> {
-        let elapsed = (now - std::mem::replace(&mut self.surveyed_at, now)).min(PAUSE_THRESHOLD);
-        self.clock += elapsed;
-        self.abandoned_at.retain(|&at| self.clock - at < ABANDONMENT_MEMORY);
-        let limits = AgeLimits::new(calm_round_trip);
+        let elapsed = now - std::mem::replace(&mut self.surveyed_at, now);
+        let counted = elapsed.min(self.survey_interval() + PAUSE_THRESHOLD / 2);
+        self.clock += counted;
+        self.abandoned_at.retain(|&at| self.clock - at < SHORTEST_CLIENT_TIMEOUT);
 
         let mut earlier = std::mem::take(&mut self.conns);
-        let mut findings = Findings::default();
+        self.conns.reserve(earlier.len());
+        let (mut findings, mut to_refuse) = (Findings::default(), Vec::new());
+        let is_crowd_leaving = self.abandoned_at.len() >= CROWD_CONNS;
+        self.has_crowd_of_writers |= is_crowd_leaving;
+        self.has_long_queue = false;
         for sample in samples {
             let mut backlog = earlier.remove(&sample.conn).unwrap_or_default();
-            let signs = backlog.handle_survey(sample, limits, has_hot_slot, self.clock);
-            findings.long.extend(signs.is_long.then_some(sample.conn));
-            if self.refuses_bulk_loads || !backlog.is_bulk_load() {
-                findings.bytes += sample.bytes;
-                findings.needs_refusals |= signs.needs_refusals;
-                findings.pressing_conns += usize::from(signs.is_pressing);
-                findings.flooded_conns += usize::from(signs.is_flooded);
-                findings.starved_conns += usize::from(signs.is_starved);
-                findings.rounds.push(signs.round);
+            let pressure = backlog.handle_survey(sample, 4 * calm_round_trip, self.clock);
+            if is_crowd_leaving {
+                backlog.handle_crowd_leaving();
+            }
+            self.has_long_queue |= backlog.is_long();
+            findings.add(&backlog, pressure, sample.bytes, self.has_crowd_of_writers);
+            if self.is_overloaded() && may_refuse(&backlog, self.has_crowd_of_writers) {
+                backlog.limit(sample.cause, || self.shares.take());
+                let is_refused = backlog.surplus(sample.offset, None).is_some();
+                to_refuse.extend(is_refused.then_some(sample.conn));
             }
             self.conns.insert(sample.conn, backlog);
         }
-        self.judge(&mut findings, elapsed);
-        self.has_long_queue = !findings.long.is_empty();
+
+        let served = std::mem::take(&mut self.served) as f32 * ROUND.div_duration_f32(counted);
+        self.shares.each = (self.shares.each + served / findings.refusable.max(1) as f32) / 2.0;
+        self.judge(&findings, counted);
         self.is_survey_due =
             !self.conns.is_empty() || self.is_under_pressure() || !self.abandoned_at.is_empty();
-        if self.is_overloaded() { findings.long } else { Vec::new() }
+        to_refuse
     }
 
     /// Begins, prolongs or ends an overload.
-    fn judge(&mut self, findings: &mut Findings, elapsed: Duration) {
-        let is_crowd_pressing =
-            findings.pressing_conns >= CROWD_CONNS || findings.flooded_conns >= MIN_FLOODED_CONNS;
-        self.pressure = if is_crowd_pressing {
+    fn judge(&mut self, findings: &Findings, elapsed: Duration) {
+        let is_outrun =
+            (findings.certain >= MIN_CERTAIN_CONNS) || (findings.pressing >= CROWD_CONNS);
+        self.pressure = if is_outrun {
             (self.pressure + elapsed).min(MAX_BURST)
         } else {
             self.pressure.saturating_sub(elapsed)
         };
         let is_draining = findings.bytes < self.average_bytes;
-        self.average_bytes = (7 * self.average_bytes + findings.bytes) / 8;
+        self.average_bytes = (3 * self.average_bytes + findings.bytes) / 4;
 
-        let begins = (self.pressure == MAX_BURST && !is_draining)
-            || findings.starved_conns >= CROWD_CONNS
-            || self.abandoned_at.len() >= MIN_ABANDONED_CONNS;
-        let has_refused = std::mem::take(&mut self.has_refused);
-        if begins || (self.is_overloaded() && (findings.needs_refusals || has_refused)) {
+        let begins = ((self.pressure == MAX_BURST) && !is_draining)
+            || (findings.starved >= CROWD_CONNS)
+            || (self.abandoned_at.len() >= MIN_ABANDONED_CONNS);
+        if begins | (std::mem::take(&mut self.has_refused) && self.is_overloaded()) {
             self.overloaded_until = Some(self.clock + CALM_PERIOD);
         }
         self.overloaded_until.take_if(|until| *until <= self.clock);
-        self.refuses_bulk_loads |= self.abandoned_at.len() == CROWD_CONNS;
-        self.refuses_bulk_loads &= self.is_overloaded();
-        if self.is_overloaded() {
-            self.quota.adapt(findings.round_length(), elapsed);
-        } else {
-            self.quota = Quota::default();
-        }
+        self.has_crowd_of_writers |= begins && (findings.pressing_writers >= CROWD_CONNS);
+        self.has_crowd_of_writers &= self.is_overloaded();
     }
 }
 
-/// What one survey has found.
+/// What looks like a loader is slowed down and not refused, unless it has outrun the node as one of a crowd.
+#[inline]
+fn may_refuse(backlog: &Backlog, has_crowd_of_writers: bool) -> bool {
+    !backlog.looks_like_loader() || (has_crowd_of_writers && backlog.has_pressed())
+}
+
+/// What one survey has found. All but `bytes` are numbers of connections.
 #[derive(Default)]
 struct Findings {
-    /// The connections with a long backlog.
-    long: Vec<ConnId>,
-    /// The rest leaves out the bulk loads that are spared.
     bytes: usize,
-    needs_refusals: bool,
-    pressing_conns: usize,
-    flooded_conns: usize,
-    starved_conns: usize,
-    rounds: Vec<RoundLength>,
+    refusable: usize,
+    pressing: usize,
+    pressing_writers: usize,
+    certain: usize,
+    starved: usize,
 }
 
 impl Findings {
-    /// A few connections may be slow for reasons of their own, such as costly requests.
-    fn round_length(&mut self) -> RoundLength {
-        self.rounds.sort_unstable();
-        self.rounds.get(self.rounds.len() * 3 / 4).copied().unwrap_or(RoundLength::Short)
+    fn add(&mut self, backlog: &Backlog, pressure: Pressure, bytes: usize, has_crowd: bool) {
+        let is_pressing = pressure != Pressure::None;
+        if is_pressing || !backlog.looks_like_loader() {
+            self.bytes += bytes;
+        }
+        self.refusable += usize::from(may_refuse(backlog, has_crowd));
+        self.pressing += usize::from(is_pressing);
+        self.pressing_writers += usize::from(is_pressing && backlog.looks_like_loader());
+        self.certain += usize::from(pressure == Pressure::Certain);
+        self.starved += usize::from(pressure == Pressure::Starved);
     }
 }

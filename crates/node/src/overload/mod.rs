@@ -1,5 +1,5 @@
-//! Keeps overload from becoming an outage, by one rule: **a node that is overloaded refuses the requests
-//! that have queued for too long**, before they run (journal/791).
+//! Keeps overload from becoming an outage, by one rule: **an overloaded node runs each connection's share of a round,
+//! and refuses the rest of its input** (journal/2650).
 //!
 //! Without that rule a queue grows until every reply comes after its client's timeout, and the retries
 //! then keep it so. There are two ways to run short, and both end in the same queue:
@@ -9,31 +9,30 @@
 //!   and leases starve. So `pacer` lets requests run only as fast as the links carry them, and the rest
 //!   queue here. The pacer only delays requests.
 //!
-//! `backlog` dates one connection's requests, and says which are too old. `backlogs` tells an overload from
-//! a burst or a bulk load. `quota` keeps a round of the connections short, so that refusals come in time.
-//! `hot_slot` finds a slot whose requests should go first. A node that keeps up asks nothing here
-//! but [`OverloadControl::is_engaged`].
+//! `backlog` dates one connection's requests, and `habit` says whether it is a loader's. `backlogs` tells an overload from
+//! a burst, and sets the shares. `hot` lets other keys go ahead of a hot one, which needs no overload. A node that keeps
+//! up asks nothing here but [`OverloadControl::is_engaged`] and [`OverloadControl::is_behind`].
 
 mod backlog;
 mod backlogs;
-mod hot_slot;
+mod habit;
+mod hot;
 mod pacer;
-mod quota;
 #[cfg(test)]
 mod tests;
 
 use std::collections::VecDeque;
-use std::ops::Range;
 
 use cluster::{HashSlot, MonoTime, OverloadStats};
 use rustc_hash::FxHashMap;
 
-pub use self::backlog::{BacklogCause, BacklogSample};
+pub use self::backlog::{BacklogCause, BacklogSample, Surplus};
 use self::backlogs::Backlogs;
-use self::hot_slot::HotSlotFinder;
+pub use self::habit::SendingHabit;
+use self::hot::HotFinder;
+pub use self::hot::HotLine;
 pub use self::pacer::LinkReading;
 use self::pacer::Pacer;
-pub use self::quota::Visit;
 use crate::ConnId;
 
 /// How many bytes of requests and replies one turn at the links is good for. An ordinary pipeline fits.
@@ -56,17 +55,9 @@ pub enum Decision {
 /// A request that has been answered.
 #[derive(Clone, Copy)]
 pub struct AnsweredRequest {
-    pub slot: HashSlot,
-    pub outcome: RequestOutcome,
+    pub is_refused: bool,
     pub request_bytes: usize,
     pub reply_bytes: usize,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum RequestOutcome {
-    Read,
-    Wrote,
-    Refused,
 }
 
 /// A connection's place in the line for the links.
@@ -87,7 +78,10 @@ enum Place {
 pub struct OverloadControl {
     is_engaged: bool,
     backlogs: Backlogs,
-    hot_slot: HotSlotFinder,
+    /// Whether the last turn has left requests over, and whether any has since the last tick.
+    is_behind: bool,
+    has_been_behind: bool,
+    hot: HotFinder,
     pacer: Pacer,
     line: VecDeque<ConnId>,
     places: FxHashMap<ConnId, Place>,
@@ -103,31 +97,32 @@ impl OverloadControl {
         self.is_engaged
     }
 
-    /// The node has come to a connection whose `input` lies between these offsets.
-    pub fn begin_visit(&mut self, conn: ConnId, input: Range<u64>) -> Visit {
-        // The line for the links already gives each connection a bounded turn.
-        if self.pacer.is_on() {
-            Visit::whole(input)
-        } else {
-            self.backlogs.begin_visit(conn, input)
-        }
+    /// Whether the keys of the requests that arrive must go through [`Self::record_key`].
+    #[inline]
+    pub fn is_behind(&self) -> bool {
+        self.is_behind
+    }
+
+    /// Counts a request that has yet to run, and returns whether its key is hot.
+    #[inline]
+    pub fn record_key(&mut self, slot: HashSlot, key_hash: u64) -> bool {
+        self.hot.record(slot, key_hash)
+    }
+
+    /// What is to be refused of a connection's input from `offset` on.
+    #[inline]
+    pub fn surplus(&self, conn: ConnId, offset: u64) -> Option<Surplus> {
+        self.backlogs.refusable(conn)?.surplus(offset, self.hot.slot())
     }
 
     /// Decides on the request that begins at `offset` in its connection's input.
-    pub fn decide(
-        &self,
-        conn: ConnId,
-        offset: u64,
-        slot: HashSlot,
-        is_over_quota: bool,
-    ) -> Decision {
-        let hot_slot = self.hot_slot.get().filter(|_| self.is_overloaded());
-        let is_surplus =
-            is_over_quota && self.is_overloaded() && hot_slot.is_none_or(|hot| hot == slot);
-        if is_surplus || self.backlogs.is_too_old(conn, offset, hot_slot == Some(slot)) {
+    pub fn decide(&self, conn: ConnId, offset: u64, slot: HashSlot) -> Decision {
+        if self.surplus(conn, offset).is_some_and(|it| it.slot.is_none_or(|hot| hot == slot)) {
             return Decision::Refuse;
         }
-        if hot_slot.is_some_and(|hot| hot != slot) && self.overtakers < MAX_OVERTAKERS {
+        let is_beside_hot_slot =
+            self.is_overloaded() && self.hot.slot().is_some_and(|it| it != slot);
+        if is_beside_hot_slot && (self.overtakers < MAX_OVERTAKERS) {
             return Decision::Run;
         }
         match self.places.get(&conn) {
@@ -166,26 +161,27 @@ impl OverloadControl {
         (!self.line.is_empty()).then(|| self.pacer.credit_due_at())
     }
 
-    pub fn handle_answered(&mut self, conn: ConnId, request: AnsweredRequest) {
-        self.hot_slot.record(request.slot);
-        let mut bytes = 0;
-        match request.outcome {
-            RequestOutcome::Refused if self.pacer.is_on() => self.stats.refused_for_links += 1,
-            RequestOutcome::Refused => {
-                self.stats.refused_for_cpu += 1;
-                self.backlogs.handle_refusal();
-            }
-            RequestOutcome::Read | RequestOutcome::Wrote => {
-                bytes = request.request_bytes + request.reply_bytes;
-                self.pacer.handle_served(request.request_bytes, request.reply_bytes);
-            }
+    pub fn handle_refusals(&mut self, count: u32) {
+        self.backlogs.handle_refusal();
+        if self.pacer.is_on() {
+            self.stats.refused_for_links += u64::from(count);
+        } else {
+            self.stats.refused_for_cpu += u64::from(count);
         }
-        if request.outcome == RequestOutcome::Read {
-            self.backlogs.handle_read(conn);
+    }
+
+    pub fn handle_answered(&mut self, conn: ConnId, request: AnsweredRequest) {
+        let mut bytes = 0;
+        if request.is_refused {
+            self.handle_refusals(1);
+        } else {
+            bytes = request.request_bytes + request.reply_bytes;
+            self.pacer.handle_served(request.request_bytes, request.reply_bytes);
+            self.backlogs.handle_served(conn);
         }
         let used_bytes = match self.places.get(&conn) {
             None | Some(Place::InLine | Place::Left) => {
-                self.overtakers += u64::from(request.outcome != RequestOutcome::Refused);
+                self.overtakers += u64::from(!request.is_refused);
                 return;
             }
             Some(Place::Released) => {
@@ -201,9 +197,11 @@ impl OverloadControl {
         }
     }
 
-    /// Every request of a connection has been answered, which ends its turn.
-    pub fn handle_drained(&mut self, conn: ConnId) {
-        self.backlogs.handle_drained(conn);
+    /// Every request of a connection has been answered, which ends its turn. There may be more in its socket.
+    pub fn handle_drained(&mut self, conn: ConnId, has_unread_input: bool) {
+        if !has_unread_input {
+            self.backlogs.handle_drained(conn);
+        }
         if let Some(Place::InLine | Place::Left) = self.places.remove(&conn) {
             self.places.insert(conn, Place::Left);
         }
@@ -221,7 +219,9 @@ impl OverloadControl {
     /// Whether it is time for [`Self::handle_survey`]. The turn `is_behind` if it has left requests over.
     #[inline]
     pub fn wants_survey(&mut self, is_behind: bool, now: MonoTime) -> bool {
-        self.backlogs.wants_survey(is_behind || !self.line.is_empty(), now)
+        self.is_behind = is_behind || !self.line.is_empty();
+        self.has_been_behind |= self.is_behind;
+        self.backlogs.wants_survey(self.is_behind, now)
     }
 
     /// Takes every connection that has a backlog, and returns those that have requests to refuse.
@@ -231,22 +231,24 @@ impl OverloadControl {
         now: MonoTime,
     ) -> Vec<ConnId> {
         let was_overloaded = self.backlogs.is_overloaded();
-        let has_hot_slot = self.hot_slot.get().is_some();
-        let too_old =
-            self.backlogs.handle_survey(samples, self.pacer.calm_delay(), has_hot_slot, now);
+        let to_refuse = self.backlogs.handle_survey(samples, self.pacer.calm_delay(), now);
         if self.backlogs.is_overloaded() && !was_overloaded {
             let short_of = if self.pacer.is_on() { "bandwidth" } else { "CPU" };
             tracing::warn!("short of {short_of}: requests that have queued too long are refused");
         }
         self.update_engagement();
-        too_old
+        to_refuse
     }
 
     pub fn tick(&mut self, links: LinkReading, now: MonoTime) {
         self.pacer.tick(links, now);
+        if !std::mem::take(&mut self.has_been_behind) && !self.is_overloaded() {
+            self.hot = HotFinder::default();
+        }
         self.update_engagement();
     }
 
+    #[inline]
     pub fn is_overloaded(&self) -> bool {
         self.backlogs.is_overloaded()
     }
@@ -262,7 +264,7 @@ impl OverloadControl {
     }
 
     pub fn stats(&self) -> OverloadStats {
-        let hot_slot = self.hot_slot.get().filter(|_| self.backlogs.is_overloaded());
+        let hot_slot = self.hot.slot().filter(|_| self.backlogs.is_overloaded());
         OverloadStats { hot_slot, ..self.stats }
     }
 
@@ -270,7 +272,6 @@ impl OverloadControl {
         self.is_engaged =
             self.backlogs.has_long_queue() || self.pacer.is_on() || !self.line.is_empty();
         if !self.is_engaged {
-            self.hot_slot = HotSlotFinder::default();
             self.line = VecDeque::new();
             self.places = FxHashMap::default();
         }

@@ -15,15 +15,22 @@ fn conn_ids(count: usize) -> Vec<ConnId> {
     (0..count).map(|_| actions.next_conn_id(ConnKind::Client, 0)).collect()
 }
 
+/// The habit of a client that has sent so many pieces of this size, a tenth of a second apart.
+fn habit_after(pieces: u64, bytes: usize) -> SendingHabit {
+    let (mut habit, piece) = (SendingHabit::default(), b"\r\n".repeat(bytes / 2));
+    (1..=pieces).for_each(|nth| habit.handle_piece(&piece, true, false, MonoTime(100_000 * nth)));
+    habit
+}
+
 /// Connections that all send alike, and are each served `served_bytes` between two surveys.
 struct Queues {
     admission: OverloadControl,
     conns: Vec<ConnId>,
     cause: BacklogCause,
     do_read: bool,
-    /// How often their input ran out before the test.
-    drains: u64,
-    drained_offset: u64,
+    /// How they sent before the test.
+    habit: SendingHabit,
+    usual_pipeline_bytes: u64,
     /// What their sockets hold. The rest of `bytes` waits in the clients.
     socket_bytes: usize,
     served_bytes: usize,
@@ -39,8 +46,8 @@ impl Queues {
             conns: conn_ids(conns),
             cause: BacklogCause::Cpu,
             do_read: true,
-            drains: 0,
-            drained_offset: 0,
+            habit: SendingHabit::default(),
+            usual_pipeline_bytes: 0,
             socket_bytes: usize::MAX,
             served_bytes: 2000,
             offset: 0,
@@ -49,8 +56,12 @@ impl Queues {
         }
     }
 
+    fn after_pieces(self, pieces: u64, bytes: usize) -> Self {
+        Self { habit: habit_after(pieces, bytes), usual_pipeline_bytes: bytes as u64, ..self }
+    }
+
     fn is_refused(&self, offset: u64) -> bool {
-        self.admission.decide(self.conns[0], offset, SLOT, false) == Decision::Refuse
+        self.admission.decide(self.conns[0], offset, SLOT) == Decision::Refuse
     }
 
     /// Sends this `percent` of what is served, and returns whether a request would ever have been refused.
@@ -62,21 +73,25 @@ impl Queues {
             let served_bytes = self.bytes.min(self.served_bytes);
             self.bytes -= served_bytes;
             self.offset += served_bytes as u64;
-            let Self { offset, cause, drains, drained_offset, .. } = *self;
+            for &conn in &self.conns {
+                (0..served_bytes / 100).for_each(|_| self.admission.backlogs.handle_served(conn));
+            }
+            let Self { offset, cause, habit, usual_pipeline_bytes, do_read: has_read, .. } = *self;
             let bytes = self.bytes.min(self.socket_bytes);
             let samples = self.conns.iter().map(|&conn| BacklogSample {
                 conn,
                 offset,
                 bytes,
                 cause,
-                drains,
-                drained_offset,
+                habit,
+                has_read,
+                usual_pipeline_bytes,
             });
             self.admission.handle_survey(samples.filter(|it| it.bytes > 0), self.now);
-            for &conn in self.conns.iter().filter(|_| self.do_read) {
-                self.admission.backlogs.handle_read(conn);
+            if self.is_refused(offset) {
+                has_refused = true;
+                self.admission.handle_refusals(1);
             }
-            has_refused |= self.is_refused(offset);
         }
         has_refused
     }
@@ -87,69 +102,88 @@ impl Queues {
 }
 
 #[test]
-fn a_crowd_that_outruns_the_node_loses_only_its_old_requests_until_it_slows_down() {
-    // A backlog that may have filled its socket would be refused whole.
+fn a_crowd_that_outruns_the_node_is_refused_until_it_slows_down() {
     let mut queues = Queues { served_bytes: 900, ..Queues::new(100) };
     assert!(!queues.refuses_in(1200, 200));
     assert!(queues.admission.needs_room(), "background work yields before any refusal");
     assert!(queues.refuses_in(500, 200));
-    assert!(!queues.is_refused(queues.offset + queues.bytes as u64 - 1));
+    queues.admission.handle_drained(queues.conns[0], true);
+    assert!(queues.is_refused(queues.offset), "its socket has more");
+    queues.admission.handle_drained(queues.conns[0], false);
+    assert!(!queues.is_refused(queues.offset), "its next requests get a new share");
 
     queues.refuses_in(5000, 0);
     assert!(!queues.admission.is_engaged() && !queues.admission.needs_room());
     assert!(!queues.admission.wants_survey(false, queues.now + 1000 * MS));
 }
 
-/// A node that goes round 200 connections, and takes a microsecond to run a byte. A visit costs as much as 200
-/// bytes, and a refusal nothing. Returns its last round's length, and the percent of its time that ran requests.
-fn rounds_at(percent: u64) -> (Duration, u64) {
-    let (conns, mut admission) = (conn_ids(200), OverloadControl::default());
-    let (mut offsets, mut now_us, mut ran_us, mut round_us) = ([0; 200], 0, 0, 0);
-    while now_us < 20_000_000 {
-        let began_us = now_us;
+/// A node that goes round its connections. It takes 10 µs to run a request, 0.3 µs to refuse one, and 20 µs to visit
+/// a connection. Returns its longest round after the first 5 s, and the percent of that time which ran requests.
+fn rounds_at(conns: usize, percent: u64) -> (Duration, u64) {
+    const REQUEST_BYTES: u64 = 100;
+    const SETTLED_NS: u64 = 5_000_000_000;
+    let (conns, mut admission) = (conn_ids(conns), OverloadControl::default());
+    let (mut offsets, habit) = (vec![0; conns.len()], habit_after(100, 100));
+    let (mut now_ns, mut ran_ns, mut round_ns) = (0, 0, 0);
+    while now_ns < 3 * SETTLED_NS {
+        let began_ns = now_ns;
         for (nth, &conn) in conns.iter().enumerate() {
-            let sent = now_us * percent / 100 / 200;
-            let visit = admission.begin_visit(conn, offsets[nth]..sent);
-            let ran_bytes = visit.runs.end - visit.runs.start;
-            if ran_bytes < sent - offsets[nth] {
-                admission.backlogs.handle_refusal();
+            let sent = now_ns * percent / 100 / 10_000 / conns.len() as u64 * REQUEST_BYTES;
+            while offsets[nth] < sent {
+                let is_refused = admission.decide(conn, offsets[nth], SLOT) == Decision::Refuse;
+                let request = AnsweredRequest { is_refused, request_bytes: 0, reply_bytes: 0 };
+                admission.handle_answered(conn, request);
+                offsets[nth] += REQUEST_BYTES;
+                now_ns += if is_refused { 300 } else { 10_000 };
+                ran_ns += if is_refused || (now_ns < SETTLED_NS) { 0 } else { 10_000 };
             }
-            offsets[nth] = sent;
-            ran_us += ran_bytes;
-            now_us += 200 + ran_bytes;
-            if admission.wants_survey(true, MonoTime(now_us)) {
-                let samples = conns.iter().zip(offsets).map(|(&conn, offset)| BacklogSample {
+            admission.handle_drained(conn, false);
+            now_ns += 20_000;
+            if admission.wants_survey(true, MonoTime(now_ns / 1000)) {
+                let samples = conns.iter().zip(&offsets).map(|(&conn, &offset)| BacklogSample {
                     conn,
                     offset,
                     bytes: (sent - offset) as usize,
                     cause: BacklogCause::Cpu,
-                    drains: 100,
-                    drained_offset: 0,
+                    habit,
+                    has_read: true,
+                    usual_pipeline_bytes: REQUEST_BYTES,
                 });
-                admission.handle_survey(samples.filter(|it| it.bytes > 0), MonoTime(now_us));
+                admission.handle_survey(samples.filter(|it| it.bytes > 0), MonoTime(now_ns / 1000));
             }
         }
-        round_us = now_us - began_us;
+        round_ns = if began_ns < SETTLED_NS { 0 } else { round_ns.max(now_ns - began_ns) };
     }
-    (Duration::from_micros(round_us), 100 * ran_us / now_us)
+    (Duration::from_nanos(round_ns), 100 * ran_ns / (now_ns - SETTLED_NS))
 }
 
 #[test]
 fn however_much_is_offered_a_round_stays_short_and_most_of_it_runs_requests() {
-    for percent in [150, 300, 1000] {
-        let (round, ran_percent) = rounds_at(percent);
-        assert!(round < 1000 * MS && ran_percent >= 80, "{percent}%: {round:?}, {ran_percent}%");
+    for (conns, percent, least_percent) in [
+        (50, 200, 80),
+        (50, 500, 80),
+        (200, 150, 80),
+        (200, 300, 80),
+        (200, 1000, 65),
+        (5000, 200, 80),
+        (5000, 500, 70),
+    ] {
+        let (round, ran_percent) = rounds_at(conns, percent);
+        assert!(
+            (round < 1000 * MS) && (ran_percent >= least_percent),
+            "{conns} connections at {percent}%: {round:?}, {ran_percent}%"
+        );
     }
 }
 
 #[test]
-fn beside_a_hot_slot_the_quota_refuses_no_other() {
+fn beside_a_hot_slot_no_other_is_held_to_a_share() {
     let mut queues = Queues { served_bytes: 900, ..Queues::new(100) };
     assert!(queues.refuses_in(2000, 200));
     let (conn, other) = (queues.conns[0], HashSlot(8));
-    let decide = |queues: &Queues, slot| queues.admission.decide(conn, u64::MAX - 1, slot, true);
+    let decide = |queues: &Queues, slot| queues.admission.decide(conn, u64::MAX - 1, slot);
     assert_eq!(decide(&queues, other), Decision::Refuse);
-    (0..1000).for_each(|_| queues.admission.hot_slot.record(SLOT));
+    (0..1000).for_each(|key_hash| _ = queues.admission.record_key(SLOT, key_hash));
     assert_eq!([SLOT, other].map(|it| decide(&queues, it)), [Decision::Refuse, Decision::Run]);
 }
 
@@ -207,53 +241,74 @@ fn a_few_clients_are_refused_only_once_several_have_given_up() {
 
 #[test]
 fn a_few_interactive_clients_that_keep_their_sockets_full_are_refused_before_they_time_out() {
-    let flood = |conns, drains| Queues { drains, socket_bytes: 64 << 10, ..Queues::new(conns) };
-    let mut queues = flood(3, 1000);
-    assert!(!queues.refuses_in(1200, 2000));
+    let flood = |conns, pieces, bytes| Queues {
+        socket_bytes: 64 << 10,
+        ..Queues::new(conns).after_pieces(pieces, bytes)
+    };
+    let mut queues = flood(3, 1000, 100);
+    assert!(!queues.refuses_in(700, 2000));
     assert!(queues.refuses_in(500, 2000) && queues.is_refused(u64::MAX - 1));
-    queues.admission.handle_drained(queues.conns[0]);
+    queues.admission.handle_drained(queues.conns[0], false);
     assert!(!queues.is_refused(u64::MAX - 1), "the client's own queue is gone");
 
-    assert!(flood(3, 1000).refuses_in(2000, 150), "small requests take long to fill a socket");
-    assert!(!flood(2, 1000).refuses_in(10_000, 2000), "a job may borrow a connection or two");
-    assert!(!flood(100, 3).refuses_in(10_000, 2000), "these jobs have connections of their own");
+    assert!(flood(3, 1000, 100).refuses_in(2000, 150), "small requests fill a socket slowly");
+    assert!(!flood(2, 1000, 100).refuses_in(10_000, 2000), "a job may borrow a connection or two");
+    assert!(!flood(100, 3, 100).refuses_in(10_000, 2000), "these jobs have their own connections");
+}
+
+fn writers(conns: usize, pieces: u64, bytes: usize) -> Queues {
+    Queues { do_read: false, ..Queues::new(conns).after_pieces(pieces, bytes) }
 }
 
 #[test]
-fn in_an_overload_a_small_backlog_may_wait_longer_than_a_large_one() {
-    let first_refusal_ms = |bytes| {
-        let mut backlog = backlog::Backlog::default();
-        let (conn, cause) = (conn_ids(1)[0], BacklogCause::Cpu);
-        let sample = BacklogSample { conn, offset: 0, bytes, cause, drains: 0, drained_offset: 0 };
-        (0..).step_by(SURVEY_MS as usize).find(|&ms| {
-            backlog.handle_survey(sample, backlog::AgeLimits::new(Duration::ZERO), false, ms * MS);
-            backlog.too_old_until(false) > 0
-        })
-    };
-    assert_eq!([500, 20_000].map(first_refusal_ms), [Some(500), Some(100)]);
+fn clients_that_only_write_are_no_bulk_loaders_if_they_have_sent_their_writes_in_small_pieces() {
+    assert!(writers(4, 100, 1100).refuses_in(2000, 300));
+    assert!(writers(4, 1, 2500).refuses_in(2000, 300));
+    assert!(!writers(4, 100, 4096).refuses_in(10_000, 300));
 }
 
 #[test]
-fn clients_that_only_write_are_no_bulk_loaders_if_they_have_sent_their_writes_singly() {
-    let writers = |piece_bytes: u64| Queues {
-        do_read: false,
-        drains: 100,
-        offset: 100 * piece_bytes,
-        drained_offset: 100 * piece_bytes,
-        ..Queues::new(4)
-    };
-    assert!(writers(1100).refuses_in(2000, 300));
-    assert!(!writers(4096).refuses_in(10_000, 300));
+fn a_crowd_that_writes_in_batches_is_refused_if_it_has_a_pace_of_its_own() {
+    assert!(writers(100, 0, 8192).refuses_in(2000, 300), "its backlogs grow little by little");
+    let flood = |pieces| Queues { socket_bytes: 128 << 10, ..writers(100, pieces, 8192) };
+    assert!(flood(100).refuses_in(1000, 5000), "the node used to keep up with it");
+    assert!(!flood(3).refuses_in(10_000, 5000), "these have sent all that they can from the start");
+    let mut waiting =
+        Queues { bytes: 1 << 20, socket_bytes: 128 << 10, ..writers(100, 100, 1 << 20) };
+    assert!(!waiting.refuses_in(10_000, 100), "these wait for each of their long pipelines");
 }
 
 #[test]
-fn bulk_loaders_are_refused_only_if_a_whole_crowd_of_them_gives_up() {
-    let mut queues = Queues { do_read: false, ..Queues::new(100) };
-    assert!(!queues.refuses_in(5000, 300));
+fn loaders_are_refused_only_if_a_whole_crowd_of_them_gives_up() {
+    let mut queues = Queues { socket_bytes: 128 << 10, ..writers(100, 0, 8192) };
+    assert!(!queues.refuses_in(5000, 5000));
     queues.reset(15);
-    assert!(!queues.refuses_in(5000, 300));
+    assert!(!queues.refuses_in(5000, 5000));
     queues.reset(16);
-    assert!(queues.refuses_in(SURVEY_MS, 300));
+    assert!(queues.refuses_in(2 * SURVEY_MS, 5000));
+}
+
+#[test]
+fn a_loader_is_spared_in_an_overload_that_others_cause() {
+    let mut queues = Queues::new(100);
+    assert!(queues.refuses_in(2000, 300));
+    let loader = conn_ids(101)[100];
+    for nth in 0..20 {
+        let sample = BacklogSample {
+            conn: loader,
+            offset: 1000 * nth,
+            bytes: 5000 * (nth as usize + 1),
+            cause: BacklogCause::Cpu,
+            habit: habit_after(100, 4096),
+            has_read: false,
+            usual_pipeline_bytes: 4096,
+        };
+        queues.now = queues.now + SURVEY_MS * MS;
+        queues.admission.handle_refusals(1);
+        queues.admission.handle_survey([sample].into_iter(), queues.now);
+        assert!(queues.admission.is_overloaded());
+        assert_eq!(queues.admission.decide(loader, sample.offset, SLOT), Decision::Run);
+    }
 }
 
 #[test]
@@ -261,18 +316,47 @@ fn a_socket_that_may_hide_a_queue_is_flushed_until_it_has_caught_up() {
     let mut queues = Queues::new(100);
     assert!(queues.refuses_in(2000, 1000) && queues.is_refused(u64::MAX - 1));
     queues.offset += std::mem::take(&mut queues.bytes) as u64;
+    queues.admission.handle_drained(queues.conns[0], false);
     assert!(!queues.refuses_in(SURVEY_MS, 200));
 }
 
 #[test]
 fn a_slot_is_hot_only_while_it_has_much_of_the_load() {
-    let mut finder = HotSlotFinder::default();
+    let mut finder = HotFinder::default();
     let mut hot_after = |hot_in_five: u16| {
-        (0..1000)
-            .for_each(|it| finder.record(if it % 5 < hot_in_five { SLOT } else { HashSlot(it) }));
-        finder.get()
+        for nth in 0..1000 {
+            finder.record(if nth % 5 < hot_in_five { SLOT } else { HashSlot(nth) }, nth.into());
+        }
+        finder.slot()
     };
     assert_eq!([0, 3, 2, 1].map(&mut hot_after), [None, Some(SLOT), Some(SLOT), None]);
+}
+
+#[test]
+fn beside_a_hot_key_the_other_keys_of_its_slot_are_not_hot() {
+    let mut finder = HotFinder::default();
+    (0..1000).for_each(|key_hash| _ = finder.record(SLOT, key_hash));
+    assert!(finder.record(SLOT, 1) && !finder.record(HashSlot(8), 2));
+    (0..1000).for_each(|_| _ = finder.record(SLOT, 7));
+    assert!(finder.record(SLOT, 7) && !finder.record(SLOT, 1));
+}
+
+#[test]
+fn the_line_for_a_hot_key_keeps_turns_short_and_gets_its_part_of_long_ones() {
+    for (conn_us, other_us, longest_us) in [(10, 10, 1500), (100, 10, 1500), (10, 5000, 12_000)] {
+        let (conns, mut line) = (conn_ids(50_000), HotLine::default());
+        conns.iter().for_each(|&conn| line.push(conn));
+        let (mut served, mut now_us) = (Vec::new(), 0);
+        while !line.is_empty() {
+            let before = served.len();
+            served.extend(line.begin_turn(MonoTime(now_us)));
+            let turn_us = other_us + conn_us * (served.len() - before) as u64;
+            assert!(turn_us <= longest_us, "a turn of {turn_us} µs");
+            now_us += turn_us;
+        }
+        assert!(served == conns, "all are served, in order");
+        assert!(now_us < 4 * conn_us * conns.len() as u64, "the line took {now_us} µs");
+    }
 }
 
 /// A link of [`Self::BYTES_PER_MS`] with one queue, and a pacer in front of it.
@@ -382,7 +466,7 @@ fn held_connections_are_released_in_order_as_the_pace_allows() {
     let (conns, mut now) = (conn_ids(50), link.now);
     let mut admission = OverloadControl { pacer: link.pacer, ..OverloadControl::default() };
     for &conn in conns.iter().chain(&conns) {
-        assert_eq!(admission.decide(conn, 0, SLOT, false), Decision::Hold);
+        assert_eq!(admission.decide(conn, 0, SLOT), Decision::Hold);
         admission.hold(conn);
     }
     admission.handle_close(conns[0]);
@@ -390,7 +474,7 @@ fn held_connections_are_released_in_order_as_the_pace_allows() {
         assert_eq!(admission.poll_released(now), None);
         now = admission.deadline().unwrap();
         assert_eq!(admission.poll_released(now), Some(conn));
-        assert_eq!(admission.decide(conn, 0, SLOT, false), Decision::Run);
+        assert_eq!(admission.decide(conn, 0, SLOT), Decision::Run);
     }
     assert_eq!(admission.deadline(), None);
 }

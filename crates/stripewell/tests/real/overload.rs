@@ -52,33 +52,43 @@ fn a_crowd_that_outruns_a_node_is_refused_and_nothing_that_is_refused_is_applied
     Ok(())
 }
 
-/// The client sends faster than the node runs, in batches. So does a loader that would lose what was refused.
-#[test]
-fn known_bug_a_connection_that_only_writes_in_batches_queues_and_is_not_refused() -> Result<()> {
-    const BATCH: usize = 25;
+/// Four clients send scripts that write, faster than the node runs them, `batch` at a time.
+fn outrun_with_batches(batch: usize) -> Result<Outcome> {
     const ROUNDS: usize = 30;
-    expect_failure(|| {
-        let cluster = TestCluster::start(small_plan())?;
-        let connect = |_| RawClient::connect(cluster.address(0));
-        let mut writers = (0..4).map(connect).collect::<Result<Vec<_>>>()?;
-        let key = connect(0)?.own_key()?;
-        for _ in 0..ROUNDS {
-            for writer in &mut writers {
-                writer.send(&["EVAL", COUNT_SLOWLY, "1", &key], BATCH)?;
-            }
-            sleep(Duration::from_millis(20));
+    let cluster = TestCluster::start(small_plan())?;
+    let connect = |_| RawClient::connect(cluster.address(0));
+    let mut writers = (0..4).map(connect).collect::<Result<Vec<_>>>()?;
+    let key = connect(0)?.own_key()?;
+    for _ in 0..ROUNDS {
+        for writer in &mut writers {
+            writer.send(&["EVAL", COUNT_SLOWLY, "1", &key], batch)?;
         }
-        let sent_at = Instant::now();
-        for _ in 0..ROUNDS * BATCH {
-            if writers[0].reply()?.starts_with("-OVERLOADED") {
-                break;
-            }
-            if sent_at.elapsed() > Duration::from_secs(2) {
-                return Ok(Outcome::Shown("writes still queued after 2 s".to_owned()));
-            }
+        sleep(Duration::from_millis(20));
+    }
+    let sent_at = Instant::now();
+    for _ in 0..ROUNDS * batch {
+        if writers[0].reply()?.starts_with("-OVERLOADED") {
+            break;
         }
-        Ok(Outcome::Held)
-    })
+        if sent_at.elapsed() > Duration::from_secs(2) {
+            return Ok(Outcome::Shown("writes still queued after 2 s".to_owned()));
+        }
+    }
+    Ok(Outcome::Held)
+}
+
+#[test]
+fn connections_that_only_write_in_batches_are_refused() -> Result<()> {
+    let outcome = outrun_with_batches(25)?;
+    ensure!(matches!(outcome, Outcome::Held), "writes still queued after 2 s");
+    Ok(())
+}
+
+/// Each batch is as long as the buffer of a pipe, which would feed a loader in just this way.
+#[test]
+fn known_bug_a_few_connections_that_only_write_in_large_batches_queue_and_are_not_refused()
+-> Result<()> {
+    expect_failure(|| outrun_with_batches(50))
 }
 
 #[test]

@@ -221,7 +221,12 @@ impl NodeProcess {
         let Some(&conn) = self.conns.get(&socket) else { return };
         self.flush(conn.id, socket, network);
         // As with epoll, a broken connection is noticed even while its input is unwanted.
-        if !self.node.wants_input(conn.id) && !network.is_broken(socket) {
+        let is_left_unread = !self.node.wants_input(conn.id) && !network.is_broken(socket);
+        if conn.id.kind() == ConnKind::Client {
+            let has_input = network.unread_bytes(socket).is_some_and(|bytes| bytes > 0);
+            self.node.handle_unread_input(conn.id, is_left_unread && has_input);
+        }
+        if is_left_unread {
             return;
         }
         // A real driver learns of such a delay from an unanswered keepalive, or from the kernel's times.

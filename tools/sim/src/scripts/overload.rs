@@ -225,6 +225,95 @@ fn the_slot_that_causes_an_overload_is_refused_first() {
     }
 }
 
+/// Sends each `(socket, request)` that `due` gives for a millisecond. Returns what has come back on each of `sockets`,
+/// and the longest time in which the last of them had a request unanswered.
+fn exchange(
+    world: &mut World,
+    sockets: &[SocketId],
+    ms: usize,
+    mut due: impl FnMut(usize) -> Vec<(usize, String)>,
+) -> (Vec<String>, Duration) {
+    let (mut unsent, mut input) =
+        (vec![Vec::new(); sockets.len()], vec![Vec::new(); sockets.len()]);
+    let (last, mut asked_at, mut longest) = (sockets.len() - 1, None, Duration::ZERO);
+    for elapsed_ms in 0..ms {
+        for (nth, request) in due(elapsed_ms) {
+            unsent[nth].extend(request.bytes());
+            asked_at = asked_at.or((nth == last).then_some(world.network.now));
+        }
+        let answered_bytes = input[last].len();
+        for ((&socket, unsent), input) in sockets.iter().zip(&mut unsent).zip(&mut input) {
+            unsent.drain(..world.network.write(socket, unsent));
+            assert!(world.network.read(socket, input).is_none(), "it was closed");
+        }
+        longest = longest.max(asked_at.map_or(Duration::ZERO, |at| world.network.now - at));
+        asked_at.take_if(|_| input[last].len() > answered_bytes);
+        world.wait(1);
+    }
+    (input.into_iter().map(|it| String::from_utf8(it).unwrap()).collect(), longest)
+}
+
+impl Crowd {
+    fn connect(&mut self, count: usize) -> Vec<SocketId> {
+        let dial = |_| self.world.network.dial(ActorId::Nemesis, self.node, PortKind::Client);
+        let sockets = (0..count).map(dial).collect();
+        self.world.wait(100);
+        sockets
+    }
+}
+
+#[test]
+fn a_hot_key_does_not_delay_the_other_keys_of_its_slot() {
+    const FANS: usize = 200;
+    let mut crowd = Crowd::new(Shortage::Cpu, false);
+    let (sockets, tag) = (crowd.connect(FANS + 1), crowd.clients[0].prefixes[OWN_SLOT].clone());
+    let mut sent = 0;
+    let mut offer = |crowd: &mut Crowd, ms, has_bystander: bool| {
+        exchange(&mut crowd.world, &sockets, ms, |elapsed_ms| {
+            sent += 1;
+            let mut due = vec![(sent % FANS, format!("GET {tag}value\r\n"))];
+            let is_due = has_bystander && elapsed_ms.is_multiple_of(100);
+            due.extend(is_due.then(|| (FANS, format!("INCR {tag}other\r\n"))));
+            due
+        })
+    };
+    offer(&mut crowd, 2000, false);
+    let (replies, longest) = offer(&mut crowd, 3000, true);
+    assert_eq!(replies[FANS], String::from_iter((1..=30).map(|count| format!(":{count}\r\n"))));
+    assert!(longest < millis(60), "the bystander waited {longest:?}");
+    let count = |start| replies.iter().map(|it| it.matches(start).count()).sum::<usize>();
+    let (served, refused) = (count("$1000"), count("-OVERLOADED"));
+    assert!(served >= 600 && refused >= 1000, "{served} served, {refused} refused");
+}
+
+/// The refusals here take the short way, and each counter shows which of its writes have run.
+#[test]
+fn writers_in_batches_are_refused_in_time_and_a_loader_beside_them_is_not() {
+    const WRITERS: usize = 20;
+    const LOADED: usize = 600;
+    let mut crowd = Crowd::new(Shortage::Cpu, false);
+    let sockets = crowd.connect(WRITERS + 1);
+    let key = |nth: usize| format!("{}{}", crowd.clients[nth].prefixes[OWN_SLOT], "n".repeat(100));
+    let increments = Vec::from_iter((0..=WRITERS).map(|nth| format!("INCR {}\r\n", key(nth))));
+    let mut sent = [0; WRITERS + 1];
+    let (replies, _) = exchange(&mut crowd.world, &sockets, 9000, |elapsed_ms| {
+        let (nth, count) = match elapsed_ms {
+            2001 => (WRITERS, LOADED),
+            ..8000 if elapsed_ms.is_multiple_of(5) => (elapsed_ms / 5 % WRITERS, 40),
+            _ => return Vec::new(),
+        };
+        sent[nth] += count;
+        vec![(nth, increments[nth].repeat(count))]
+    });
+    for (nth, replies) in replies.iter().enumerate() {
+        let counts = Vec::from_iter(replies.lines().filter(|it| !it.starts_with("-OVERLOADED ")));
+        assert!(counts.iter().zip(1..).all(|(reply, count)| *reply == format!(":{count}")));
+        assert_eq!(replies.lines().count(), sent[nth], "client {nth} still waits after a second");
+        assert_eq!(counts.len() == sent[nth], nth == WRITERS, "client {nth} has {}", counts.len());
+        assert!(counts.len() >= 40, "client {nth} has {}", counts.len());
+    }
+}
+
 #[test]
 fn a_pipeline_that_is_overdue_stays_so_when_one_of_its_requests_yields() {
     assert_eq!(crate::run(1_000_080_018_538, None).violation, None);

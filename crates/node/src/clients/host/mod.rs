@@ -15,6 +15,7 @@ use commands::{CommandHost, Hold, HostError, NodeView, Scheduler, TxnBody};
 use rustc_hash::FxHashSet;
 
 pub use self::denials::next_node_after;
+pub use self::errors::OVERLOADED_ERROR;
 use self::errors::*;
 use super::messaging::Messaging;
 use super::overload::AdmissionCheck;

@@ -19,7 +19,6 @@ pub struct Answer<'a> {
     pub before: usize,
     pub since: MonoTime,
     pub has_used_keys: bool,
-    pub is_write: bool,
 }
 
 impl RequestPipeline {
@@ -68,8 +67,8 @@ impl RequestPipeline {
             self.charge_wait(input.len(), turn.since, now);
         }
         if let StepResult::Answered { .. } | StepResult::Close = step {
-            let AttemptOutcome { has_used_keys, is_write, .. } = outcome;
-            let answer = Answer { step, input, before, since: turn.since, has_used_keys, is_write };
+            let has_used_keys = outcome.has_used_keys;
+            let answer = Answer { step, input, before, since: turn.since, has_used_keys };
             self.finish_reply(answer, turn.check.as_ref(), runner, now);
         }
         self.state = self.state_after(step, &outcome, &turn, runner, node);
@@ -280,7 +279,7 @@ impl RequestPipeline {
     #[inline(always)]
     pub(super) fn finish_reply(
         &mut self,
-        Answer { step, input, before, since, has_used_keys, is_write }: Answer<'_>,
+        Answer { step, input, before, since, has_used_keys }: Answer<'_>,
         check: Option<&AdmissionCheck>,
         runner: &mut RequestRunner,
         now: MonoTime,
@@ -291,10 +290,9 @@ impl RequestPipeline {
         let reply_bytes = self.replies.len() - before;
         let is_held = self.replies.finish(reply_bytes, since);
         if let (Some(check), StepResult::Answered { consumed }) = (check, step) {
-            let has_read = has_used_keys && !is_write && !is_held;
-            check.report(&mut runner.admission, has_read, consumed, reply_bytes);
+            check.report(&mut runner.admission, consumed, reply_bytes);
             if consumed == input.len() {
-                runner.admission.handle_drained(self.id);
+                runner.admission.handle_drained(self.id, self.has_unread_input);
             }
         }
         self.guard.hung_up_at = self.guard.hung_up_at.map(|_| now);

@@ -3,6 +3,7 @@
 
 mod attempt;
 mod holds;
+mod refusals;
 mod step;
 
 use std::time::Duration;
@@ -20,7 +21,6 @@ use super::replies::ReplyQueue;
 use super::stop::{PipelineProgress, StopPhase};
 use super::{RequestRunner, WaitReason, WakeCondition};
 use crate::lanes::{GateState, LaneTable, LookBack, ReplyGate};
-use crate::overload::Visit;
 use crate::{ConnId, OwnershipStamp};
 
 /// How long after a client's hangup, seen or possible, its long reads may go on. A client that has only shut down its
@@ -50,8 +50,8 @@ pub struct RequestPipeline {
     charged: VirtualTime,
     /// The requests at the start of the input whose keys have been prefetched.
     pub prefetched: PrefetchLookahead,
-    /// How admission last divided the input. It is only kept up while admission is engaged.
-    visit: Visit,
+    /// Whether the driver has left input in the socket.
+    pub has_unread_input: bool,
 }
 
 /// How far a connection has come in all its input.
@@ -82,6 +82,10 @@ pub enum ClientState {
     Deferred,
     /// The node's links are full, and the connection is in line for them.
     Paced,
+    /// The node is behind, and the first requests are for its hot key. The connection is not read meanwhile.
+    InHotLine,
+    /// Its turn in that line has come, and the driver is reading the rest of its input.
+    Called,
     /// The node is stopping, and the requests wait to be sent elsewhere.
     Stopping,
     /// No more requests will run.
@@ -104,7 +108,7 @@ impl RequestPipeline {
             place_gate: None,
             charged: VirtualTime::default(),
             prefetched: PrefetchLookahead::default(),
-            visit: Visit::default(),
+            has_unread_input: false,
         }
     }
 
@@ -244,14 +248,11 @@ impl RequestPipeline {
     ) -> usize {
         let (mut used, mut quick_requests) = (0, 0);
         loop {
-            if self.prefetched.used_bytes >= self.prefetched.bytes && used < input.len() {
-                let mut ahead = &input[used..];
-                if runner.admission.is_engaged() {
-                    ahead = self.leave_out_refusals(ahead, runner);
-                }
-                if !ahead.is_empty() {
-                    self.prefetched = queue_prefetches(self.client, ahead, runner, context);
-                }
+            if (self.prefetched.used_bytes >= self.prefetched.bytes)
+                && (used < input.len())
+                && !self.is_being_refused(runner)
+            {
+                self.prefetched = queue_prefetches(self.client, &input[used..], runner, context);
             }
             context.lanes.prefetch_ahead(&mut self.prefetched.keys, self.prefetched.used_bytes);
             let reads_clock = quick_requests % QUICK_REQUESTS_PER_CLOCK_READ == 0;
@@ -261,9 +262,11 @@ impl RequestPipeline {
                 break;
             };
             quick_requests = if runner.engine.was_quick() { quick_requests + 1 } else { 0 };
-            self.prefetched.used_bytes += length;
-            self.input.consumed_bytes += length as u64;
-            used += length;
+            used += self.advance(length);
+            if runner.admission.is_overloaded() {
+                let length = self.step_refusals(&input[used..], runner, context.txn_options.now);
+                used += self.advance(length);
+            }
         }
         if self.guard.presence.has_seen_fault() {
             self.guard.abandon_writes(&mut runner.guard);
@@ -271,19 +274,21 @@ impl RequestPipeline {
         used
     }
 
-    /// The start of `input`, as far as it is likely to run. To prefetch for a refusal would cost more than the refusal.
-    #[cold]
-    pub fn leave_out_refusals<'a>(
-        &mut self,
-        input: &'a [u8],
-        runner: &mut RequestRunner,
-    ) -> &'a [u8] {
-        let offset = self.input.consumed_bytes;
-        if offset >= self.visit.end {
-            self.visit = runner.admission.begin_visit(self.id, offset..offset + input.len() as u64);
-        }
-        let runs = &self.visit.runs;
-        if runs.contains(&offset) { &input[..(runs.end - offset) as usize] } else { &[] }
+    /// Notes that requests of this `length` have been answered, and returns it.
+    #[inline]
+    fn advance(&mut self, length: usize) -> usize {
+        self.prefetched.used_bytes += length;
+        self.input.consumed_bytes += length as u64;
+        length
+    }
+
+    /// Whether the first request will be refused. To prefetch for it would cost more than its refusal.
+    #[inline]
+    pub fn is_being_refused(&self, runner: &RequestRunner) -> bool {
+        runner
+            .admission
+            .surplus(self.id, self.input.consumed_bytes)
+            .is_some_and(|it| it.slot.is_none())
     }
 
     /// Charges the connection for the time since [`Self::begin_run`].

@@ -166,13 +166,7 @@ impl RequestPipeline {
             && !self.is_scanning
             && !runner.engine.is_blocked(self.client)
             && runner.stop_phase == StopPhase::Serving;
-        is_judged.then(|| {
-            AdmissionCheck::new(
-                self.id,
-                has_waited,
-                self.visit.is_over_quota(self.input.consumed_bytes),
-            )
-        })
+        is_judged.then(|| AdmissionCheck::new(self.id, has_waited))
     }
 
     /// Answers the first request by the short way, if it is a lone read and nothing is [unusual](commands::Unusual).
@@ -212,8 +206,7 @@ impl RequestPipeline {
             }
         }
         let step = StepResult::Answered { consumed };
-        let answer =
-            Answer { step, input, before, since: now, has_used_keys: true, is_write: false };
+        let answer = Answer { step, input, before, since: now, has_used_keys: true };
         self.finish_reply(answer, check.as_ref(), runner, now);
         self.state = ClientState::Idle;
         Some(consumed)
