@@ -1,8 +1,10 @@
 # 834 A lost zone
 
-Subject: failures. State: current.
+Subject: failures. State: replaced in part by 2550.
 
 With `lost-rack rebuild`, the living zones take a lost zone's lanes after 10 s, which brings writes back and gives up the lost zone's copies, so it is off by default.
+
+> **Replaced in part by [2550](2550-recorders-for-a-lost-zone.md):** the default.
 
 **Problem.** At 4+2 in three zones, each zone has two lanes of every stripe. Losing one loses no key, but no rack may hold more than m lanes, so no place gets an heir. In a prototype's run of 15 nodes, 84% of writes were refused, with hosts and room to spare.
 

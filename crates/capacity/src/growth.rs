@@ -188,7 +188,8 @@ fn is_in(stripe: &Stripe, node: NodeId) -> bool {
 /// a node that has been given only some of its lanes back would have no room for those to grow.
 fn places_in(stripe: &Stripe, node: NodeId) -> impl Iterator<Item = u8> + use<> {
     let held = stripe.holders().map(|(place, it)| (place, it.node));
-    let kept = stripe.layers.iter().map(|it| (it.place, it.node));
+    let kept =
+        stripe.layers.iter().filter(|it| it.recorded.is_none()).map(|it| (it.place, it.node));
     let places = held.chain(kept).filter(|&(_, it)| it == node).map(|(place, _)| place);
     BTreeSet::from_iter(places).into_iter()
 }

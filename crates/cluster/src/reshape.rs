@@ -133,6 +133,7 @@ impl Stripe {
             code,
             born: version,
             stage: StripeStage::Serving,
+            recordings: Vec::new(),
         }
     }
 

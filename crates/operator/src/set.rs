@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::Context;
-use cluster::{CompressionMode, KeyEventScope, ProtocolVersion};
+use cluster::{CompressionMode, KeyEventScope, ProtocolVersion, RecordingLimit};
 use controller::AdminRequest;
 use runtime::settings::values;
 use status::format;
@@ -39,7 +39,7 @@ enum SettingName {
     KeyEvents,
     /// The protocol version of the whole cluster. Raising it ends an upgrade, and cannot be undone
     ClusterVersion,
-    /// What to do when a rack or zone is lost and too few are left for a stripe: wait, or rebuild in the others
+    /// What to do when a rack or zone is lost and too few are left for a stripe: record what it misses, record-all whatever the memory, wait, or rebuild in the others
     LostRack,
 }
 
@@ -73,18 +73,26 @@ pub async fn run(
             (AdminRequest::SetCompression(mode), format!("Compression is now `{mode}`. {effect}."))
         }
         SettingName::LostRack => {
-            let (is_on, effect) = match value.as_str() {
-                "wait" => {
-                    (false, "its stripes refuse writes until it is back, or another is added")
-                }
+            let (request, effect) = match value.as_str() {
+                "record" => (
+                    AdminRequest::RecordLostRacks(RecordingLimit::Promise),
+                    "the others record what it misses. Writes are refused once that would pass 1.7 times the data",
+                ),
+                "record-all" => (
+                    AdminRequest::RecordLostRacks(RecordingLimit::Room),
+                    "the others record what it misses. Writes are refused once their memory is full",
+                ),
+                "wait" => (
+                    AdminRequest::RebuildLostRacks(false),
+                    "its stripes refuse writes until it is back, or another is added",
+                ),
                 "rebuild" => (
-                    true,
+                    AdminRequest::RebuildLostRacks(true),
                     "the others take its lanes after 10 s. Until those have moved back, a second lost rack loses data",
                 ),
-                _ => anyhow::bail!("lost-rack is `wait` or `rebuild`"),
+                _ => anyhow::bail!("lost-rack is `record`, `record-all`, `wait` or `rebuild`"),
             };
-            let confirmation = format!("If a lost rack leaves too few for a stripe: {effect}.");
-            (AdminRequest::RebuildLostRacks(is_on), confirmation)
+            (request, format!("If a lost rack leaves too few for a stripe: {effect}."))
         }
         SettingName::KeyEvents => {
             let scope = value.parse().map_err(anyhow::Error::msg)?;

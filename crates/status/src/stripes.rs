@@ -3,7 +3,9 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use cluster::{ClusterMap, ErasureCode, HashSlot, Holder, LaneId, NodeId, SlotRange, Stripe};
+use cluster::{
+    ClusterMap, ErasureCode, HashSlot, Holder, LaneId, Layer, NodeId, SlotRange, Stripe,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Health, NodeStatus};
@@ -149,7 +151,7 @@ pub(crate) fn summarize_stripes(
 /// Whether a place is whole, or can be made so from its layers, on nodes that are `present`.
 fn is_at_hand(stripe: &Stripe, place: u8, present: impl Fn(NodeId) -> bool) -> bool {
     let layers = stripe.stack(place);
-    !layers.is_empty() && layers.iter().all(|layer| present(layer.node))
+    !layers.is_empty() && layers.iter().all(|layer| layer.copies().any(|it| present(it.node)))
 }
 
 /// How often each of the `names` occurs, most first.
@@ -179,8 +181,14 @@ fn stripe_status(
     let spare_places = (spare - stand_ins as i8).max(spare.min(0));
     // A node keeps its lanes when it is restarted with other labels, so one host may have several.
     let stacks = sound().map(|place| stripe.stack(place)).filter(|stack| !stack[0].stand_in);
-    let hosts =
-        stacks.flat_map(|it| BTreeSet::from_iter(it.iter().map(|it| &nodes[&it.node].host)));
+    let hosts = stacks.flat_map(|stack| {
+        // No one host takes a recording with it while both copies are at hand.
+        let only_copy = |layer: &Layer| {
+            let mut at_hand = layer.copies().filter(|it| living(it.node));
+            at_hand.next().filter(|_| at_hand.next().is_none())
+        };
+        BTreeSet::from_iter(stack.iter().filter_map(only_copy).map(|it| &nodes[&it.node].host))
+    });
     let places_left = tally(hosts).into_iter().scan(spare_places, |left, places| {
         *left -= places as i8;
         Some(*left)

@@ -33,6 +33,9 @@ pub fn is_aimed_at(seed: u64, rule: Rule) -> bool {
         Rule::AnswerInStream => stages(&[ReplacedParityAsks]),
         Rule::CheckPages | Rule::CheckEveryPage => scenario.storms.contains(&FaultPhase::Decay),
         Rule::TakeDetour => scenario.fault_patterns.contains(&FaultPattern::PartialCut),
+        Rule::BothRecorders | Rule::RecordersApart | Rule::RealignWithTwin => {
+            scenario.fault_patterns.contains(&FaultPattern::LostZone)
+        }
         Rule::RoomFirst => scenario.fault_patterns.contains(&FaultPattern::FullTmpfs),
         Rule::NeverSkip | Rule::UndoTornChange | Rule::FinishTornDelta => scenario.keeps_lanes,
         Rule::CountCommits => stages(&[TamperedRestart(Tampering::OverwriteLanesWithCopy)]),

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::fmt::{self, Write};
 
-use cluster::{ClusterMap, Holder, Stripe, StripeStage};
+use cluster::{ClusterMap, Holder, Layer, Stripe, StripeStage};
 use tracing::{Level, Subscriber, info};
 use tracing_subscriber::fmt::MakeWriter;
 use tracing_subscriber::fmt::format::Writer;
@@ -71,7 +71,7 @@ pub fn commit(CommittedSwap { before, after }: &CommittedSwap) {
 }
 
 /// The holders by place: `?` marks one that is not whole, `~` a stand-in, `^` one that has returned,
-/// and `*` a new incarnation. The layers below a holder follow it in brackets.
+/// and `*` a new incarnation. The layers below a holder follow it in brackets, and its recorders in braces.
 fn describe(stripe: &Stripe, map: &ClusterMap) -> String {
     let name = |holder: Holder| {
         let new = holder.incarnation == map.version();
@@ -88,10 +88,17 @@ fn describe(stripe: &Stripe, map: &ClusterMap) -> String {
     for (place, holder) in stripe.places.iter().enumerate() {
         let bar = if place == usize::from(stripe.code.k) { " |" } else { "" };
         let _ = write!(text, "{bar} {}", holder.map_or("-".into(), name));
-        let layers =
-            Vec::from_iter(stripe.layers_of(place as u8).map(|it| NodeAddress::of(it.node, map)));
+        let address = |node| format!("{:?}", NodeAddress::of(node, map));
+        let copies =
+            |layer: Layer| Vec::from_iter(layer.copies().map(|it| address(it.node))).join("/");
+        let layers = Vec::from_iter(stripe.layers_of(place as u8).map(copies));
         if !layers.is_empty() {
-            let _ = write!(text, "{layers:?}");
+            let _ = write!(text, "[{}]", layers.join(", "));
+        }
+        if let Some(recording) = stripe.recording(place as u8) {
+            let recorders = Vec::from_iter(recording.recorders.iter().map(|it| address(it.node)));
+            let mark = if recording.is_closing { " closing" } else { "" };
+            let _ = write!(text, "{{{}{mark}}}", recorders.join("/"));
         }
     }
     if let Some(incoming) = stripe.incoming {

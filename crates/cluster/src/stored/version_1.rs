@@ -221,6 +221,7 @@ impl ClusterSettings {
             scrub_round: self.scrub_round,
             unverified_stripes: BTreeSet::new(),
             rebuilds_lost_racks: false,
+            recording_limit: Default::default(),
             idle_retentions_s: None,
             shelved_restore: None,
             least_counted_bytes: Default::default(),
@@ -318,6 +319,18 @@ impl Stripe {
     fn convert(self, code: ErasureCode) -> crate::Stripe {
         let Self { epoch, pod, group, places, layers, incoming, halted, halted_after: _ } = self;
         let (born, stage) = Default::default();
-        crate::Stripe { epoch, pod, group, places, layers, incoming, halted, code, born, stage }
+        crate::Stripe {
+            epoch,
+            pod,
+            group,
+            places,
+            layers,
+            incoming,
+            halted,
+            code,
+            born,
+            stage,
+            recordings: Vec::new(),
+        }
     }
 }

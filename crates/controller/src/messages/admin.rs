@@ -95,7 +95,8 @@ pub enum AdminRequest {
     },
     /// Says that an operator is waiting for nodes, to form a new cluster of them. It holds for a few seconds.
     ExpectNewCluster,
-    /// Sets [`ClusterSettings::rebuilds_lost_racks`](cluster::ClusterSettings::rebuilds_lost_racks).
+    /// Sets [`ClusterSettings::rebuilds_lost_racks`](cluster::ClusterSettings::rebuilds_lost_racks). If that is off,
+    /// a lost rack is only waited for.
     RebuildLostRacks(bool),
     /// Asks for the controller's map, which an import's commands need to reach the lanes.
     Map,
@@ -123,6 +124,8 @@ pub enum AdminRequest {
     },
     /// Has every restore refused whose command has begun, and has yet to ask for it.
     CancelPendingRestores(#[serde(with = "cluster::wire::AddedVariant::<3>")] ()),
+    /// Has the places of a lost rack recorded, within this limit, and never rebuilt in the other racks.
+    RecordLostRacks(#[serde(with = "cluster::wire::AddedVariant::<4>")] cluster::RecordingLimit),
 }
 
 /// What the command that asks for a restore has seen.

@@ -180,7 +180,7 @@ pub(crate) fn obstacle_to_restoring_lost(
 /// Objects to closing `lanes` unless all of them can be written. They would otherwise stay out of service until
 /// their stripes had enough nodes again.
 pub(crate) fn check_writable(map: &ClusterMap, lanes: &LaneSet) -> Result<(), Objection> {
-    let takes_writes = |lane: LaneId| map.stripe(lane.stripe).takes_writes(lane.place);
+    let takes_writes = |lane: LaneId| map.stripe(lane.stripe).takes_any_writes(lane.place);
     let waits_for_holder = |lane: LaneId| {
         let holders = map.stripe(lane.stripe).placed();
         let mut writers = holders
@@ -345,7 +345,8 @@ pub(crate) fn advance_restore(builder: &mut MapBuilder, input: &PlanInput) {
     };
     let reports: Vec<_> = job.closed.iter().map(|lane| (lane, report_on(lane))).collect();
     let states = || reports.iter().map(|&(_, state)| state);
-    let is_unwritable = |lane: &LaneId| !builder.map.stripe(lane.stripe).takes_writes(lane.place);
+    let is_unwritable =
+        |lane: &LaneId| !builder.map.stripe(lane.stripe).takes_any_writes(lane.place);
     match job.phase {
         RestorePhase::Checking if states().any(|it| it == Some(LaneRestoreState::Occupied)) => {
             job.phase = RestorePhase::Refused;

@@ -53,7 +53,9 @@ fn count_forgotten_places(stripe: &Stripe, is_forgotten: impl Fn(NodeId) -> bool
     let holders = stripe.holders().filter(|(_, holder)| is_forgotten(holder.node));
     let mut places = BTreeSet::from_iter(holders.map(|(place, _)| place));
     // A former holder needs its heir in order to return, but it does not need a stand-in.
-    let could_return = |&place: &u8| stripe.layers_of(place).all(|layer| is_forgotten(layer.node));
+    let could_return = |&place: &u8| {
+        stripe.layers_of(place).all(|layer| layer.copies().any(|it| is_forgotten(it.node)))
+    };
     places.extend(stripe.provisional_places().filter(could_return));
     places.len()
 }
@@ -86,6 +88,7 @@ mod tests {
             places: (0..6).map(|node| Some(holder(node))).collect(),
             layers: Vec::new(),
             incoming: None,
+            recordings: Vec::new(),
             halted: false,
             code: cluster::ErasureCode { k: 4, m: 2 },
             born: Default::default(),
@@ -99,6 +102,7 @@ mod tests {
                 node,
                 incarnation,
                 origin,
+                recorded: None,
                 stand_in: false,
                 may_resume: false,
             });

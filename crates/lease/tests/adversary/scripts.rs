@@ -76,6 +76,7 @@ fn an_heir_that_may_have_missed_a_stand_in_does_not_hand_over() {
         origin: heir_since,
         stand_in: false,
         may_resume: false,
+        recorded: None,
     });
     stripe.places[0] =
         stripe.places[0].map(|it| Holder { incarnation: returned_at, whole: false, ..it });

@@ -59,13 +59,14 @@ impl Holding {
     /// Forgets the memory of lanes that have shrunk or gone.
     pub fn recount_reservations(&self, lanes: &mut LaneTable) {
         let held = Vec::from_iter(lanes.iter().map(|(id, lane)| (id, lane.reserved_bytes())));
-        let dormant = |is_dropped| {
-            let all = self.dormant.iter();
-            let chosen = all.filter(move |(.., kept)| kept.dropped_in.is_some() == is_dropped);
-            chosen.map(|(id, _, kept)| (id, kept.reserved_bytes()))
-        };
-        lanes.reservations_mut().recount(held.into_iter().chain(dormant(false)));
-        lanes.reservations_mut().add_dropped(dormant(true).map(|(_, bytes)| bytes).sum());
+        let dormant = || self.dormant.iter().map(|(id, _, kept)| (id, kept));
+        let layers = dormant().filter(|(_, it)| it.dropped_in.is_none() && !it.lane.is_recorder());
+        let dropped = dormant().filter(|(_, it)| it.dropped_in.is_some());
+        let layers = layers.map(|(id, kept)| (id, kept.reserved_bytes()));
+        let recorded_bytes = self.recorded_bytes(lanes);
+        lanes.reservations_mut().recount(held.into_iter().chain(layers));
+        lanes.reservations_mut().add_dropped(dropped.map(|(_, kept)| kept.reserved_bytes()).sum());
+        lanes.reservations_mut().add_recorded(recorded_bytes);
         let mut room_bytes = lanes.limits().lane_bytes.unwrap_or(u64::MAX);
         if let Some(dir) = self.state_dir.as_ref().filter(|_| lanes.limits().counts_state_files) {
             let (used_bytes, free_bytes) = (dir.used_bytes(), (self.free_bytes)(dir));
@@ -82,6 +83,7 @@ impl Holding {
             room_bytes = room_bytes.saturating_sub(uncounted_bytes);
         }
         lanes.reservations_mut().set_room(room_bytes);
+        self.set_room_to_record(lanes);
     }
 
     /// The room for more lanes, if memory or the state directory bounds it.

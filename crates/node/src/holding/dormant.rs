@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use cluster::timeouts::GIVE_UP_TIMEOUT;
 use cluster::{ClusterMap, LaneId, MapVersion, MonoTime, Stripe, StripeId};
-use stripe::{DeferredFree, DormantLane, HolderId};
+use stripe::{DeferredFree, DormantLane, LayerSource};
 
 use crate::transport::Envelope;
 
@@ -52,7 +52,7 @@ fn is_left_behind(stripe: &Stripe, place: u8, origin: MapVersion) -> bool {
 pub struct Return {
     /// The envelope of the holder's messages, which has its new incarnation.
     pub envelope: Envelope,
-    pub layers: Vec<HolderId>,
+    pub layers: Vec<LayerSource>,
 }
 
 impl DormantLanes {
@@ -101,7 +101,8 @@ impl DormantLanes {
         let has_no_stripe = |&(id, origin): &(LaneId, MapVersion), kept: &mut KeptLane| {
             let Some(stripe) = map.stripes.get(usize::from(id.stripe.0)) else { return true };
             let is_dropped = if map.history.includes(origin) {
-                let mut holders = stripe.holders().filter(|(_, holder)| !holder.is_returning());
+                let mut holders =
+                    stripe.holders_and_recorders().filter(|(_, it)| !it.is_returning());
                 !stripe.has_layer(id.place, origin)
                     && !holders.any(|(place, holder)| (place, holder.origin) == (id.place, origin))
             } else {

@@ -9,6 +9,7 @@ mod cache_guard;
 mod dormant;
 mod leases;
 mod reconcile;
+mod recorders;
 pub mod records;
 mod returning;
 mod room;
@@ -51,6 +52,7 @@ pub struct Holding {
     free_bytes: fn(&StateDir) -> u64,
     tmpfs_share: TmpfsShare,
     rack_reserve: RackReserve,
+    recording_limit: cluster::RecordingLimit,
     /// When to work out the limits on memory again, if they are those of an earlier map.
     limits_due_at: Option<MonoTime>,
     /// Set if a lane that the map counts on has turned out to be missing or old.
@@ -99,6 +101,7 @@ impl Holding {
             free_bytes: StateDir::free_bytes,
             tmpfs_share: TmpfsShare::ALL,
             rack_reserve: RackReserve::default(),
+            recording_limit: cluster::RecordingLimit::default(),
             limits_due_at: None,
             failure: None,
             tenancy: Tenancy::new(node),
@@ -139,6 +142,7 @@ impl Holding {
         now: MonoTime,
     ) {
         self.peak_bytes = self.peak_bytes.max(self.lane_bytes(lanes));
+        self.recording_limit = map.settings.recording_limit;
         reconcile::apply_map(self, lanes, map, known, now);
         self.leases.handle_map(map, now);
         // A node that was replaced in a short stop gets its lanes back once it has offered them.

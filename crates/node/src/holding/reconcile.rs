@@ -5,10 +5,10 @@ use std::time::Duration;
 use capacity::GrowthLimits;
 use cluster::{ClusterMap, Holder, LaneId, Layer, MapVersion, MonoTime, NodeId, Stripe, StripeId};
 use keyspace::Superblock;
-use probes::{RarePath, reach};
+use probes::{RarePath, Rule, follows_rule, reach};
 use stripe::{
-    CatchUp, Contents, DormantLane, Epoch, HolderEntry, HolderId, Incarnation, Owner, Parity,
-    StripeConfig,
+    CatchUp, Contents, DormantLane, Epoch, HolderEntry, HolderId, Incarnation, LayerSource, Owner,
+    Parity, StripeConfig,
 };
 
 use super::Holding;
@@ -114,12 +114,17 @@ fn begin_missed_layers(
     place: u8,
 ) {
     let id = LaneId { stripe: view.id, place };
-    let layers = view.stripe.stack(place).into_iter().map(|it| (it.node, it.origin));
+    let layers = view.stripe.stack(place).into_iter().flat_map(Layer::copies);
+    let layers = layers.map(|it| (it.node, it.origin, it.recorded.is_some()));
+    // A recorder is no layer until it has a twin, which it may be given before its end is known.
+    let recorders = view.stripe.recorders().filter(|&(at, _)| at == place);
+    let layers = layers.chain(recorders.map(|(_, it)| (it.node, it.origin, true)));
     // A provisional stand-in is no layer yet, but it may be promoted before its end is known. An heir may have
     // been resumed on pages that it never heard of, above layers that have been dropped since.
     let holder =
         view.holder(place).filter(|it| it.has_resumed || view.stripe.is_provisional(place));
-    for (index, (node, origin)) in layers.chain(holder.map(|it| (it.node, it.origin))).enumerate() {
+    let lanes = layers.chain(holder.map(|it| (it.node, it.origin, false)));
+    for (index, (node, origin, is_recorder)) in lanes.enumerate() {
         let is_held = view.own_holder(place).is_some_and(|it| it.incarnation == origin)
             || table.get(id).is_some_and(|it| it.origin() == origin);
         if holding.tenancy.has_missed(node, origin)
@@ -129,11 +134,11 @@ fn begin_missed_layers(
             reach(RarePath::LayerBegunFrozen);
             // A holder that was whole before its node knew of it began empty.
             let is_whole = index == 0 && holder.is_none_or(|it| it.origin != origin);
-            let lane = holding.create_lane(table, view.map.cluster, id, origin).begin(
-                place,
-                is_whole,
-                &view.config(),
-            );
+            let lane = holding.create_lane(table, view.map.cluster, id, origin);
+            let lane = match is_recorder {
+                true => lane.begin_recording(place, &view.config()),
+                false => lane.begin(place, is_whole, &view.config()),
+            };
             holding.dormant.insert(id, origin, lane);
         }
     }
@@ -161,7 +166,7 @@ pub fn reconcile_lane(
         }
         return holding.keep_dormant(table, id, *lane);
     };
-    let stripe_peers: Vec<NodeId> = view.stripe.holders().map(|(_, peer)| peer.node).collect();
+    let stripe_peers = Vec::from_iter(view.stripe.holders_and_recorders().map(|(_, it)| it.node));
     let former = held
         .iter()
         .flat_map(|lane| lane.stripe_peers())
@@ -246,7 +251,10 @@ fn pages_for(
             return None;
         }
         let lane = holding.create_lane(table, view.map.cluster, id, holder.origin);
-        return Some(lane.begin(id.place, holder.whole, &view.config()));
+        return Some(match view.stripe.recorders().any(|it| it == (id.place, holder)) {
+            true => lane.begin_recording(id.place, &view.config()),
+            false => lane.begin(id.place, holder.whole, &view.config()),
+        });
     }
     if holder.is_returning() {
         // With no layers the way back is lost, and the controllers are about to replace this holder.
@@ -315,9 +323,9 @@ impl<'a> StripeView<'a> {
         Self { map, id, stripe: map.stripe(id), k: map.stripe(id).code.k, me }
     }
 
-    /// This node's entry at a place, as the place's holder or as its incoming copy.
+    /// This node's entry at a place, as the place's holder, its incoming copy or one of its recorders.
     fn own_holder(self, place: u8) -> Option<Holder> {
-        let mut holders = self.stripe.holders();
+        let mut holders = self.stripe.holders_and_recorders();
         holders
             .find(|&(at, holder)| at == place && holder.node == self.me)
             .map(|(_, holder)| holder)
@@ -350,19 +358,27 @@ impl<'a> StripeView<'a> {
         };
         let (owners, parities) =
             self.stripe.placed().map(member).partition(|m| m.id.place < self.k);
-        let incoming = self.stripe.incoming;
+        let (incoming, recordings) = (self.stripe.incoming, &self.stripe.recordings);
+        // Either recorder may be all that is left of a place's changes. [both-recorders]
+        let followed_count = if follows_rule(Rule::BothRecorders) { 2 } else { 1 };
+        let recorders = recordings.iter().flat_map(|it| {
+            let followed = it.pair().into_iter().flatten().take(followed_count);
+            followed.map(|recorder| holder_id(it.place, recorder.holder()))
+        });
         StripeConfig {
             epoch: Epoch(self.stripe.epoch.0),
             owners,
             parities,
             incoming: incoming.map(|incoming| holder_id(incoming.place, incoming.holder)),
             provisional: self.stripe.provisional_places().collect(),
+            recorders: recorders.collect(),
+            closing: recordings.iter().filter(|it| it.is_closing).map(|it| it.place).collect(),
         }
     }
 
     fn access(self, place: u8) -> LaneAccess {
         let is_awaited = |other| other == place || other >= self.k;
-        if self.stripe.halted || self.stripe.provisional_places().any(is_awaited) {
+        if self.stripe.halted || self.stripe.unrecorded_places().any(is_awaited) {
             LaneAccess::Halting
         } else if !self.stripe.takes_writes(place) {
             LaneAccess::ReadOnly
@@ -372,13 +388,12 @@ impl<'a> StripeView<'a> {
     }
 
     /// The layers of a place that lie above its lowest.
-    fn later_layers(self, place: u8) -> Vec<HolderId> {
-        let id = |Layer { node, origin, .. }| HolderId {
-            node: node.0,
-            place,
-            incarnation: Incarnation(origin.0),
+    fn later_layers(self, place: u8) -> Vec<LayerSource> {
+        let source = |Layer { node, origin, recorded, .. }| LayerSource {
+            keeper: HolderId { node: node.0, place, incarnation: Incarnation(origin.0) },
+            recording: recorded.map(|it| Incarnation(it.began.0)),
         };
-        self.stripe.layers_of(place).skip(1).map(id).collect()
+        self.stripe.layers_of(place).skip(1).map(source).collect()
     }
 
     fn slack(self) -> u8 {

@@ -172,8 +172,9 @@ impl Holding {
                 LaneRole::Parity(parity) => parity.make_room_for(from, message, undo),
             },
             None => self.dormant.copies_mut(id).all(|(_, kept)| {
-                kept.returning.as_ref().is_none_or(|it| it.envelope.from != envelope.to)
-                    || kept.lane.make_room_for(message, undo)
+                let returning =
+                    kept.returning.as_ref().filter(|it| it.envelope.from == envelope.to);
+                returning.is_none_or(|it| kept.lane.make_room_for(message, &it.layers, undo))
             }),
         }
     }

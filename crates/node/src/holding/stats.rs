@@ -44,6 +44,7 @@ impl Holding {
         lanes.read_usage(options);
         let mut stats = NodeStats::default();
         stats.memory.room = self.room_bytes(lanes);
+        stats.recorded_bytes = self.recorded_bytes(lanes);
         let (memory, counts) = (&mut stats.memory, &mut self.counters);
         let mut needs_scrub = false;
         for (id, lane) in lanes.iter_mut() {
@@ -72,6 +73,9 @@ impl Holding {
                         usage.index_bytes + owner.page_bytes() - u64::from(owner.length());
                     memory.buffers += owner.buffer_bytes() as u64;
                     let is_listed = has_length && !owner.is_on_demand();
+                    // Every stand-in is a cache until its node's next tick.
+                    stats.is_recording_full |= owner.is_recorded_cache()
+                        && memory.room.is_some_and(|room| room < owner.length().into());
                     stats.lane_bytes.extend(is_listed.then(|| (id, owner.held_length())));
                     stats.repair_pending_bytes += owner.unrepaired_bytes();
                     stats.undecodable_lanes.extend(owner.is_undecodable().then_some(id));
@@ -82,7 +86,9 @@ impl Holding {
                 LaneRole::Parity(parity) => {
                     memory.parity += parity.page_bytes();
                     memory.buffers += parity.buffer_bytes() as u64;
-                    stats.lane_bytes.extend(has_length.then(|| (id, parity.length())));
+                    let is_listed = has_length && !parity.is_recorder();
+                    stats.lane_bytes.extend(is_listed.then(|| (id, parity.length())));
+                    stats.is_recording_full |= parity.is_full_recorder();
                     stats.repair_pending_bytes += parity.unrepaired_bytes();
                     needs_scrub |= parity.has_mended_checksums();
                     counts.repaired_bytes += parity.take_repaired_bytes();

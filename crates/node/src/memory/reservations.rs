@@ -46,6 +46,8 @@ pub struct MemoryReservations {
     file_limit_bytes: u64,
     /// All the room that the node has for lanes. The limits keep a part of it for those that it may inherit.
     room_bytes: u64,
+    /// How much more the node's recorders may take.
+    room_to_record_bytes: u64,
 }
 
 impl MemoryReservations {
@@ -62,6 +64,7 @@ impl MemoryReservations {
             file_overhead_bytes: 0,
             file_limit_bytes: u64::MAX,
             room_bytes: u64::MAX,
+            room_to_record_bytes: 0,
         }
     }
 
@@ -197,6 +200,20 @@ impl MemoryReservations {
     pub fn add_dropped(&mut self, bytes: u64) {
         self.total_bytes += bytes;
         self.transient_bytes += bytes;
+    }
+
+    /// Counts what recorders have taken. That comes out of the room that is kept for heirs, and lowers no limit.
+    pub fn add_recorded(&mut self, bytes: u64) {
+        self.add_dropped(bytes);
+        self.room_to_record_bytes = self.room_to_record_bytes.saturating_sub(bytes);
+    }
+
+    pub fn set_room_to_record(&mut self, bytes: u64) {
+        self.room_to_record_bytes = bytes;
+    }
+
+    pub fn has_room_to_record(&self) -> bool {
+        self.room_to_record_bytes > 0
     }
 
     /// Raises the total to what the lanes' files take. Files hold the reserved bytes, and also logs

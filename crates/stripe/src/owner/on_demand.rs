@@ -3,11 +3,9 @@
 
 use super::{Owner, PageRequest};
 use crate::LaneIo;
+use crate::geometry::PAGES_PER_CHUNK;
 use crate::message::PagePriority;
 use crate::page_set::PageSet;
-
-/// Memory is taken in the system's pages, each of which has this many of a lane's.
-const PAGES_PER_CHUNK: u32 = 4;
 
 /// What a node can spare for its caches now.
 #[derive(Clone, Copy)]
@@ -61,6 +59,18 @@ impl Owner {
     #[inline]
     pub fn is_on_demand(&self) -> bool {
         self.on_demand.is_some()
+    }
+
+    /// Whether this is a stand-in that would take writes if it kept its pages.
+    pub fn is_recorded_cache(&self) -> bool {
+        self.is_on_demand() && self.config.recorders.iter().any(|it| it.place == self.place)
+    }
+
+    /// Whether this is a stand-in that takes no write though its place has recorders. Either it has no room for the
+    /// pages that it would write, or it is about to lose the place.
+    #[cold]
+    pub(super) fn holds_writes(&self) -> bool {
+        self.is_recorded_cache() || self.config.closing.contains(&self.place)
     }
 
     /// The memory that [`Self::drop_on_demand_pages`] would free.

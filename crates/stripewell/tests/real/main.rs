@@ -73,3 +73,4 @@ mod unverified;
 mod up;
 mod upgrade;
 mod upgrade_in_place;
+mod zones;

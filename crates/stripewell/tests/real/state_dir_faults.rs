@@ -514,8 +514,15 @@ fn a_new_lane_awaits_its_files_until_its_tmpfs_has_inodes_again() -> Result<()> 
         let id = HolderId { node: place.into(), place, incarnation: Incarnation(1) };
         vec![HolderEntry { id, contents: Contents::Whole }]
     });
-    let config =
-        StripeConfig { epoch: Epoch(1), owners, parities, incoming: None, provisional: Vec::new() };
+    let config = StripeConfig {
+        epoch: Epoch(1),
+        owners,
+        parities,
+        incoming: None,
+        provisional: Vec::new(),
+        recorders: Vec::new(),
+        closing: Vec::new(),
+    };
     let label = LaneLabel { cluster: 1, stripe: 0, place: 0, origin: 1 };
     let mut lane = dir.create_lane(label)?.begin(0, true, &config);
     lane.tick();

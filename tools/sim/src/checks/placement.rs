@@ -41,7 +41,11 @@ pub fn is_crowded(stripe: &Stripe, map: &ClusterMap) -> bool {
 fn places_with_pages(home: &NodeProfile, id: StripeId, map: &ClusterMap) -> usize {
     let Some(stripe) = map.stripes.get(usize::from(id.0)) else { return 0 };
     let holders = stripe.placed().map(|(place, it)| (place, it.node, it.stand_in));
-    let layers = stripe.layers.iter().map(|it| (it.place, it.node, it.stand_in));
+    let layers = stripe
+        .layers
+        .iter()
+        .filter(|it| it.recorded.is_none())
+        .map(|it| (it.place, it.node, it.stand_in));
     let in_rack = holders
         .chain(layers)
         .filter(|(_, node, stand_in)| !stand_in && map.members[node].profile.rack == home.rack);

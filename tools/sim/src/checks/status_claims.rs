@@ -178,12 +178,10 @@ impl World {
             }
             Claim::Absent(address) => self.is_undisturbed() && self.runs_as_member(address, map),
             Claim::BeyondRepair => {
-                let is_running = |machines: &Vec<NodeAddress>| {
-                    machines.iter().all(|&address| self.runs_as_member(address, map))
-                };
-                let places = |stripe| self.processes.failures.undamaged_places(stripe, map);
+                let is_running = |&address: &NodeAddress| self.runs_as_member(address, map);
                 let is_at_hand = |(stripe, _)| {
-                    places(stripe).filter(is_running).count() >= map.stripe(stripe).code.k.into()
+                    self.processes.failures.count_undamaged_places_on(stripe, map, is_running)
+                        >= map.stripe(stripe).code.k.into()
                 };
                 self.is_undisturbed() && map.stripes_with_ids().all(is_at_hand)
             }
@@ -241,7 +239,8 @@ impl World {
     fn bears(&self, stripe: StripeId, hosts: usize, map: &ClusterMap) -> bool {
         let host = |address| self.scenario.layout.host(address);
         let places = self.processes.failures.surviving_places(stripe, map);
-        let places: Vec<Vec<_>> = places.map(|it| it.into_iter().map(host).collect()).collect();
+        let hosts_of = |choices: Vec<_>| Vec::from_iter(choices.into_iter().map(host));
+        let places = Vec::from_iter(places.map(|it| Vec::from_iter(it.into_iter().map(hosts_of))));
         fewest_left(&places, hosts) >= map.stripe(stripe).code.k.into()
     }
 
@@ -300,9 +299,14 @@ fn claims_of(status: &ClusterStatus) -> BTreeSet<Claim> {
     claims
 }
 
-/// How few of the `places`, each given by the hosts that it needs, can be left by so many `failures`.
-fn fewest_left(places: &[Vec<usize>], failures: usize) -> usize {
-    let without = |host| Vec::from_iter(places.iter().filter(|it| !it.contains(host)).cloned());
-    let hosts = places.iter().flatten().filter(|_| failures > 0);
+/// How few of the `places` can be left by so many `failures`. Each needs one host from each of its lists.
+fn fewest_left(places: &[Vec<Vec<usize>>], failures: usize) -> usize {
+    let without = |host: &usize| {
+        let mut left = places.to_vec();
+        left.iter_mut().flatten().for_each(|choices| choices.retain(|it| it != host));
+        left.retain(|place| place.iter().all(|choices| !choices.is_empty()));
+        left
+    };
+    let hosts = places.iter().flatten().flatten().filter(|_| failures > 0);
     hosts.map(|host| fewest_left(&without(host), failures - 1)).min().unwrap_or(places.len())
 }

@@ -10,9 +10,11 @@ mod restarts;
 mod script;
 mod scripted;
 mod votes;
+mod zones;
 
 pub use cuts::partial_cut;
 pub use fault::Fault;
 pub use nemesis::Nemesis;
 pub use pattern::FaultPattern;
 pub use scripted::ScriptedScenario;
+pub use zones::ZoneAbsence;

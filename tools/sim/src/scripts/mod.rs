@@ -27,6 +27,7 @@ mod left_writes;
 mod long_requests;
 mod long_scripts;
 mod lost_watches;
+mod lost_zones;
 mod overload;
 mod panics;
 mod quick_failovers;

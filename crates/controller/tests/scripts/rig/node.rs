@@ -233,7 +233,7 @@ impl FakeNode {
     fn kept(&self) -> Vec<(LaneId, MapVersion)> {
         let is_in_use = |&(lane, origin): &(LaneId, MapVersion)| {
             let stripe = self.log.map().map(|map| map.stripe(lane.stripe));
-            let holders = stripe.iter().flat_map(|it| it.holders());
+            let holders = stripe.iter().flat_map(|it| it.holders_and_recorders());
             let mut holders = holders.filter(|(_, it)| !it.is_returning());
             holders.any(|(place, it)| (place, it.node, it.origin) == (lane.place, self.id, origin))
         };
@@ -245,11 +245,15 @@ impl FakeNode {
         self.joined_in.get_or_insert(map.version());
         self.pages.retain(|&(lane, origin)| {
             let stripe = map.stripe(lane.stripe);
-            stripe.born <= origin && stripe.stack(lane.place).iter().any(|it| it.origin == origin)
+            let mut copies = stripe.stack(lane.place).into_iter().flat_map(|it| it.copies());
+            stripe.born <= origin && copies.any(|it| it.origin == origin)
         });
         self.unfinished.clear();
         self.copies.clear();
         for (id, stripe) in map.stripes_with_ids() {
+            for (place, recorder) in stripe.recorders().filter(|(_, it)| it.node == self.id) {
+                self.pages.insert((LaneId { stripe: id, place }, recorder.origin));
+            }
             for (place, holder) in stripe.holders().filter(|(_, it)| it.node == self.id) {
                 let lane = LaneId { stripe: id, place };
                 self.pages.insert((lane, holder.origin));

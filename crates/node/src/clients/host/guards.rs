@@ -175,10 +175,12 @@ impl GuardHost for RequestAttempt<'_, '_, '_> {
         Ok(())
     }
 
-    /// No transaction can write on a stand-in, and the lane leaves as soon as it can, often with no notice.
+    /// No transaction can write on a stand-in with no recorders, and the lane leaves as soon as it can, often with no notice.
     /// ioredis would then send its transaction to the new owner without the watch (journal/810).
     fn watch_refusal(&self, lane: LaneId) -> Option<&'static str> {
-        self.node.map?.owner(lane).stand_in.then_some(UNPROTECTED_ERROR)
+        let map = self.node.map?;
+        let is_recorded = || map.stripe(lane.stripe).recording(lane.place).is_some();
+        (map.owner(lane).stand_in && !is_recorded()).then_some(UNPROTECTED_ERROR)
     }
 
     fn admit_flush(&mut self, lane: LaneId) -> Result<(), HostError> {

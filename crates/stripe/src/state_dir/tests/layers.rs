@@ -49,7 +49,7 @@ pub(super) fn return_in(
     let [(_, mut base), (_, mut heir)] =
         Vec::from_iter(lanes).try_into().ok().expect("both are kept");
     let layer = HolderId { node: 2, place, incarnation: Incarnation(7) };
-    let (layers, mut io) = ([layer], TestIo::default());
+    let (layers, mut io) = ([layer.into()], TestIo::default());
     io.buffers.undo = dir.take_undo_log();
     let mut state = base.catch_up(&layers, &mut io);
     while let Some(bytes) = io.sent[usize::from(place)].pop() {

@@ -1,0 +1,115 @@
+//! The life cycle of a provisional place's recording.
+//!
+//! It begins in the version that makes the place provisional, so that writes are held rather than refused. The next
+//! two versions each add a recorder. It ends, and becomes a layer, when either recorder is gone or the place changes
+//! hands. The two recorders always end together, so that either one has the whole layer.
+
+use cluster::{LaneId, NodeId, Recorder, Recording, RecordingLimit, StripeId};
+use probes::{RarePath, reach};
+
+use super::PlacePlanner;
+use crate::plan::Liveness;
+
+/// A place whose recorders keep failing is given no more after this many layers, which every map must carry.
+const MAX_LAYERS: usize = 32;
+
+impl PlacePlanner<'_> {
+    /// Takes the next step of a place's recording.
+    pub(super) fn advance_recording(&mut self, lane: LaneId) {
+        let stripe = self.stripe(lane.stripe);
+        if let Some(recording) = stripe.recording(lane.place)
+            && (self.builder.map.settings.recording_limit == RecordingLimit::Nothing
+                || recording.recorders.iter().any(|it| self.is_recorder_gone(it.node)))
+        {
+            reach(RarePath::RecordingBrokenOff);
+            self.builder.end_recording(lane);
+        }
+        let stripe = self.stripe(lane.stripe);
+        let is_complete = stripe.recording(lane.place).is_some_and(|it| it.pair().is_some());
+        if is_complete || !stripe.is_provisional(lane.place) {
+            return;
+        }
+        let stand_in = self.builder.map.holder(lane);
+        match self.choose_recorders(lane, stand_in.map(|it| it.node)) {
+            // The stand-in's pages are named by this version, so no recorder's can be.
+            Some(_) if stand_in.is_some_and(|it| it.origin == self.builder.version()) => {
+                self.builder.begin_recording(lane);
+            }
+            Some(pair) => self.add_recorder(lane, pair),
+            None => {
+                self.builder.end_recording(lane);
+                if stand_in.is_some_and(|it| it.origin != self.builder.version())
+                    && self.choose_recorders(lane, None).is_some()
+                {
+                    self.add_stand_in(lane);
+                }
+            }
+        }
+    }
+
+    /// The nodes that would record a place, if it may be recorded and has this `stand_in`.
+    pub(super) fn choose_recorders(
+        &mut self,
+        lane: LaneId,
+        stand_in: Option<NodeId>,
+    ) -> Option<[NodeId; 2]> {
+        let (settings, stripe) = (&self.builder.map.settings, self.stripe(lane.stripe));
+        let is_wanted = settings.cluster_version >= Recording::VERSION
+            && settings.recording_limit != RecordingLimit::Nothing
+            && !settings.rebuilds_lost_racks
+            && stripe.has_slots()
+            && stripe.layers_of(lane.place).count() < MAX_LAYERS;
+        if !is_wanted {
+            return None;
+        }
+        let (placement, builder) = self.placement();
+        placement.recorders(lane, builder.map.stripe(lane.stripe), stand_in)
+    }
+
+    fn add_recorder(&mut self, lane: LaneId, pair: [NodeId; 2]) {
+        let origin = self.builder.version();
+        let recording = self.builder.begin_recording(lane);
+        let node = pair[recording.recorders.len()];
+        recording.recorders.push(Recorder { node, origin });
+        reach(RarePath::RecorderChosen);
+        self.placement().0.count_recorder(node, lane);
+    }
+
+    /// Every write of the stripe waits for its recorders, and to end a recording costs no protection.
+    fn is_recorder_gone(&self, node: NodeId) -> bool {
+        match self.input.liveness(node) {
+            Liveness::Living => {
+                self.input.is_stopping(node) || self.builder.map.members[&node].slowness.is_some()
+            }
+            Liveness::Unknown => false,
+            Liveness::Absent { .. } => !self.input.replacements_suspended,
+            Liveness::Dead { .. } => true,
+        }
+    }
+
+    /// Whether a place's stand-in can lose it without making any client's write uncertain. Its recorders stop when it
+    /// does, so it must have no write in flight by then. If it may have some, this plan has it hold the next ones.
+    pub(super) fn has_stand_in_closed(&mut self, lane: LaneId) -> bool {
+        let is_serving =
+            self.builder.map.holder(lane).is_some_and(|it| self.input.is_living(it.node));
+        let recording = self.stripe(lane.stripe).recording(lane.place);
+        let Some(is_closing) = recording.filter(|_| is_serving).map(|it| it.is_closing) else {
+            return true;
+        };
+        if !is_closing && !self.have_watches_ended(lane) {
+            return false;
+        }
+        self.closing.insert(lane);
+        is_closing
+    }
+
+    /// Closes the stand-ins that this plan has wanted to relieve, and opens any others again.
+    pub(super) fn mark_closing_stand_ins(&mut self, id: StripeId) {
+        for index in 0..self.stripe(id).recordings.len() {
+            let Recording { place, is_closing, .. } = self.stripe(id).recordings[index];
+            if is_closing != self.closing.contains(&LaneId { stripe: id, place }) {
+                self.builder.stripe_mut(id).recordings[index].is_closing = !is_closing;
+            }
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! One zone of three is away, and the other two record what it misses (`journal/2550`).
+
+use cluster::{ClusterMap, RecordingLimit};
+use controller::AdminRequest;
+
+use super::{cluster, play_seeds};
+use crate::actor::ActorId;
+use crate::checks::{CallOutcome, Op};
+use crate::clients::LoadLevel;
+use crate::direct_client::DirectClient;
+use crate::faults::Fault;
+use crate::network::MachineState;
+use crate::rng::SimRng;
+use crate::scenario::Scenario;
+use crate::time::millis;
+use crate::world::World;
+use crate::zone_outage::FurtherLoss;
+
+fn in_three_zones(adjust: impl FnOnce(&mut Scenario)) -> World {
+    cluster("4+2", 9, |it| {
+        it.layout.racks = Some(3);
+        it.layout.stripes = 3;
+        it.keeps_lanes = true;
+        adjust(it);
+    })
+}
+
+fn zone(world: &World, rack: usize) -> Vec<ActorId> {
+    let layout = world.scenario.layout;
+    layout.initial_nodes().filter(|&it| layout.rack(it) == Some(rack)).map(ActorId::Node).collect()
+}
+
+fn is_recorded(map: &ClusterMap) -> bool {
+    map.stripes.iter().all(|it| it.recordings.iter().filter_map(|it| it.pair()).count() == 2)
+}
+
+/// Stops the first zone under load, and returns it once its places are recorded.
+fn stop_a_zone(world: &mut World) -> Vec<ActorId> {
+    let zone = zone(world, 0);
+    world.set_load_level(LoadLevel::Steady);
+    world.end_all(&zone, MachineState::Stopped);
+    world.wait_until(|it| is_recorded(&it.map()));
+    world.wait(500);
+    zone
+}
+
+fn ask(world: &mut World, words: &[&str]) -> String {
+    DirectClient::connect(world, words[1]).ask(world, words)
+}
+
+/// Sets a key in each data lane of the first stripe.
+#[track_caller]
+fn write_all_lanes(world: &mut World, value: &str) {
+    for place in 0..4 {
+        assert_eq!(ask(world, &["SET", &world.key_at(place), value]), "+OK\r\n", "lane {place}");
+    }
+}
+
+#[track_caller]
+fn assert_all_lanes_have(world: &mut World, value: &str) {
+    for place in 0..4 {
+        let reply = ask(world, &["GET", &world.key_at(place)]);
+        assert_eq!(reply, format!("${}\r\n{value}\r\n", value.len()), "lane {place}");
+    }
+}
+
+#[test]
+fn two_zones_serve_every_key_and_the_third_makes_up_for_a_second_zone_or_two_hosts() {
+    use FurtherLoss::*;
+
+    play_seeds(0..15, |seed| {
+        let mut world = in_three_zones(|it| it.layout.nodes_per_host = 1 + seed as usize % 2);
+        world.rng = SimRng::new(seed);
+        let loss = [Nothing, TheZone, Hosts, SecondZone, SecondZoneInTheReturn][seed as usize % 5];
+        world.lose_a_zone_and(loss, millis(1500)).unwrap();
+        assert!(world.reached[probes::RarePath::RecorderChosen as usize] > 0);
+        world.assert_heals();
+    });
+}
+
+#[test]
+fn five_hosts_in_each_zone_do_the_same_at_six_and_three() {
+    for loss in [FurtherLoss::Hosts, FurtherLoss::SecondZoneInTheReturn] {
+        let mut world = cluster("6+3", 15, |it| it.layout.racks = Some(3));
+        world.lose_a_zone_and(loss, millis(1500)).unwrap();
+        assert!(world.reached[probes::RarePath::RecorderChosen as usize] > 0);
+    }
+}
+
+/// A host of nine has a place in two stripes of three, and both halves of the absent zone's places in the third.
+#[test]
+fn no_pair_of_hosts_takes_an_outages_writes_with_it() {
+    let others = [1, 2, 4, 5, 7, 8].map(|it| ActorId::Node(crate::actor::NodeAddress(it)));
+    for (index, &one) in others.iter().enumerate() {
+        for &other in &others[..index] {
+            let mut world = in_three_zones(|_| ());
+            let zone = stop_a_zone(&mut world);
+            write_all_lanes(&mut world, "outage");
+            world.end_all(&[one, other], MachineState::PoweredOff);
+            world.start_all(&zone);
+            world.assert_heals();
+            assert_all_lanes_have(&mut world, "outage");
+        }
+    }
+}
+
+#[test]
+fn a_zone_takes_its_lanes_back_under_load_with_no_uncertain_write() {
+    let mut world = in_three_zones(|_| ());
+    let zone = stop_a_zone(&mut world);
+    let counts = Vec::from_iter(world.workload.keys.iter().map(|key| key.calls.len()));
+    world.start_all(&zone);
+    world.inject(Fault::LoadBurst(millis(300)));
+    world.wait(2000);
+    let calls = world.workload.keys.iter().zip(counts).flat_map(|(key, count)| &key.calls[count..]);
+    let uncertain = Vec::from_iter(
+        calls.filter(|it| it.op != Op::Get && matches!(it.outcome, CallOutcome::Unknown)),
+    );
+    assert!(uncertain.is_empty(), "{uncertain:#?}");
+    assert_eq!(world.reached[probes::RarePath::VacancyFilled as usize], 0, "a lane was rebuilt");
+    world.assert_has_healed();
+}
+
+#[test]
+fn writes_go_on_after_the_restart_of_every_living_host_and_none_is_lost_with_a_second_zone() {
+    let mut world = in_three_zones(|_| ());
+    let absent = stop_a_zone(&mut world);
+    for node in world.nodes_except(&absent) {
+        write_all_lanes(&mut world, &format!("{node:?}"));
+        world.restart_all(&[node]);
+        world.wait(2000);
+        assert_all_lanes_have(&mut world, &format!("{node:?}"));
+    }
+    write_all_lanes(&mut world, "last");
+    world.end_all(&zone(&world, 1), MachineState::PoweredOff);
+    world.start_all(&absent);
+    world.assert_heals();
+    assert_all_lanes_have(&mut world, "last");
+}
+
+#[test]
+fn writes_are_refused_once_the_recorders_have_spent_their_budget() {
+    let mut world = in_three_zones(|it| it.has_small_allowances = true);
+    let absent = stop_a_zone(&mut world);
+    world.stop_clients().unwrap();
+    let (tag, value) = (world.key_at(0), "x".repeat(500));
+    let key = |index: usize| format!("{{{tag}}}{index}");
+    let mut replies = (0..200).map(|index| ask(&mut world, &["SET", &key(index), &value]));
+    let saved_count = replies.position(|reply| reply != "+OK\r\n").expect("24 KiB are soon spent");
+    assert!(ask(&mut world, &["SET", &key(saved_count), &value]).starts_with("-OOM"));
+    world.wait(2000);
+    let status = world.ask_status();
+    assert!(status.warnings.iter().any(|it| it.contains("record-all")), "{:?}", status.warnings);
+
+    world.repeat_admin_request(&AdminRequest::RecordLostRacks(RecordingLimit::Room)).unwrap();
+    world.wait(500);
+    assert_eq!(ask(&mut world, &["SET", &key(saved_count), &value]), "+OK\r\n");
+    world.end_all(&zone(&world, 2), MachineState::PoweredOff);
+    world.start_all(&absent);
+    world.assert_heals();
+    for index in 0..=saved_count {
+        assert!(ask(&mut world, &["GET", &key(index)]).contains(&value), "key {index}");
+    }
+}
+
+#[test]
+fn an_operator_can_stop_the_recording_or_have_the_zone_rebuilt() {
+    let mut world = in_three_zones(|_| ());
+    stop_a_zone(&mut world);
+    write_all_lanes(&mut world, "recorded");
+    world.repeat_admin_request(&AdminRequest::RebuildLostRacks(false)).unwrap();
+    world.wait(500);
+    assert!(world.map().stripes.iter().all(|it| it.recordings.is_empty()));
+    assert_all_lanes_have(&mut world, "recorded");
+
+    world.repeat_admin_request(&AdminRequest::RecordLostRacks(RecordingLimit::Promise)).unwrap();
+    world.wait(500);
+    world.repeat_admin_request(&AdminRequest::RebuildLostRacks(true)).unwrap();
+    write_all_lanes(&mut world, "again");
+    world.wait(15_000);
+    assert!(world.map().stripes.iter().all(|it| it.layers.is_empty()), "all is rebuilt");
+    assert_all_lanes_have(&mut world, "again");
+    world.assert_heals();
+}
