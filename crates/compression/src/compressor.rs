@@ -3,7 +3,7 @@
 use zstd_safe::{CCtx, DCtx};
 
 use crate::dictionary::Dictionary;
-use crate::fast::{self, ValueChange};
+use crate::fast::{self, Expansion, ValueChange};
 
 /// A shorter value is never compressed: it could save only a few bytes.
 pub const MIN_VALUE_BYTES: usize = 32;
@@ -111,6 +111,21 @@ impl Compressor {
         if self.compressed.len() > 64 << 10 {
             *self = Self::default();
         }
+    }
+}
+
+impl Expansion {
+    /// Decompresses until at least the first `wanted_bytes` of `value` are there. Each call for one value must have the
+    /// same other arguments, which are those of [`Compressor::decompress`].
+    #[inline]
+    pub fn extend_to(
+        &mut self,
+        wanted_bytes: usize,
+        dictionary: &Dictionary,
+        compressed: &[u8],
+        value: &mut [u8],
+    ) -> Result<(), DamagedValue> {
+        self.advance(dictionary.bytes(), compressed, value, wanted_bytes).ok_or(DamagedValue)
     }
 }
 

@@ -14,5 +14,5 @@ mod training;
 
 pub use compressor::{Codec, Compressor, DamagedValue, MIN_VALUE_BYTES};
 pub use dictionary::{Dictionary, DictionaryId, MAX_DICTIONARY_BYTES};
-pub use fast::ValueChange;
+pub use fast::{Expansion, ValueChange};
 pub use training::{MAX_SAMPLE_BYTES, SampleScore, Samples, train};

@@ -3,7 +3,7 @@
 //! Most reads find a live record that holds its whole value. Whatever else a key turns out to need, the read
 //! here only fails, and a transaction then does all of it (`journal/950`).
 
-use crate::block::{HeapRecord, RecordKind, TRAILER_BYTES};
+use crate::block::{HeapRecord, RecordKind, RecordMeta, TRAILER_BYTES};
 use crate::compressor::ValueCompressor;
 use crate::entry::ValueKind;
 use crate::header::{HEAP_START, KeyspaceHeader};
@@ -35,10 +35,11 @@ pub struct LoneRead<'k> {
 }
 
 /// A string or a packed collection, of which nothing has expired.
-#[derive(Clone, Copy)]
 pub struct WholeValue<'v> {
-    kind: RecordKind,
-    bytes: &'v [u8],
+    meta: RecordMeta,
+    stored: &'v [u8],
+    head: &'v [u8],
+    compressor: &'v mut ValueCompressor,
 }
 
 impl<'k> LoneRead<'k> {
@@ -61,7 +62,7 @@ impl<'k> LoneRead<'k> {
     #[inline(always)]
     pub fn run<'v>(
         self,
-        head: &[u8],
+        head: &'v [u8],
         lane: &'v mut impl VerifiedBytes,
         now_ms: u64,
         compressor: &'v mut ValueCompressor,
@@ -80,12 +81,8 @@ impl<'k> LoneRead<'k> {
         if (kind != RecordKind::String) && KeyspaceHeader::peek(head)?.is_suspect() {
             return None;
         }
-        let mut bytes = lane.bytes(record.value().start, meta.value_bytes)?;
-        if meta.dictionary().is_some() {
-            // A dictionary that is not cached lies beyond the head, so this fails, and a transaction loads it.
-            bytes = compressor.expand(head, meta, bytes).ok()?;
-        }
-        Some(Some(WholeValue { kind, bytes }))
+        let stored = lane.bytes(record.value().start, meta.value_bytes)?;
+        Some(Some(WholeValue { meta, stored, head, compressor }))
     }
 
     #[inline(always)]
@@ -126,21 +123,31 @@ impl<'k> LoneRead<'k> {
 impl<'v> WholeValue<'v> {
     /// The type that clients see.
     #[inline]
-    pub fn kind(self) -> ValueKind {
-        self.kind.value_kind()
+    pub fn kind(&self) -> ValueKind {
+        self.meta.kind.value_kind()
     }
 
-    /// The value, if it is a string.
+    /// The value, if it is a string. With `None`, only a transaction can tell.
     #[inline]
     pub fn string(self) -> Option<&'v [u8]> {
-        (self.kind == RecordKind::String).then_some(self.bytes)
+        if self.meta.kind == RecordKind::String { self.bytes_up_to(None) } else { None }
     }
 
-    /// A collection's member with this name.
+    /// A collection's member with this name. The outer `None` says that only a transaction can tell.
     #[inline]
-    pub fn member(self, name: &[u8]) -> Option<Member<'v>> {
-        assert!(self.kind.is_packed(), "a string has no members");
-        let (_, pair) = find_pair(self.bytes, name).ok()?;
-        Some(Member::decode(self.kind, pair.key, pair.value))
+    pub fn member(self, name: &[u8]) -> Option<Option<Member<'v>>> {
+        let kind = self.meta.kind;
+        assert!(kind.is_packed(), "a string has no members");
+        let found = find_pair(self.bytes_up_to(Some(name))?, name);
+        Some(found.ok().map(|(_, pair)| Member::decode(kind, pair.key, pair.value)))
+    }
+
+    #[inline(always)]
+    fn bytes_up_to(self, last_member: Option<&[u8]>) -> Option<&'v [u8]> {
+        if self.meta.dictionary().is_none() {
+            return Some(self.stored);
+        }
+        // A dictionary that is not cached lies beyond the head, so this fails, and a transaction loads it.
+        self.compressor.expand(self.head, self.meta, self.stored, last_member).ok()
     }
 }

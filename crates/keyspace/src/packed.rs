@@ -126,29 +126,53 @@ pub fn placed_pairs(mut run: &[u8]) -> impl Iterator<Item = (Range<usize>, Pair<
 }
 
 /// The pair with this name and its place in the run, or else how many pairs the run has.
-///
-/// Most pairs are passed over by their first byte and the end of their name, and are never decoded.
 #[inline]
 pub fn find_pair<'a>(run: &'a [u8], name: &[u8]) -> Result<(Range<usize>, Pair<'a>), usize> {
+    match search(run, 0..run.len(), name) {
+        Ok(place) => {
+            Ok((place.clone(), read_pair(&mut &run[place]).expect("a run is well formed")))
+        }
+        Err((end, count)) => {
+            assert!(end == run.len(), "a run is well formed");
+            Err(count)
+        }
+    }
+}
+
+/// Searches the pairs from `start` on in a `prefix` of a run, as far as they are there. Returns where the pair with
+/// this name ends, which may be beyond the prefix, or else where to go on in a longer prefix.
+#[inline]
+pub fn search_prefix(prefix: &[u8], start: usize, name: &[u8]) -> Result<usize, usize> {
+    /// The form, and two lengths of up to three bytes.
+    const MAX_HEAD_BYTES: usize = 7;
+    let starts = start..prefix.len().saturating_sub(MAX_HEAD_BYTES + name.len());
+    search(prefix, starts, name).map(|place| place.end).map_err(|(end, _)| end)
+}
+
+/// The place of the pair with this name, among those that begin within `starts`. Otherwise, where the last of those ends,
+/// and their number.
+///
+/// Most pairs are passed over by their first byte and the end of their name, and are never decoded.
+#[inline(always)]
+fn search(run: &[u8], starts: Range<usize>, name: &[u8]) -> Result<Range<usize>, (usize, usize)> {
     // The names in one collection often share a length and a prefix, but seldom their last bytes.
     let tail_of = |name: &[u8]| match name.last_chunk() {
         Some(&tail) => u32::from_le_bytes(tail),
         None => name.last().map_or(0, |&last| last.into()),
     };
-    let (tail, mut start, mut count) = (tail_of(name), 0, 0);
-    while start < run.len() {
+    let (tail, mut start, mut count) = (tail_of(name), starts.start, 0);
+    while start < starts.end {
         let (place, end) = measure_pair(run, start);
         if place.len() == name.len() {
             let found = &run[place.start..place.start + name.len()];
             if tail_of(found) == tail && found == name {
-                return Ok((start..end, read_pair(&mut &run[start..]).expect("a pair is there")));
+                return Ok(start..end);
             }
         }
         start = end;
         count += 1;
     }
-    assert!(start == run.len(), "a run is well formed");
-    Err(count)
+    Err((start, count))
 }
 
 /// How many pairs a run has.

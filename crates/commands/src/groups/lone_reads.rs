@@ -60,5 +60,5 @@ pub fn zscore(
 #[inline]
 fn member<'v>(held: Held<'v>, kind: ValueKind, name: &[u8]) -> Option<Option<Member<'v>>> {
     let Some(value) = held else { return Some(None) };
-    (value.kind() == kind).then(|| value.member(name))
+    if value.kind() == kind { value.member(name) } else { None }
 }

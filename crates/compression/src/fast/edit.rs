@@ -8,10 +8,10 @@
 use std::ops::Range;
 
 use super::encode::{SHORT_HISTORY, Search, SequenceWriter};
-use super::token::Token;
-use super::{MAX_DISTANCE, MIN_MATCH_BYTES};
+use super::token::{Token, TokenKind};
+use super::{FIRST_NEAR_BYTE, MAX_DISTANCE, MIN_MATCH_BYTES, NEAR_BELOW, NEAR_DISTANCES};
 
-/// A shorter change is stored as literals. A counter then keeps its place and its size, whatever its digits.
+/// A shorter change is stored as literals, since a search would seldom find a match.
 const MIN_SEARCHED_BYTES: usize = 8;
 
 /// What makes one value of another.
@@ -21,6 +21,9 @@ pub struct ValueChange {
     pub replaced: Range<usize>,
     /// How many bytes have come in their place.
     pub inserted_bytes: usize,
+    /// Whether those are likely to be replaced again by as many others. They are then stored so that
+    /// [they can be](super::Expansion::replaceable_at), which takes about six bytes more.
+    pub is_recurring: bool,
 }
 
 impl ValueChange {
@@ -32,7 +35,11 @@ impl ValueChange {
         let tail =
             old.iter().rev().zip(new.iter().rev()).take_while(|(old, new)| old == new).count();
         let start = offset + head;
-        Self { replaced: start..start + old.len() - tail, inserted_bytes: new.len() - tail }
+        Self {
+            replaced: start..start + old.len() - tail,
+            inserted_bytes: new.len() - tail,
+            is_recurring: false,
+        }
     }
 }
 
@@ -41,8 +48,34 @@ struct Editor<'a, 'o> {
     search: Search<'a>,
     writer: SequenceWriter<'o>,
     change: ValueChange,
+    old: OldTokens<'a>,
     /// How much of the new value the output stands for.
     covered: usize,
+    /// From the first sealed run of the output to the end of its last.
+    sealed: Range<usize>,
+}
+
+/// A place among the tokens of the old value.
+#[derive(Clone, Copy)]
+struct OldTokens<'a> {
+    input: &'a [u8],
+    next: usize,
+    /// How much of the old value the earlier tokens stand for.
+    position: usize,
+    distance: usize,
+}
+
+impl OldTokens<'_> {
+    #[inline(always)]
+    fn peek(&self) -> Option<Token> {
+        Token::at(self.input, self.next, self.distance)
+    }
+
+    #[inline(always)]
+    fn pass(&mut self, token: Token) {
+        self.position += token.literal_bytes + token.match_bytes;
+        (self.next, self.distance) = (token.next, token.distance);
+    }
 }
 
 /// Writes the tokens of the value in `search`, given the `compressed` bytes of what it was before `change`. Returns
@@ -53,41 +86,24 @@ pub(super) fn edit(
     change: ValueChange,
     out: &mut [u8],
 ) -> Option<usize> {
-    let Range { start: first_changed, end: first_unchanged } = change.replaced;
-    let mut editor = Editor { search, writer: SequenceWriter::new(out), change, covered: 0 };
-    // The tokens from `kept` up to `input` stay as they are, and have yet to be copied.
-    let (mut kept, mut input) = (compressed, compressed);
-    let (mut position, mut old_distance) = (0, 0);
-    while !input.is_empty() {
-        let rest = input;
-        let token = Token::take(&mut input, old_distance)?;
-        let (start, end) = (position, position + token.literal_bytes + token.match_bytes);
-        position = end;
-        let match_start = end - token.match_bytes;
-
-        if end <= first_changed {
-            (editor.covered, editor.writer.distance) = (end, token.distance);
-        } else if start >= first_unchanged
-            && editor.covered == editor.moved(start)
-            && let Some(distance) = editor.distance_if_same_bytes(token, match_start, old_distance)
-        {
-            (editor.covered, editor.writer.distance) = (editor.moved(end), distance);
-        } else {
-            editor.writer.push_tokens(&kept[..kept.len() - rest.len()]);
-            kept = input;
-            if token.match_bytes > 0 {
-                editor.keep_what_holds(match_start..end, token.distance);
-            } else if start >= first_unchanged {
-                // A packed run would be stored plain if one byte of another kind were added to it.
-                editor.close_gap(editor.moved(start));
-                (kept, editor.covered) = (rest, editor.moved(end));
-            }
+    let old = OldTokens { input: compressed, next: 0, position: 0, distance: 0 };
+    let writer = SequenceWriter::new(out);
+    let mut editor = Editor { search, writer, change, old, covered: 0, sealed: 0..0 };
+    let first_unchanged = editor.change.replaced.end;
+    editor.keep_earlier_tokens();
+    while let Some(token) = editor.old.peek() {
+        let start = editor.old.position;
+        editor.old.pass(token);
+        let end = editor.old.position;
+        if token.kind == TokenKind::Sequence {
+            editor.keep_what_holds(end - token.match_bytes..end, token.distance);
         }
-        old_distance = token.distance;
+        if end >= first_unchanged && start < end {
+            editor.keep_later_tokens();
+        }
     }
-    editor.writer.push_tokens(kept);
-    editor.close_gap(editor.moved(position.max(first_unchanged)));
-    Some(editor.writer.length())
+    editor.close_gap(editor.moved(editor.old.position.max(first_unchanged)));
+    (editor.old.next == compressed.len()).then(|| editor.writer.length())
 }
 
 impl Editor<'_, '_> {
@@ -98,28 +114,67 @@ impl Editor<'_, '_> {
         old + self.change.inserted_bytes - self.change.replaced.len()
     }
 
-    /// The last distance after a token that follows the change, if its very bytes are still right.
-    #[inline(always)]
-    fn distance_if_same_bytes(
-        &self,
-        token: Token,
-        match_start: usize,
-        old_distance: usize,
-    ) -> Option<usize> {
-        let Range { start, end } = self.change.replaced;
-        let distance = match () {
-            () if token.match_bytes == 0 => return Some(self.writer.distance),
-            () if match_start >= end + token.distance => token.distance,
-            () if match_start + token.match_bytes <= start + token.distance => {
-                self.moved(token.distance)
+    /// Copies the tokens that end before the change.
+    fn keep_earlier_tokens(&mut self) {
+        let mut old = self.old;
+        while let Some(token) = old.peek()
+            && old.position + token.literal_bytes + token.match_bytes <= self.change.replaced.start
+        {
+            if token.kind == TokenKind::SealedRun {
+                self.sealed = with_run(&self.sealed, old.position, token.literal_bytes);
             }
-            () => return None,
-        };
-        let is_same = match token.is_near {
-            true => distance + old_distance == token.distance + self.writer.distance,
-            false => distance == token.distance,
-        };
-        (is_same && distance <= MAX_DISTANCE).then_some(distance)
+            old.pass(token);
+        }
+        self.writer.draft_tokens(&old.input[..old.next]);
+        self.writer.keep_tokens(old.next, old.distance);
+        (self.old, self.covered) = (old, old.position);
+    }
+
+    /// Copies the next tokens, which follow the change, for as long as each needs no more than another distance.
+    fn keep_later_tokens(&mut self) {
+        let (mut old, Range { start, end }) = (self.old, self.change.replaced.clone());
+        if self.covered != self.moved(old.position) {
+            // A sequence can take in the gap. A packed run would become plain, for one byte of another kind.
+            if old.peek().is_none_or(|token| token.kind == TokenKind::Sequence) {
+                return;
+            }
+            self.close_gap(self.moved(old.position));
+        }
+        let shift = self.change.inserted_bytes.wrapping_sub(end - start);
+        let (first, mut last_distance) = (old.next, self.writer.distance);
+        let draft = self.writer.draft_tokens(&old.input[first..]);
+        while let Some(token) = old.peek() {
+            if token.kind == TokenKind::Sequence {
+                let match_start = old.position + token.literal_bytes;
+                let reaches_over = match_start + token.match_bytes <= start + token.distance;
+                let is_after = match_start >= end + token.distance;
+                let distance = token.distance.wrapping_add(shift * usize::from(reaches_over));
+                let step = (distance + NEAR_BELOW).wrapping_sub(last_distance);
+                if !(reaches_over | is_after)
+                    | (token.is_near & (step >= NEAR_DISTANCES))
+                    | (distance > MAX_DISTANCE)
+                {
+                    break;
+                }
+                // A near distance has one byte, and then both of these write that.
+                let at = token.literals_at + token.literal_bytes - first;
+                let near = [FIRST_NEAR_BYTE.wrapping_add(step as u8); 2];
+                let bytes = std::hint::select_unpredictable(
+                    token.is_near,
+                    near,
+                    (distance as u16).to_be_bytes(),
+                );
+                draft[at + usize::from(!token.is_near)] = bytes[1];
+                draft[at] = bytes[0];
+                last_distance = distance;
+            } else if token.kind == TokenKind::SealedRun {
+                self.sealed =
+                    with_run(&self.sealed, old.position.wrapping_add(shift), token.literal_bytes);
+            }
+            old.pass(token);
+        }
+        self.writer.keep_tokens(old.next - first, last_distance);
+        (self.old, self.covered) = (old, self.moved(old.position));
     }
 
     /// Writes the parts of an old match that neither are changed nor copy what is.
@@ -157,12 +212,35 @@ impl Editor<'_, '_> {
         self.covered = end;
     }
 
-    /// Writes the matches that the gap before `end` has, and returns the literals that follow the last.
+    /// Writes the matches and any sealed run of the gap before `end`, and returns the literals that follow those.
     fn search_gap(&mut self, end: usize) -> Range<usize> {
-        let changed_bytes = self.change.replaced.len().max(self.change.inserted_bytes);
-        if changed_bytes.min(end - self.covered) < MIN_SEARCHED_BYTES {
+        let ValueChange { ref replaced, inserted_bytes, is_recurring } = self.change;
+        let inserted = replaced.start..replaced.start + inserted_bytes;
+        if is_recurring
+            && !inserted.is_empty()
+            && self.covered <= inserted.start
+            && inserted.end <= end
+        {
+            self.writer.push_literals(
+                &self.search.value_from(self.covered)[..inserted.start - self.covered],
+            );
+            self.writer.push_sealed(&self.search.value_from(inserted.start)[..inserted_bytes]);
+            self.sealed = with_run(&self.sealed, inserted.start, inserted_bytes);
+            return inserted.end..end;
+        }
+        if replaced.len().max(inserted_bytes).min(end - self.covered) < MIN_SEARCHED_BYTES {
             return self.covered..end;
         }
-        self.search.push_matches::<SHORT_HISTORY>(self.covered..end, &mut self.writer)..end
+        self.search.push_matches::<SHORT_HISTORY>(
+            self.covered..end,
+            self.sealed.clone(),
+            &mut self.writer,
+        )..end
     }
+}
+
+/// Extends `sealed` to the end of a later run.
+#[inline]
+fn with_run(sealed: &Range<usize>, start: usize, length: usize) -> Range<usize> {
+    (if sealed.is_empty() { start } else { sealed.start })..start + length
 }

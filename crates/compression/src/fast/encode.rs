@@ -12,7 +12,7 @@ use super::edit::{ValueChange, edit};
 use super::runs::RunForm;
 use super::{
     FIRST_NEAR_BYTE, FIRST_RUN_TOKEN, LITERALS_LIMIT, MATCH_BITS, MATCH_LIMIT, MAX_DISTANCE,
-    MIN_MATCH_BYTES, NEAR_BELOW, NEAR_DISTANCES,
+    MIN_MATCH_BYTES, NEAR_BELOW, NEAR_DISTANCES, SEAL,
 };
 
 const INDEX_BITS: u32 = 15;
@@ -54,9 +54,9 @@ impl Encoder {
         self.with_value(value, |search| {
             let mut writer = SequenceWriter::new(out);
             let literals_start = if value.len() <= SHORT_VALUE_BYTES {
-                search.push_matches::<SHORT_HISTORY>(0..value.len(), &mut writer)
+                search.push_matches::<SHORT_HISTORY>(0..value.len(), 0..0, &mut writer)
             } else {
-                search.push_matches::<LONG_HISTORY>(0..value.len(), &mut writer)
+                search.push_matches::<LONG_HISTORY>(0..value.len(), 0..0, &mut writer)
             };
             writer.push_literals(&value[literals_start..]);
             writer.length
@@ -104,9 +104,12 @@ impl<'a> Search<'a> {
     }
 
     /// Writes a sequence for each match that it finds in this `part` of the value. Returns where the last ends.
+    /// No match copies from the part that is `sealed`.
+    #[inline(always)]
     pub fn push_matches<const HISTORY: usize>(
         self,
         part: Range<usize>,
+        sealed: Range<usize>,
         writer: &mut SequenceWriter<'_>,
     ) -> usize {
         let window = self.window;
@@ -151,10 +154,18 @@ impl<'a> Search<'a> {
                     break;
                 }
             }
+            let found_at = position;
             while position > literals_start.max(distance)
                 && window[position - 1] == window[position - 1 - distance]
             {
                 position -= 1;
+            }
+            if !sealed.is_empty()
+                && (position - distance < self.value_start + sealed.end)
+                && (match_end - distance > self.value_start + sealed.start)
+            {
+                position = found_at + 1;
+                continue;
             }
             writer.push_sequence(
                 &window[literals_start..],
@@ -220,11 +231,26 @@ impl<'o> SequenceWriter<'o> {
         self.length
     }
 
-    /// Writes whole tokens. The caller must set [`Self::distance`] to that of their last match.
+    /// Copies `tokens` to where the next token goes, and lends them to be corrected. They count as written only as far as
+    /// [`Self::keep_tokens`] then says.
     #[inline]
-    pub fn push_tokens(&mut self, tokens: &[u8]) {
-        self.out[self.length..][..tokens.len()].copy_from_slice(tokens);
-        self.length += tokens.len();
+    pub fn draft_tokens(&mut self, tokens: &[u8]) -> &mut [u8] {
+        let draft = &mut self.out[self.length..][..tokens.len()];
+        draft.copy_from_slice(tokens);
+        draft
+    }
+
+    /// Counts so many drafted bytes as written. Their last match has this `distance`.
+    #[inline]
+    pub fn keep_tokens(&mut self, bytes: usize, distance: usize) {
+        self.length += bytes;
+        self.distance = distance;
+    }
+
+    /// Writes a few bytes that no match may copy from.
+    pub fn push_sealed(&mut self, text: &[u8]) {
+        SEAL[..SEAL.len() - 1].iter().for_each(|&byte| self.push(byte));
+        self.push_run(RunForm::Plain, text);
     }
 
     /// Writes bytes that no match follows.

@@ -14,6 +14,9 @@
 //! Records of one shape have their fields in one order, so a match tends to lie at about the same
 //! distance as the last. Such a *near* distance takes one byte. And most of what matches nothing is
 //! ids, numbers and tokens, so a run packs those at 4 or 6 bits a character.
+//!
+//! A plain run that follows an empty one is *sealed*: no match copies from it, so its bytes can be changed where they
+//! lie. Only an [edit](edit) makes those, for counters. A decoder that knows nothing of seals reads the same value.
 
 mod decode;
 mod edit;
@@ -21,7 +24,7 @@ mod encode;
 mod runs;
 mod token;
 
-pub use decode::decompress;
+pub use decode::{Expansion, decompress};
 pub use edit::ValueChange;
 pub use encode::{Encoder, worst_case_bytes};
 
@@ -31,6 +34,8 @@ const MATCH_BITS: u8 = 5;
 const LITERALS_LIMIT: usize = 6;
 const MATCH_LIMIT: usize = (1 << MATCH_BITS) - 1;
 const FIRST_RUN_TOKEN: u8 = 7 << MATCH_BITS;
+/// An empty plain run, and the token of another.
+const SEAL: [u8; 3] = [FIRST_RUN_TOKEN, 0, FIRST_RUN_TOKEN];
 
 /// A distance whose first byte is at least this is near. Any other has two bytes, high one first.
 const FIRST_NEAR_BYTE: u8 = 0xE0;

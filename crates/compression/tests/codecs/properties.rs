@@ -1,6 +1,6 @@
 //! What must hold for any input. The fuzzer calls these too.
 
-use stripewell_compression::{Codec, Compressor, Dictionary, ValueChange};
+use stripewell_compression::{Codec, Compressor, Dictionary, Expansion, ValueChange};
 
 pub const CODECS: [Codec; 2] = [Codec::Fast, Codec::Tight];
 
@@ -22,7 +22,7 @@ pub fn check_round_trip(dictionary: &Dictionary, value: &[u8]) {
 }
 
 /// Makes each edit of `value` in turn: at an offset, so many bytes give way to others. The first two are taken
-/// modulo what there is.
+/// modulo what there is. Every other edit is expected to recur. After each, all that is then replaceable is replaced.
 pub fn check_edits(dictionary: &Dictionary, mut value: Vec<u8>, edits: &[(usize, usize, Vec<u8>)]) {
     let (mut compressor, mut compressed) = (Compressor::default(), None::<Vec<u8>>);
     for (offset, length, replacement) in edits {
@@ -31,10 +31,23 @@ pub fn check_edits(dictionary: &Dictionary, mut value: Vec<u8>, edits: &[(usize,
         let start = offset % (value.len() + 1);
         let range = start..value.len().min(start + length);
         let change = ValueChange::between(start, &value[range.clone()], replacement);
+        let change = ValueChange { is_recurring: offset % 2 == 0, ..change };
         value.splice(range, replacement.iter().copied());
         compressed = compressed
             .and_then(|old| compressor.edit(dictionary, &old, change, &value).map(Vec::from));
-        if let Some(compressed) = &compressed {
+        if let Some(compressed) = &mut compressed {
+            let (mut expansion, mut restored) = (Expansion::default(), vec![0xAA; value.len()]);
+            while expansion.length() < value.len() {
+                let start = expansion.length();
+                expansion.extend_to(start + 1, dictionary, compressed, &mut restored).unwrap();
+                for place in start..expansion.length() {
+                    assert_eq!(restored[place], value[place]);
+                    if let Some(at) = expansion.replaceable_at(place..place + 1) {
+                        value[place] ^= 3;
+                        compressed[at] = value[place];
+                    }
+                }
+            }
             let mut restored = vec![0xAA; value.len()];
             compressor.decompress(Codec::Fast, dictionary, compressed, &mut restored).unwrap();
             assert!(restored == value, "an edit changed a value");

@@ -181,20 +181,21 @@ impl Keyspace<'_> {
         update: impl FnOnce(Option<Member<'_>>) -> Result<MemberUpdate<'v>, M::Error>,
     ) -> Result<bool, M::Error> {
         let key = key.into();
-        let view = self.collection(key, ValueKind::Hash, meter)?;
-        let Content::Packed(RecordKind::Hash, run @ [_, ..]) = view.content else {
+        let view = self.collection_up_to(key, ValueKind::Hash, Some(name), meter)?;
+        let (&Content::Packed(RecordKind::Hash, _), Some(place)) = (&view.content, view.place)
+        else {
             return self.update_one(key, name, meter, update);
         };
         let FoundMember { member: old, place: (start, end), .. } = view.find(name)?;
+        let run_bytes = place.1.record.meta.written_value_bytes() as usize;
         match update(old)? {
             MemberUpdate::Keep => Ok(false),
             MemberUpdate::Set { ref value, expires_at_ms: None, .. }
                 if (old.is_some() || view.len() < max_packed_members(ValueKind::Hash))
                     && let pair = (Pair { key: name, value }).encode()
-                    && run.len() - (end - start) + pair.len() <= MAX_PACKED_BYTES =>
+                    && run_bytes - (end - start) + pair.len() <= MAX_PACKED_BYTES =>
             {
                 let range = ByteRange { start: start as u32, end: end as u32 };
-                let place = view.place.expect("the hash has members");
                 self.splice_at(key, place, range, &pair)?;
                 Ok(true)
             }

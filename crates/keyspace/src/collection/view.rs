@@ -52,7 +52,31 @@ impl Keyspace<'_> {
         kind: ValueKind,
         meter: &'a M,
     ) -> Result<CollectionView<'a, M>, M::Error> {
-        let (key, seed) = (key.into(), self.hash_seed());
+        self.collection_up_to(key.into(), kind, None, meter)
+    }
+
+    /// The member with this `name`, of the collection in `key`.
+    #[inline]
+    pub fn member<'a, 'k, M: WorkMeter>(
+        &'a mut self,
+        key: impl Into<LookupKey<'k>>,
+        kind: ValueKind,
+        name: &[u8],
+        meter: &'a M,
+    ) -> Result<Option<Member<'a>>, M::Error> {
+        self.collection_up_to(key.into(), kind, Some(name), meter)?.get(name)
+    }
+
+    /// The collection in `key`. If it is compressed and has the `last_member`, the view may lack those after that one.
+    #[inline]
+    pub(super) fn collection_up_to<'a, M: WorkMeter>(
+        &'a mut self,
+        key: LookupKey<'_>,
+        kind: ValueKind,
+        last_member: Option<&[u8]>,
+        meter: &'a M,
+    ) -> Result<CollectionView<'a, M>, M::Error> {
+        let seed = self.hash_seed();
         let place = self.find_place(key)?;
         let record = place.map(|(_, found)| found.record);
         let content = match record {
@@ -69,7 +93,7 @@ impl Keyspace<'_> {
                 Content::Large(large.into(), &*self.memory, self.compressor.get().empty_scratch())
             }
             Some(record) => {
-                let run = self.value_of(record)?;
+                let run = self.value_up_to(record, last_member)?;
                 meter.charge(run.len())?;
                 Content::Packed(record.meta.kind, run)
             }

@@ -219,7 +219,7 @@ impl HashTable<'_> {
         compressor: &mut ValueCompressor,
         record: HeapRecord,
     ) -> Result<Option<Vec<u8>>, TxnAbort> {
-        match compressor.value_of(self.heap.memory, record) {
+        match compressor.value_of(self.heap.memory, record, None) {
             Err(TxnAbort::DamagedValue) => Ok(None),
             value => value.map(|value| Some(value.to_vec())),
         }

@@ -108,7 +108,7 @@ pub fn write_value(reply: &mut ReplyWriter<'_>, field: Option<Member<'_>>) -> Co
 }
 
 fn hget(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
-    write_value(&mut txn.reply, txn.keys.collection(&args[1], Hash)?.get(&args[2])?)
+    write_value(&mut txn.reply, txn.keys.member(&args[1], Hash, &args[2])?)
 }
 
 fn hmget(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
@@ -116,7 +116,7 @@ fn hmget(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
 }
 
 fn hstrlen(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
-    let field = txn.keys.collection(&args[1], Hash)?.get(&args[2])?;
+    let field = txn.keys.member(&args[1], Hash, &args[2])?;
     txn.reply.count(field.map_or(0, |field| field.value.len()));
     Ok(())
 }

@@ -174,7 +174,7 @@ fn remove(txn: &mut CommandTxn, args: RequestArgs, kind: ValueKind) -> CommandRe
 
 /// `HEXISTS` and `SISMEMBER`.
 fn contains(txn: &mut CommandTxn, args: RequestArgs, kind: ValueKind) -> CommandResult {
-    txn.reply.integer(txn.keys.collection(&args[1], kind)?.get(&args[2])?.is_some().into());
+    txn.reply.integer(txn.keys.member(&args[1], kind, &args[2])?.is_some().into());
     Ok(())
 }
 

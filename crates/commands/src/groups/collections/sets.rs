@@ -54,7 +54,7 @@ fn smove(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let mut is_member = false;
     // Redis looks at neither type if the source is missing.
     if txn.keys.exists(from)? {
-        is_member = txn.keys.collection(from, Set)?.get(&member[0])?.is_some();
+        is_member = txn.keys.member(from, Set, &member[0])?.is_some();
         txn.keys.collection(to, Set)?;
     }
     txn.reply.integer(is_member.into());

@@ -130,7 +130,7 @@ fn add(txn: &mut CommandTxn, args: RequestArgs, increments: bool) -> CommandResu
 }
 
 fn zscore(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
-    let member = txn.keys.collection(&args[1], SortedSet)?.get(&args[2])?;
+    let member = txn.keys.member(&args[1], SortedSet, &args[2])?;
     write_score(&mut txn.reply, member.map(|member| member.score), txn.meter)
 }
 
