@@ -34,7 +34,11 @@ impl Token {
     /// The token at `at`, which follows a match at `distance`.
     #[inline(always)]
     pub fn at(input: &[u8], at: usize, distance: usize) -> Option<Self> {
-        Self::short_at(input, at, distance).or_else(|| Self::any_at(input, at, distance))
+        // With `or_else`, the compiler makes a call for each other token.
+        match Self::short_at(input, at, distance) {
+            None => Self::any_at(input, at, distance),
+            short => short,
+        }
     }
 
     /// The same, if it is a sequence whose lengths fit in its first byte, and is not among the last. Most tokens are.
