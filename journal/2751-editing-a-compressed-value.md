@@ -30,6 +30,21 @@ Only the last was built. Turning compression off stands in for the first in the 
 **What failed.** A short way through the decoder for the commonest tokens, with no branch on where a match lies, and hexadecimal runs unpacked in vectors, together left a `GET` of JSON at 11,400 instructions, as before. Their effect on time was not measured.
 `HSET` of an item takes 48,700 instructions, of which over 22,000 are the codec's. The next step is one pass that expands and edits at once.
 
+## Where it stands
+
+Requests per CPU second over Valkey 9.1's, with the parities' CPU. One owner at 6+2 has 25,000 hashes, each of two counters and then 18 hexadecimal items, and requests come 16 deep.
+These are plain builds with thin link-time optimisation, in seven alternating rounds. The machine was so busy that a ratio may be off by a quarter, and the quartiles show only part of that.
+
+|load|step 1|all three steps|no compression|goal|
+|---|---|---|---|---|
+|`HINCRBY`|0.39|**0.52** (0.45–0.52)|0.60|0.6|
+|`HSET` of an item|0.23|**0.26** (0.22–0.28)|0.32|0.6|
+|a script of three calls|0.59|**0.63** (0.54–0.64)|0.84|0.8|
+|`MULTI` of both writes|0.41 (0.24–0.43)|**0.32** (0.31–0.35)|0.47||
+
+No goal is met. Keeping values expanded would at best give the fourth column, so `HSET` is held back by the common path of a write: its record changes size, and moves.
+Neither the profile-guided build nor a large node has been measured.
+
 ## Memory
 
 Edits waste bytes, and no record counts them. So each edit gives way to a fresh compression with odds of 16 times the share that it seems to waste.
