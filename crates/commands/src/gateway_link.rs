@@ -16,6 +16,7 @@
 //!   that link, so that nothing more of it runs (journal/1342).
 //! - A request with a ticket has the later ones skipped after any error that leaves no receipt. Its first try could
 //!   otherwise run in a second, behind them (journal/2253).
+//! - A read with a ticket gets a receipt too. If its reply is long, that receipt is the refusal [`UNKEPT`].
 //! - `TICKETS` asks for the node's time in microseconds. The reply is null if the cluster's version has no tickets.
 //! - `SETTLE` gives a ticket's receipt in a slot. If there is none it saves [`UNRUN`], so that no try can run later.
 //! - `SHARE` says that the next request with some ticket is one slot's share of a divided request. It gets a receipt of
@@ -39,6 +40,11 @@ pub const SCRIPT_ERROR_PREFIX: &str = "SCRIPTERROR ";
 
 /// The receipt that `SETTLE` saves.
 pub const UNRUN: &str = "UNRUN this request has not run, and never will";
+
+/// The receipt of a read whose reply takes over [`MAX_KEPT_READ_BYTES`].
+pub const UNKEPT: &str = "UNKEPT this reply is too long for a receipt";
+/// To save a longer reply would cost more than the round trip that it spares.
+pub const MAX_KEPT_READ_BYTES: usize = 1 << 10;
 
 pub(crate) const SKIPPED: &str = "SKIPPED an earlier request for this slot was refused";
 pub(crate) const LONG_REQUEST: &str = "LONGREQUEST send this request on a link of its own";
@@ -69,6 +75,8 @@ pub enum Refusal {
     WatchInDoubt,
     /// The request would publish, though its stamp says that it does not.
     Undeclared,
+    /// The read must come again with no ticket.
+    Unkept,
 }
 
 impl Refusal {
@@ -84,6 +92,7 @@ impl Refusal {
             b"LEAVING" => Self::Leaving,
             b"WATCHDOUBT" => Self::WatchInDoubt,
             b"UNDECLARED" => Self::Undeclared,
+            b"UNKEPT" => Self::Unkept,
             _ => return None,
         })
     }

@@ -98,7 +98,9 @@ pub use dropped_request::DroppedRequest;
 pub use dry_run::{DryRunCursor, DryRunFn};
 pub use engine::CommandEngine;
 pub use failure::{CROSS_SLOT, NOTHING_POPPED, refused_exec_error};
-pub use gateway_link::{GatewayLinkId, PublisherStamp, Refusal, SCRIPT_ERROR_PREFIX, UNRUN};
+pub use gateway_link::{
+    GatewayLinkId, MAX_KEPT_READ_BYTES, PublisherStamp, Refusal, SCRIPT_ERROR_PREFIX, UNKEPT, UNRUN,
+};
 pub use groups::{CLEARED_POSITION, PIECE_WORD, has_command, keys_of_write, slot_of_write};
 pub use host::{
     CommandHost, GuardHost, Hold, HostCounters, HostError, LaneMoves, NodeView, Scheduler, TxnBody,

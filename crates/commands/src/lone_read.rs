@@ -103,10 +103,10 @@ impl CommandEngine {
     ) -> Option<usize> {
         let Self { lookahead, meter, shared, .. } = self;
         let session = shared.sessions.get_mut(&client)?;
-        let PreparedRequest { args, length, command, only_key, .. } =
+        let PreparedRequest { args, length, command, only_key, ticket } =
             lookahead.first(&session.preparsed_requests, input)?;
         let (command, (slot, key)) = (command?, only_key?);
-        let answer = command.lone_read?;
+        let answer = command.lone_read.filter(|_| ticket.is_none())?;
         let observers = &mut shared.observers;
         if session.unusual.is_none() {
             session.unusual = Some(session.find_unusual(client, observers) | host.find_unusual());

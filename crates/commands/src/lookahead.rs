@@ -105,7 +105,8 @@ impl Lookahead {
                 continue;
             };
             let is_write = command.is_write_with(args.len());
-            let has_ticket = ticket.is_some() && command.heeds_ticket();
+            let has_ticket =
+                ticket.is_some() && (command.heeds_ticket() || command.is_read_of_keys());
             let receipt = ticket.filter(|_| has_ticket).and_then(|it| receipt_hint(it, user, seed));
             let peek = |key| PeekedKey {
                 receipt,

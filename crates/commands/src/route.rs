@@ -7,7 +7,7 @@ use crate::arg::ArgExt;
 use crate::category::Category;
 use crate::failure::CommandFailure;
 use crate::groups::COMMAND_TABLE;
-use crate::request::CommandFlag;
+use crate::request::{CommandFlag, CommandHandler};
 use crate::slot::slot_of;
 
 /// Where a request must go, and what may be done if it gets no answer.
@@ -23,6 +23,8 @@ pub struct Route {
     pub is_repeatable: bool,
     /// Whether it may wait for an element.
     pub may_block: bool,
+    /// Whether it only reads or writes keys: it runs no script, sends no message and changes no connection.
+    pub is_plain: bool,
 }
 
 /// The route of a request, or the error that any node would give it.
@@ -45,6 +47,9 @@ pub fn route(args: RequestArgs<'_>) -> Result<Route, String> {
         crosses_slots: slots.any(|other| Some(other) != slot),
         is_repeatable: !has_effects,
         may_block: is_in(Category::Blocking) && asks_to_block(),
+        is_plain: matches!(command.handler, CommandHandler::Data(_))
+            && !is_in(Category::Scripting)
+            && !is_in(Category::PubSub),
     })
 }
 

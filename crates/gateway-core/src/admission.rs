@@ -9,6 +9,7 @@ use tokio::sync::oneshot;
 use crate::client_path::ClientOrigin;
 use crate::nodes::Nodes;
 use crate::session::Session;
+use crate::short_way::ShortWay;
 use crate::socket::Socket;
 
 /// How long a client may take to log in, once the cluster has asked it to. One that sends nothing may stay.
@@ -18,8 +19,8 @@ const MAX_PENDING_CLIENTS: usize = 2048;
 /// Those that wait for the cluster cannot be displaced. With this many in all, the thread takes no new client.
 const MAX_LOGINS: usize = 4 * MAX_PENDING_CLIENTS;
 
-#[derive(Default)]
 pub struct Admission {
+    short_way: Rc<ShortWay>,
     /// Dropping one of these ends its client, unless that has logged in.
     pending: VecDeque<oneshot::Sender<()>>,
     /// Each client has a clone of the one until it has logged in, and of the other until its session ends.
@@ -28,6 +29,11 @@ pub struct Admission {
 }
 
 impl Admission {
+    pub fn new(short_way: Rc<ShortWay>) -> Self {
+        let (pending, logins, sessions) = Default::default();
+        Self { short_way, pending, logins, sessions }
+    }
+
     pub fn has_room(&self) -> bool {
         Rc::strong_count(&self.logins) <= MAX_LOGINS
     }
@@ -44,9 +50,9 @@ impl Admission {
         let (place, displaced) = oneshot::channel();
         self.pending.push_back(place);
         let (login, session) = (self.logins.clone(), self.sessions.clone());
-        let own_nodes = nodes.clone();
+        let (own_nodes, short_way) = (nodes.clone(), self.short_way.clone());
         nodes.spawner.spawn(async move {
-            serve(socket, origin, own_nodes, displaced, login).await;
+            serve(socket, origin, own_nodes, short_way, displaced, login).await;
             drop(session);
         });
     }
@@ -62,6 +68,7 @@ async fn serve(
     socket: Socket,
     origin: ClientOrigin,
     nodes: Rc<Nodes>,
+    short_way: Rc<ShortWay>,
     mut displaced: oneshot::Receiver<()>,
     login: Rc<()>,
 ) -> Option<()> {
@@ -70,7 +77,7 @@ async fn serve(
         outcome = nodes.clock.within(LOGIN_TIMEOUT, socket.await_open()) => outcome?.ok()?,
         _ = &mut displaced => return None,
     };
-    let mut session = Session::new(socket, origin, nodes);
+    let mut session = Session::new(socket, origin, nodes, short_way);
     if session.await_login(LOGIN_TIMEOUT, displaced).await {
         drop(login);
         session.run().await;

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::task::Waker;
 
 /// An account is charged in steps of this much, so that threads seldom touch the total that they share.
-const STEP_BYTES: usize = 8 << 10;
+pub const STEP_BYTES: usize = 8 << 10;
 
 pub struct Budget {
     pub limit_bytes: usize,

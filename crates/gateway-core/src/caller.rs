@@ -13,6 +13,7 @@ use cluster::HashSlot;
 use commands::PublisherStamp;
 use probes::{Rule, follows_rule};
 use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::{SmallVec, smallvec};
 
 use crate::budget::{Account, Holding};
 use crate::deliveries::AnsweredMessages;
@@ -28,6 +29,8 @@ use crate::part::{
 };
 use crate::resends::ForwardedWrites;
 use crate::retries::{Retry, RetrySchedule, TryReport};
+use crate::short_way::{FirstTry, Terms};
+use crate::socket::SocketHandle;
 use crate::stray_messages::StrayMessages;
 use crate::tickets::TicketIssuer;
 
@@ -39,6 +42,9 @@ pub const WRITE_PATIENCE: Duration = Duration::from_millis(100);
 const POP_PATIENCE: Duration = Duration::from_secs(1);
 /// One try carries no more bodies of scripts once they take this much. The next try brings others.
 const MAX_BODY_BYTES_PER_TRY: usize = 1 << 20;
+
+/// A try has room for so many shipments from the start.
+const USUAL_NODES: usize = 16;
 
 /// Which links a call uses.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -79,7 +85,7 @@ pub struct Caller {
 struct Shipment {
     node: Address,
     needs_own_link: bool,
-    indexes: Vec<usize>,
+    indexes: SmallVec<[usize; 6]>,
 }
 
 impl Caller {
@@ -197,7 +203,8 @@ impl Caller {
             return part;
         }
         self.stamp(&mut parts);
-        let shipment = Shipment { node: node.clone(), needs_own_link: false, indexes: vec![0] };
+        let shipment =
+            Shipment { node: node.clone(), needs_own_link: false, indexes: smallvec![0] };
         let Ok(preface) = self.preface_of_messages(&parts, &shipment, link).await else {
             // Otherwise its client would begin again from its `WATCH` for ever.
             self.must_close |= self.messages.may_be_lost();
@@ -225,7 +232,43 @@ impl Caller {
         }
         self.stamp(parts);
         self.tickets.begin_call();
-        self.try_until_answered(parts, via).await;
+        self.finish_call(parts, via).await;
+    }
+
+    /// What the short way needs to go on for this caller.
+    pub fn terms(&self, socket: SocketHandle) -> Terms {
+        Terms {
+            socket,
+            pool: self.pool.clone(),
+            account: self.account.clone(),
+            forwarded: self.forwarded.is_needed().then(|| self.forwarded.clone()),
+            tickets: self.has_written.then_some(self.tickets),
+        }
+    }
+
+    /// Takes back what [`Self::terms`] has lent.
+    pub fn restore_tickets(&mut self, tickets: Option<TicketIssuer>) {
+        self.tickets = tickets.unwrap_or(self.tickets);
+    }
+
+    /// Gives the only one of `parts` its reply. Its first try has been sent already.
+    pub async fn take_up(&mut self, parts: &mut [Part], first_try: FirstTry) {
+        let (FirstTry { node, link, ticket, pending, .. }, [part]) = (first_try, &mut *parts)
+        else {
+            unreachable!("the short way sends only requests of one part")
+        };
+        part.ticket = ticket;
+        let replies = self.await_replies(pending, std::iter::empty(), WRITE_PATIENCE).await;
+        let shipment = Shipment { node, needs_own_link: false, indexes: smallvec![0] };
+        self.handle_replies(parts, &shipment, &link, replies);
+        drop(link);
+        self.finish_call(parts, Via::Shared).await;
+    }
+
+    async fn finish_call(&mut self, parts: &mut [Part], via: Via) {
+        if parts.iter().any(Part::is_open) && !self.account.is_evicted() {
+            self.try_until_answered(parts, via).await;
+        }
         parts.iter_mut().for_each(Part::conclude);
         self.set_awaits_long_request(false);
     }
@@ -266,11 +309,15 @@ impl Caller {
             is_retry = true;
             if retry == Retry::Unordered {
                 pace = Pace::Unordered;
+                parts.iter_mut().for_each(Part::release_read);
             }
             let indexes = choose_parts(parts, pace, self.nodes.ticket_clock.is_set());
             let has_held_back = indexes.len() < parts.iter().filter(|part| part.is_open()).count();
             self.try_once(parts, indexes, via, pace != Pace::Unordered).await;
-            if !parts.iter().any(Part::is_open) || self.account.is_evicted() {
+            let is_pending = |part: &Part| {
+                part.is_open() || (part.is_kept_read && part.next == NextTry::GivenUp)
+            };
+            if !parts.iter().any(is_pending) || self.account.is_evicted() {
                 return;
             }
             let scripts = &self.nodes.gateway.scripts;
@@ -325,9 +372,7 @@ impl Caller {
         if !indexes.iter().any(|&index| parts[index].takes_ticket) {
             return;
         }
-        let Nodes { ticket_clock, clock, .. } = &*self.nodes;
-        self.nodes.refresh_in_background(&self.pool, ticket_clock.question_interval());
-        let offset_us = ticket_clock.offset_at(node);
+        let (offset_us, clock) = (self.nodes.ticket_offset_at(node, &self.pool), &self.nodes.clock);
         for &index in indexes {
             let part = &mut parts[index];
             // [gateway-keeps-ticket]
@@ -349,25 +394,28 @@ impl Caller {
         keeps_order: bool,
     ) {
         let mut body_bytes = 0;
-        let mut sent = Vec::new();
-        for shipment in self.plan_shipments(parts, indexes) {
-            let link = self.link_for(&shipment, via);
-            let preface = match self.preface_of_messages(parts, &shipment, &link).await {
+        let shipments = self.plan_shipments(parts, indexes);
+        let mut sent = Vec::with_capacity(shipments.len());
+        for shipment in &shipments {
+            let link = self.link_for(shipment, via);
+            let preface = match self.preface_of_messages(parts, shipment, &link).await {
                 Ok(preface) => preface,
                 Err(failure) => {
-                    let replies = Replies { replies: Vec::new(), failure: Some(failure) };
-                    self.handle_replies(parts, &shipment, &link, replies);
+                    let replies = Replies { replies: SmallVec::new(), failure: Some(failure) };
+                    self.handle_replies(parts, shipment, &link, replies);
                     continue;
                 }
             };
-            self.give_tickets(parts, &shipment);
-            let pending = self.send(&link, parts, &shipment, preface, keeps_order, &mut body_bytes);
+            self.give_tickets(parts, shipment);
+            let pending = self.send(&link, parts, shipment, preface, keeps_order, &mut body_bytes);
             sent.push((shipment, link, pending));
         }
         self.account.set(Holding::ScriptBodies, body_bytes);
         // A poll waits for no element, but a lock or a pause can hold it.
         let may_wait = via == Via::Blocking || parts.iter().any(|part| part.kind == PartKind::Poll);
-        sent.sort_by_key(|(shipment, ..)| shipment.needs_own_link);
+        if shipments.iter().any(|shipment| shipment.needs_own_link) {
+            sent.sort_by_key(|(shipment, ..)| shipment.needs_own_link);
+        }
         let mut sent = sent.into_iter();
         while let Some((shipment, link, mut pending)) = sent.next() {
             if shipment.needs_own_link && !may_wait {
@@ -387,7 +435,7 @@ impl Caller {
                 parts[0].is_in_doubt = false;
                 return;
             }
-            self.handle_replies(parts, &shipment, &link, replies);
+            self.handle_replies(parts, shipment, &link, replies);
             if shipment.needs_own_link && (via == Via::Shared) {
                 self.pool.keep_spare(&shipment.node, link);
             }
@@ -471,7 +519,7 @@ impl Caller {
             }
             unshared_slots.extend(part.needs_own_link.then_some(part.slot));
         }
-        let mut shipments = Vec::<Shipment>::new();
+        let mut shipments = Vec::<Shipment>::with_capacity(indexes.len().min(USUAL_NODES));
         for (index, part) in indexes.into_iter().map(|index| (index, &parts[index])) {
             let node = (detours.get(&part.slot).cloned())
                 .or_else(|| self.nodes.owner(part.slot?))
@@ -484,7 +532,9 @@ impl Caller {
                 .find(|it| it.node == node && it.needs_own_link == needs_own_link)
             {
                 Some(shipment) => shipment.indexes.push(index),
-                None => shipments.push(Shipment { node, needs_own_link, indexes: vec![index] }),
+                None => {
+                    shipments.push(Shipment { node, needs_own_link, indexes: smallvec![index] })
+                }
             }
         }
         shipments

@@ -20,7 +20,8 @@ use crate::left_writes::{LongWaiters, WaiterListing};
 use crate::nodes::Nodes;
 use crate::process::Pauses;
 use crate::resends::ForwardedWrites;
-use crate::socket::{COPIED_BYTES, InputEnd, Socket, UNREPORTED_OUTPUT_BYTES};
+use crate::short_way::{Loan, LoanOutcome};
+use crate::socket::{COPIED_BYTES, InputEnd, Socket, SocketHandle, UNREPORTED_OUTPUT_BYTES};
 use crate::watch_reports::ReplyPosition;
 
 /// The most that one turn reads from a client.
@@ -281,6 +282,50 @@ impl ClientIo {
         Ok(())
     }
 
+    /// The socket, if the client is between requests and there is nothing unusual about it.
+    pub fn idle_socket(&mut self) -> Option<SocketHandle> {
+        let is_idle = self.socket.input().is_empty()
+            && (self.socket.output_bytes() <= UNREPORTED_OUTPUT_BYTES)
+            && (self.status.presence.get() == Presence::Present);
+        if !is_idle || !self.is_calm() {
+            return None;
+        }
+        self.socket.flush();
+        self.socket.set_room(READ_BYTES);
+        self.update_account();
+        Some(self.socket.clone())
+    }
+
+    fn is_calm(&self) -> bool {
+        self.socket.is_open_both_ways()
+            && self.hangup.is_calm(self.clock.now())
+            && !self.account.is_evicted()
+    }
+
+    /// Goes on watching the client, and returns once the short way can serve it no longer.
+    pub async fn await_return(&mut self, loan: &Loan) {
+        poll_fn(|context| {
+            self.watch_path(context, Reading::ForRequest);
+            loan.set_next_look(self.next_look.as_ref().map_or(MonoTime(u64::MAX), Sleep::deadline));
+            if loan.has_ended() || !self.is_calm() { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await
+    }
+
+    /// A request that the short way has sent counts as judged, and as running since then.
+    pub fn handle_return(&mut self, outcome: &LoanOutcome) {
+        outcome.heard_at.into_iter().for_each(|at| self.hangup.handle_calm_input(at));
+        if let Some(first_try) = &outcome.first_try {
+            self.input_bytes = first_try.request_bytes;
+            self.hangup.set_working_since(Some(first_try.pending.sent_at()));
+        }
+    }
+
+    fn update_account(&self) {
+        self.account.set(Holding::Input, self.peak_input_bytes + self.forwarded.held_bytes());
+        self.account.set(Holding::Output, self.socket.output_bytes());
+    }
+
     /// Whether a write must wait for [`Self::probe`].
     #[inline]
     pub fn is_suspect(&self) -> bool {
@@ -393,8 +438,7 @@ impl ClientIo {
             self.handle_reset()?;
         }
         let has_read = self.take_input(reading)?;
-        self.account.set(Holding::Input, self.peak_input_bytes + self.forwarded.held_bytes());
-        self.account.set(Holding::Output, self.socket.output_bytes());
+        self.update_account();
         self.account.wake_at_eviction(context.waker());
         if self.account.is_evicted() {
             return Poll::Ready(Err(Dropped));

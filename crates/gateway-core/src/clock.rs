@@ -76,6 +76,12 @@ pub struct Sleep {
     timer: Option<TimerKey>,
 }
 
+impl Sleep {
+    pub fn deadline(&self) -> MonoTime {
+        self.deadline
+    }
+}
+
 impl Future for Sleep {
     type Output = ();
 

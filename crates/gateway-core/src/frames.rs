@@ -11,6 +11,7 @@ use crate::random::RandomNumbers;
 
 pub const OK: Bytes = Bytes::from_static(b"+OK\r\n");
 pub const QUEUED: Bytes = Bytes::from_static(b"+QUEUED\r\n");
+const USUAL_REQUEST_BYTES: usize = 96;
 
 /// A `PING` that every user may send, with a word that no publisher knows.
 pub struct OwnPing(String);
@@ -53,8 +54,18 @@ fn with_first_request<T>(requests: &[u8], read: impl FnOnce(ParsedRequest<'_>) -
 
 /// One of the requests of `commands/src/gateway_link.rs`.
 pub fn gateway_request(verb: &str, numbers: &[i64]) -> Bytes {
-    let words = ["STRIPEWELL", "GATEWAY", verb].map(String::from).into_iter();
-    request(&Vec::from_iter(words.chain(numbers.iter().map(i64::to_string))))
+    let mut bytes = Vec::with_capacity(USUAL_REQUEST_BYTES);
+    write_gateway_request(&mut bytes, verb, numbers, None);
+    bytes.into()
+}
+
+/// Appends such a request, which may have a `last` word.
+pub fn write_gateway_request(out: &mut Vec<u8>, verb: &str, numbers: &[i64], last: Option<&str>) {
+    let mut request = ReplyWriter::new(out, RespVersion::Resp2);
+    request.array(3 + numbers.len() + usize::from(last.is_some()));
+    ["STRIPEWELL", "GATEWAY", verb].into_iter().for_each(|word| request.bulk(word));
+    numbers.iter().for_each(|&number| request.bulk(itoa::Buffer::new().format(number)));
+    last.into_iter().for_each(|word| request.bulk(word));
 }
 
 /// Finds the end of a reply that arrives in parts, and looks at each byte once at most.

@@ -137,8 +137,19 @@ impl Hangup {
         self.stale_until = None;
     }
 
+    /// A wait that has begun already keeps its start.
     pub fn set_working_since(&mut self, since: Option<MonoTime>) {
-        self.working_since = since;
+        self.working_since = since.map(|since| self.working_since.unwrap_or(since));
+    }
+
+    /// Whether the next input could run at once.
+    pub fn is_calm(&self, now: MonoTime) -> bool {
+        !self.is_path_in_doubt(now) && !self.is_suspect && self.stale_until.is_none()
+    }
+
+    /// Input has come at `time`, while [all was calm](Self::is_calm).
+    pub fn handle_calm_input(&mut self, time: MonoTime) {
+        self.heard_at = time;
     }
 
     /// From when the running requests count as held up.

@@ -7,7 +7,7 @@
 //! The modules form layers:
 //!
 //! 1. `admission` gives each client a `session`, which reads it through `client_io`. `hangup` tells whether a client
-//!    has given up.
+//!    has given up. `short_way` forwards the usual requests while their session sleeps.
 //! 2. `connection`, `transaction`, `blocking`, `subscriber` and `every_node` run the commands that need more than
 //!    forwarding. `split` divides a command whose keys are in several slots, and `watch_reports` speaks to the
 //!    nodes for clients that watch. `cluster_view` is what a cluster client is told.
@@ -45,6 +45,7 @@ mod scripts;
 mod session;
 mod shared;
 mod shared_question;
+mod short_way;
 mod socket;
 mod split;
 mod stray_messages;
@@ -66,6 +67,7 @@ pub use self::client_path::{ClientOrigin, ClientPath, ClientSocket, PathReport, 
 pub use self::cluster_view::Endpoint;
 use self::nodes::Nodes;
 pub use self::shared::{Gateway, GatewaySettings};
+use self::short_way::ShortWay;
 use self::socket::SocketState;
 pub use self::socket::{ConnId, InputEnd, IoAction};
 pub use self::split::Dividing;
@@ -86,8 +88,11 @@ impl GatewayCore {
     /// `seed` must be random, and secret.
     pub fn new(gateway: Arc<Gateway>, seed: [u8; 16], now: MonoTime) -> Self {
         let nodes = Nodes::start(gateway, seed, now);
+        let (short_way, own) = (Rc::<ShortWay>::default(), nodes.clone());
+        let admission = Admission::new(short_way.clone());
+        nodes.spawner.spawn(async move { short_way.run(&own).await });
         let executor = Executor::new(nodes.spawner.clone());
-        Self { executor, nodes, admission: Admission::default() }
+        Self { executor, nodes, admission }
     }
 
     /// Whether the driver should accept another client.

@@ -12,6 +12,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use cluster::MonoTime;
 use commands::GatewayLinkId;
 use resp::RespVersion;
+use smallvec::SmallVec;
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::budget::{Account, Holding};
@@ -76,9 +77,12 @@ impl LinkFailure {
     }
 }
 
+/// A pipeline that is spread over many nodes has only a few replies from each.
+pub type ReplyList = SmallVec<[Bytes; 3]>;
+
 /// The replies to some requests, or to the first of them.
 pub struct Replies {
-    pub replies: Vec<Bytes>,
+    pub replies: ReplyList,
     pub failure: Option<LinkFailure>,
 }
 
@@ -141,11 +145,43 @@ struct LinkState {
     is_backed_up: Cell<bool>,
 }
 
+/// Waits for one reply, with no task of its own.
+pub trait ReplyTaker {
+    /// Returns whether it has dealt with the reply. If not, that comes again as an outcome.
+    fn take_reply(&self, reply: &[u8]) -> bool;
+
+    fn handle_outcome(&self, outcome: Replies);
+
+    /// Whose the reply is.
+    fn account(&self) -> &Account;
+}
+
 struct Waiter {
     missing: usize,
-    replies: Vec<Bytes>,
-    account: Option<Rc<Account>>,
-    done: oneshot::Sender<Replies>,
+    replies: ReplyList,
+    recipient: Recipient,
+}
+
+enum Recipient {
+    Task(oneshot::Sender<Replies>, Option<Rc<Account>>),
+    Taker(Rc<dyn ReplyTaker>),
+}
+
+impl Waiter {
+    fn account(&self) -> Option<&Account> {
+        match &self.recipient {
+            Recipient::Task(_, account) => account.as_deref(),
+            Recipient::Taker(taker) => Some(taker.account()),
+        }
+    }
+
+    fn finish(self, failure: Option<LinkFailure>) {
+        let outcome = Replies { replies: self.replies, failure };
+        match self.recipient {
+            Recipient::Task(done, _) => _ = done.send(outcome),
+            Recipient::Taker(taker) => taker.handle_outcome(outcome),
+        }
+    }
 }
 
 impl Link {
@@ -206,31 +242,38 @@ impl Link {
         reply_count: usize,
         account: Option<&Rc<Account>>,
     ) -> PendingReplies {
-        let ((done, replies), state) = (oneshot::channel(), &self.state);
+        let (done, pending) = self.relayed_replies(self.state.clock.now());
+        let (replies, recipient) =
+            (ReplyList::with_capacity(reply_count), Recipient::Task(done, account.cloned()));
+        let waiter = Waiter { missing: reply_count, replies, recipient };
+        if self.is_usable() {
+            self.state.send(write, waiter);
+        } else {
+            waiter.finish(Some(LinkFailure::NotSent));
+        }
+        pending
+    }
+
+    /// The same for one request, on a link that is usable.
+    #[inline]
+    pub fn send_for(&self, write: impl FnOnce(&mut Vec<u8>), taker: Rc<dyn ReplyTaker>) {
+        assert!(self.is_usable(), "a taker is told of nothing before it has sent its request");
+        let recipient = Recipient::Taker(taker);
+        self.state.send(write, Waiter { missing: 1, replies: ReplyList::new(), recipient });
+    }
+
+    /// Lets a task wait for what was sent on this link at `sent_at`, and is passed to the channel.
+    pub fn relayed_replies(&self, sent_at: MonoTime) -> (oneshot::Sender<Replies>, PendingReplies) {
+        let ((done, replies), link) = (oneshot::channel(), self.state.clone());
         let pending = PendingReplies {
             replies,
             early: None,
-            link: state.clone(),
-            sent_at: state.clock.now(),
+            link,
+            sent_at,
             unwanted: 0,
             closes_if_dropped: false,
         };
-        if !self.is_usable() {
-            _ = done.send(Replies { replies: Vec::new(), failure: Some(LinkFailure::NotSent) });
-            return pending;
-        }
-        write(&mut state.unsent.borrow_mut());
-        state.has_unsent.notify_one();
-        let waiter = Waiter {
-            missing: reply_count,
-            replies: Vec::with_capacity(reply_count),
-            account: account.cloned(),
-            done,
-        };
-        state.waiting.borrow_mut().push_back(waiter);
-        state.unsent_waiters.update(|count| count + 1);
-        state.expect_reply();
-        pending
+        (done, pending)
     }
 
     /// Sends one request of the gateway's own.
@@ -254,7 +297,7 @@ impl Link {
 /// Replies that are on their way.
 pub struct PendingReplies {
     replies: oneshot::Receiver<Replies>,
-    early: Option<Replies>,
+    early: Option<Box<Replies>>,
     link: Rc<LinkState>,
     sent_at: MonoTime,
     unwanted: usize,
@@ -291,16 +334,16 @@ impl PendingReplies {
         if self.early.is_none()
             && let Poll::Ready(replies) = self.poll_receive(context)
         {
-            self.early = Some(replies);
+            self.early = Some(replies.into());
         }
         self.early.is_some()
     }
 
     pub fn poll_receive(&mut self, context: &mut Context<'_>) -> Poll<Replies> {
         if let Some(replies) = self.early.take() {
-            return Poll::Ready(replies);
+            return Poll::Ready(*replies);
         }
-        let lost = Replies { replies: Vec::new(), failure: Some(LinkFailure::Lost) };
+        let lost = Replies { replies: ReplyList::new(), failure: Some(LinkFailure::Lost) };
         let mut outcome = ready!(Pin::new(&mut self.replies).poll(context)).unwrap_or(lost);
         outcome.replies.drain(..self.unwanted.min(outcome.replies.len()));
         Poll::Ready(outcome)
@@ -358,6 +401,16 @@ impl LinkState {
         self.has_unsent.notify_one();
     }
 
+    #[inline]
+    fn send(&self, write: impl FnOnce(&mut Vec<u8>), waiter: Waiter) {
+        write(&mut self.unsent.borrow_mut());
+        self.waiting.borrow_mut().push_back(waiter);
+        if self.unsent_waiters.replace(self.unsent_waiters.get() + 1) == 0 {
+            self.has_unsent.notify_one();
+        }
+        self.expect_reply();
+    }
+
     fn expect_reply(&self) {
         if self.silent_since.get().is_none() {
             self.silent_since.set(Some(self.clock.now()));
@@ -376,13 +429,13 @@ impl LinkState {
         self.advance_to(Phase::Closed);
         let waiting = self.waiting.take();
         let sent_waiters = waiting.len() - self.unsent_waiters.get();
-        for (index, Waiter { replies, done, .. }) in waiting.into_iter().enumerate() {
+        for (index, waiter) in waiting.into_iter().enumerate() {
             let failure = if index < sent_waiters {
                 LinkFailure::Lost
             } else {
                 refusal.clone().unwrap_or(LinkFailure::NotSent)
             };
-            _ = done.send(Replies { replies, failure: Some(failure) });
+            waiter.finish(Some(failure));
         }
     }
 
@@ -405,7 +458,7 @@ impl LinkState {
         socket.push_copy(&greeting.concat());
         socket.flush();
         for index in 0..greeting.len() {
-            let reply = reader.next(|_| true).await?;
+            let reply = reader.next(|_| true, |_| false).await?;
             if frames::is_error(&reply) {
                 return Some(LinkFailure::LoginRefused(reply));
             }
@@ -457,7 +510,8 @@ impl LinkState {
 
     async fn read_replies(&self, mut reader: ReplyReader<'_>) -> Option<()> {
         loop {
-            let reply = reader.next(|partial_bytes| self.handle_progress(partial_bytes)).await?;
+            let on_read = |partial_bytes| self.handle_progress(partial_bytes);
+            let reply = reader.next(on_read, |reply| self.offer_reply(reply)).await?;
             self.handle_reply(reply)?;
         }
     }
@@ -478,7 +532,7 @@ impl LinkState {
         };
         let read = async {
             loop {
-                let frame = reader.next(on_read).await?;
+                let frame = reader.next(on_read, |_| false).await?;
                 account.set(Holding::PartialMessage, reader.socket.input().len());
                 if ping.is_answered_by(&frame) {
                     continue;
@@ -515,8 +569,8 @@ impl LinkState {
         let waiting = self.waiting.borrow();
         let Some(account) = waiting
             .front()
-            .and_then(|it| it.account.as_ref())
             .filter(|_| partial_bytes > 2 * LONG_REPLY_BYTES)
+            .and_then(Waiter::account)
         else {
             return true;
         };
@@ -524,27 +578,47 @@ impl LinkState {
         !account.is_evicted() || partial_bytes <= commands::MAX_REQUEST_BYTES
     }
 
+    /// Returns whether a taker has dealt with the reply.
+    #[inline]
+    fn offer_reply(&self, reply: &[u8]) -> bool {
+        let mut waiting = self.waiting.borrow_mut();
+        let is_any_sent = waiting.len() > self.unsent_waiters.get();
+        let Some(Waiter { recipient: Recipient::Taker(taker), .. }) = waiting.front() else {
+            return false;
+        };
+        let is_taken = is_any_sent && taker.take_reply(reply);
+        if is_taken {
+            self.pop_waiter(&mut waiting);
+        }
+        is_taken
+    }
+
     /// A reply to a request that was never sent ends the link.
     fn handle_reply(&self, reply: Bytes) -> Option<()> {
         let mut waiting = self.waiting.borrow_mut();
         let is_any_sent = waiting.len() > self.unsent_waiters.get();
         let waiter = waiting.front_mut().filter(|_| is_any_sent)?;
-        if let Some(account) = &waiter.account {
+        if let Some(account) = waiter.account() {
             account.set(Holding::PartialReply, 0);
             account.add(Holding::Replies, if account.is_evicted() { 0 } else { reply.len() });
         }
-        let is_wanted = waiter.account.as_ref().is_none_or(|account| !account.is_evicted());
+        let is_wanted = waiter.account().is_none_or(|account| !account.is_evicted());
         waiter.replies.extend(is_wanted.then_some(reply));
         waiter.missing -= 1;
-        if let Some(Waiter { replies, done, .. }) =
-            waiting.pop_front_if(|waiter| waiter.missing == 0)
-        {
-            _ = done.send(Replies { replies, failure: (!is_wanted).then_some(LinkFailure::Lost) });
+        if waiter.missing == 0 {
+            let waiter = self.pop_waiter(&mut waiting);
+            drop(waiting);
+            waiter.finish((!is_wanted).then_some(LinkFailure::Lost));
         }
+        Some(())
+    }
+
+    fn pop_waiter(&self, waiting: &mut VecDeque<Waiter>) -> Waiter {
+        let waiter = waiting.pop_front().expect("it has just been answered");
         if waiting.is_empty() {
             self.silent_since.set(None);
         }
-        Some(())
+        waiter
     }
 
     async fn watch_silence(&self, plan: &LinkPlan) {
@@ -567,19 +641,33 @@ struct ReplyReader<'s> {
 }
 
 impl ReplyReader<'_> {
-    /// The next reply. After each read, `on_read` is told how much of a reply is buffered, and may end the link.
-    async fn next(&mut self, on_read: impl Fn(usize) -> bool) -> Option<Bytes> {
-        poll_fn(|_| self.poll_next(&on_read)).await
+    /// The next reply that `take` does not deal with. After each read, `on_read` is told how much of a reply is
+    /// buffered, and may end the link.
+    async fn next(
+        &mut self,
+        on_read: impl Fn(usize) -> bool,
+        take: impl Fn(&[u8]) -> bool,
+    ) -> Option<Bytes> {
+        poll_fn(|_| self.poll_next(&on_read, &take)).await
     }
 
     /// The socket wakes the link's task.
-    fn poll_next(&mut self, on_read: impl Fn(usize) -> bool) -> Poll<Option<Bytes>> {
+    fn poll_next(
+        &mut self,
+        on_read: impl Fn(usize) -> bool,
+        take: impl Fn(&[u8]) -> bool,
+    ) -> Poll<Option<Bytes>> {
         let mut input = self.socket.input_mut();
-        let Ok(length) = self.framer.next(&input) else { return Poll::Ready(None) };
-        let is_new = std::mem::replace(&mut self.seen_bytes, input.len()) < input.len();
-        if is_new && !on_read(length.unwrap_or(input.len())) {
-            return Poll::Ready(None);
-        }
+        let length = loop {
+            let Ok(length) = self.framer.next(&input) else { return Poll::Ready(None) };
+            let is_new = std::mem::replace(&mut self.seen_bytes, input.len()) < input.len();
+            if is_new && !on_read(length.unwrap_or(input.len())) {
+                return Poll::Ready(None);
+            }
+            let Some(taken) = length.filter(|&length| take(&input[..length])) else { break length };
+            input.advance(taken);
+            self.seen_bytes = input.len();
+        };
         let reply = match length {
             // A short reply that a slow client holds must not keep the whole buffer alive.
             Some(length) if length < LONG_REPLY_BYTES.max(input.len() / 2) => {

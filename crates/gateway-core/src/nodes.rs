@@ -26,7 +26,7 @@ pub const NO_NODE: &str = "CLUSTERDOWN the gateway cannot reach the cluster; not
 
 /// A node holds a request in a failover, or for a lock, and so all that follow it on its link. After this long,
 /// other clients' requests take another link.
-const HELD_LINK_TIME: Duration = Duration::from_millis(10);
+pub const HELD_LINK_TIME: Duration = Duration::from_millis(10);
 const MAX_LINKS_PER_NODE: usize = 32;
 const SPARE_REVIEW_INTERVAL: Duration = Duration::from_secs(10);
 /// A node that is silent for this long may have been replaced, so the map is read again.
@@ -324,6 +324,12 @@ impl Nodes {
         ))
     }
 
+    /// What to add to the time for a ticket at `node`. There is none while the cluster takes no tickets.
+    pub fn ticket_offset_at(self: &Rc<Self>, node: &Address, pool: &Rc<LinkPool>) -> Option<u64> {
+        self.refresh_in_background(pool, self.ticket_clock.question_interval());
+        self.ticket_clock.offset_at(node)
+    }
+
     /// Reads the map, unless that is being done, or has been within `interval`.
     pub fn refresh_in_background(self: &Rc<Self>, pool: &Rc<LinkPool>, interval: Duration) {
         if !self.reading.is_open()
@@ -386,7 +392,7 @@ impl Nodes {
         for address in candidates {
             let link = link_to(&address);
             match self.clock.within(ANY_NODE_TIMEOUT, link.ask_all(requests)).await {
-                Some(Replies { replies, failure: None }) => return Ok(replies),
+                Some(Replies { replies, failure: None }) => return Ok(replies.into_vec()),
                 Some(Replies { failure: Some(LinkFailure::LoginRefused(error)), .. })
                     if is_about_login(&error) =>
                 {

@@ -65,7 +65,8 @@ impl Predecessors {
 /// The indexes of the parts that the next try sends. The other open ones are held back.
 ///
 /// A read has no receipt. If its reply were lost with that of a later write in its slot, its second try could see that
-/// write. So a write that may be sent again waits for the earlier reads of its slot. [gateway-reads-first]
+/// write. So a write that may be sent again waits for the earlier reads of its slot, unless those have been
+/// [given tickets](crate::part::keep_reads) too. [gateway-reads-first]
 ///
 /// Messages of two nodes have no order, and a script may turn out to publish in any try. So a message waits for every
 /// earlier part of another slot that [it must follow](Part::precedes_messages).
@@ -103,31 +104,48 @@ pub fn choose_parts(parts: &mut [Part], pace: Pace, has_tickets: bool) -> Vec<us
 }
 
 /// How much of each slot a wave has.
-pub struct SlotLoads([SlotLoad; COUNTERS]);
+pub struct SlotLoads {
+    loads: [SlotLoad; COUNTERS],
+    /// Whether reads may be given tickets, so that a turn costs receipts and no try.
+    keeps_reads: bool,
+    has_turns: bool,
+}
 
 #[derive(Clone, Copy, Default)]
 struct SlotLoad {
+    parts: u8,
     writes: u8,
     turns: u8,
     is_reading: bool,
 }
 
 impl SlotLoads {
-    pub fn new() -> Self {
-        Self([SlotLoad::default(); COUNTERS])
+    pub fn new(keeps_reads: bool) -> Self {
+        Self { loads: [SlotLoad::default(); COUNTERS], keeps_reads, has_turns: false }
+    }
+
+    /// Whether some reads of the wave may be worth keeping.
+    pub fn calls_for_kept_reads(&self) -> bool {
+        self.keeps_reads && self.has_turns
     }
 
     /// Notes the `parts` of one request, and returns whether the wave has room for another.
     pub fn add(&mut self, parts: &[Part]) -> bool {
         let mut has_room = true;
         for (part, HashSlot(slot)) in parts.iter().filter_map(|part| Some((part, part.slot?))) {
-            let load = &mut self.0[usize::from(slot) % COUNTERS];
+            let load = &mut self.loads[usize::from(slot) % COUNTERS];
             if part.takes_ticket {
                 load.writes = load.writes.saturating_add(1);
                 load.turns = load.turns.saturating_add(load.is_reading.into());
             }
             load.is_reading = part.is_repeatable;
-            has_room &= load.writes < MAX_WRITES_PER_SLOT && load.turns < MAX_TURNS_PER_SLOT;
+            load.parts = load.parts.saturating_add(1);
+            self.has_turns |= load.turns > 1;
+            has_room &= if self.keeps_reads && (load.turns > 0) {
+                load.parts < MAX_WRITES_PER_SLOT
+            } else {
+                (load.writes < MAX_WRITES_PER_SLOT) && (load.turns < MAX_TURNS_PER_SLOT)
+            };
         }
         has_room
     }

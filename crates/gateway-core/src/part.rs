@@ -8,22 +8,25 @@
 //!
 //! `commands/src/gateway_link.rs` tells how a node says so in words that no script can forge.
 
+mod kept_read;
 mod once;
 
 use bytes::Bytes;
 use cluster::{HashSlot, MonoTime};
 use commands::{
     LOST_WATCH_ERROR, MAX_REQUEST_BYTES, PublisherStamp, Refusal, Route, SCRIPT_ERROR_PREFIX,
-    refused_exec_error,
+    SecondRun, refused_exec_error,
 };
 use probes::{Rule, follows_rule};
 use resp::{ParseLimits, RequestArgs};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+pub use self::kept_read::keep_reads;
+use self::kept_read::release_refused_reads;
 use crate::frames::{self, error_in};
 use crate::link::LinkFailure;
 use crate::nodes::{Address, NO_NODE, is_about_login, join_address};
-use crate::scripts::{ScriptBodies, calls_publish, names_publish};
+use crate::scripts::{Mention, ScriptBodies};
 use crate::tickets::PartTicket;
 use crate::wait_limit::WaitLimit;
 
@@ -75,6 +78,8 @@ pub struct Part {
     pub stamp: Option<Box<PublisherStamp>>,
     /// Whether its lane would keep a receipt for it, and that would cover all that it does.
     pub takes_ticket: bool,
+    /// Whether it is a read that [counts as a write](kept_read) for now.
+    pub is_kept_read: bool,
     pub ticket: Option<PartTicket>,
     /// Whether a try with that ticket may have run.
     pub is_in_doubt: bool,
@@ -113,19 +118,20 @@ pub enum Publishing {
 
 impl Publishing {
     pub fn of(route: &Route, args: RequestArgs<'_>, scripts: &ScriptBodies) -> Self {
-        let is_named = || args.iter().any(names_publish);
-        match route.name {
-            "publish" | "spublish" => Self::Likely,
-            "evalsha" | "evalsha_ro" if scripts.may_name_publish(&args[1]) => Self::Likely,
-            "eval" | "eval_ro" | "evalsha" | "evalsha_ro" => {
-                if is_named() {
-                    Self::Likely
-                } else {
-                    Self::Unlikely
-                }
-            }
-            _ => Self::Never,
-        }
+        Self::judge(route, args, scripts).0
+    }
+
+    /// The same, and whether the request is expected to publish.
+    fn judge(route: &Route, args: RequestArgs<'_>, scripts: &ScriptBodies) -> (Self, bool) {
+        let mention = match route.name {
+            _ if route.is_plain => return (Self::Never, false),
+            "publish" | "spublish" => Mention::Plain,
+            "eval" | "eval_ro" => scripts.mention_in(args, false),
+            "evalsha" | "evalsha_ro" => scripts.mention_in(args, true),
+            _ => return (Self::Never, false),
+        };
+        let publishing = if mention == Mention::None { Self::Unlikely } else { Self::Likely };
+        (publishing, mention == Mention::Plain)
     }
 }
 
@@ -189,6 +195,7 @@ impl Part {
             publishing: Publishing::Never,
             stamp: None,
             takes_ticket: false,
+            is_kept_read: false,
             ticket: None,
             is_in_doubt: false,
             refusal: None,
@@ -210,10 +217,7 @@ impl Part {
             "evalsha" | "evalsha_ro" => PartKind::EvalSha { needs_body: false },
             _ => PartKind::Plain,
         };
-        let publishing = Publishing::of(route, args, scripts);
-        let has_message = (publishing == Publishing::Likely
-            && (kind == PartKind::Plain || calls_publish(args, scripts)))
-            || (kind != PartKind::Plain && scripts.has_published(args));
+        let (publishing, has_message) = Publishing::judge(route, args, scripts);
         let is_repeatable = route.is_repeatable || (is_reading_script(route) && !has_message);
         let has_receipt = match kind {
             PartKind::Plain => route.slot.is_some() && !has_message,
@@ -221,7 +225,7 @@ impl Part {
         };
         Self {
             kind,
-            publishing: if has_message { Publishing::Likely } else { publishing },
+            publishing,
             has_message,
             is_message: route.name == "publish",
             takes_ticket: !is_repeatable
@@ -306,12 +310,8 @@ impl Part {
     /// Appends the requests that go before its own in a try at `now`.
     pub fn write_preface(&self, now: MonoTime, requests: &mut Vec<u8>) {
         if let Some(&PublisherStamp { gateway, connection, serial }) = self.stamp.as_deref() {
-            let numbers = [gateway, connection, serial].map(|number| number.to_string());
-            let words = ["STRIPEWELL", "GATEWAY", "STAMP"]
-                .into_iter()
-                .chain(numbers.iter().map(|it| &**it));
-            let words = Vec::from_iter(words.chain((!self.has_message).then_some("QUIET")));
-            resp::encode_request(requests, &words);
+            let quiet = (!self.has_message).then_some("QUIET");
+            frames::write_gateway_request(requests, "STAMP", &[gateway, connection, serial], quiet);
         }
         if let Some(since) = self.marked_since {
             requests.extend(frames::gateway_request("MARK", &[(now - since).as_millis() as i64]));
@@ -462,6 +462,11 @@ impl Part {
                 self.end(UNSETTLED, NextTry::AtOwner);
                 return Some(Lesson::Publishes);
             }
+            Refusal::Unkept if self.is_kept_read => {
+                self.is_in_doubt = false;
+                self.next = NextTry::AtOwner;
+            }
+            Refusal::Unkept => {}
             Refusal::Skipped => self.end(UNSETTLED, NextTry::Behind),
             Refusal::LongRequest => {
                 self.needs_own_link = true;
@@ -475,6 +480,11 @@ impl Part {
 /// Whether a node would still take a request with so many `words`, if it had a ticket.
 pub fn has_room_for_ticket(request: &[u8], words: usize) -> bool {
     request.len() + TICKET_BYTES <= MAX_REQUEST_BYTES && words + 2 <= MAX_WORDS
+}
+
+/// Whether a second run of a request would leave the same keys, and give the same reply.
+pub fn is_harmless_twice(route: &Route, args: RequestArgs<'_>) -> bool {
+    route.is_repeatable || (SecondRun::of_write(route.name, args) == SecondRun::Overwrites)
 }
 
 fn is_reading_script(route: &Route) -> bool {
@@ -495,6 +505,8 @@ fn parse_redirect(error: &[u8]) -> Option<(HashSlot, Address)> {
 
 /// Ends the tries of the writes that have not run, since their client has given up on them.
 pub fn refuse_writes(parts: &mut [Part]) {
+    parts.iter_mut().for_each(Part::release_read);
+    give_up_overtaken(parts);
     for part in parts.iter_mut().filter(|part| part.is_open() && !part.is_repeatable) {
         part.end(ABANDONED, NextTry::GivenUp);
     }
@@ -536,6 +548,7 @@ pub fn plan_next_try(parts: &mut [Part], has_body: impl Fn(&Part) -> bool) -> Sk
             }
         }
     }
+    release_refused_reads(parts);
     give_up_overtaken(parts);
     let (mut next_in_slot, mut skipping) = (FxHashMap::default(), Skipping::None);
     for part in parts.iter_mut() {
@@ -552,6 +565,9 @@ pub fn plan_next_try(parts: &mut [Part], has_body: impl Fn(&Part) -> bool) -> Sk
                 Skipping::BehindRefusal
             });
             part.next = earlier.unwrap_or(NextTry::AtOwner);
+            if part.next == NextTry::WithoutTicket {
+                part.release_read();
+            }
         }
         if part.is_open() {
             next_in_slot.insert(part.slot, part.next.clone());

@@ -67,7 +67,7 @@ impl ExpectedRepeats {
 
 /// A client that sends a ticket can tell its own repeats, so nothing is guessed about that write.
 fn is_guarded(part: &Part) -> bool {
-    !part.is_repeatable && !part.has_clients_ticket()
+    !part.is_repeatable && !part.is_kept_read && !part.has_clients_ticket()
 }
 
 /// Locks are taken in this order: [`Siblings`], one [`Pipeline`], and the abandoned writes.
@@ -203,15 +203,7 @@ impl ForwardedWrites {
         let Some(siblings) = self.siblings.get() else { return };
         let fingerprint = |part: &Part| Fingerprint::of([&part.request[..]]);
         let Some(first) = parts.iter().find(|part| is_guarded(part)) else { return };
-        let first = LazyCell::new(|| fingerprint(first));
-        for sibling in
-            lock(siblings).overdue(self.clock.now()).filter(|it| !Arc::ptr_eq(it, &self.pipeline))
-        {
-            let mut sibling = lock(&sibling);
-            if sibling.applied.contains(*first) {
-                sibling.review(&self.repeats, self.clock.now());
-            }
-        }
+        self.review_siblings(siblings, || fingerprint(first));
         let applied = &mut lock(&self.pipeline).applied;
         for part in parts.iter_mut().filter(|part| is_guarded(part)) {
             let request = fingerprint(part);
@@ -224,6 +216,41 @@ impl ForwardedWrites {
             // A message has no slot, and may count towards any.
             let slot = part.slot.unwrap_or(HashSlot(0));
             applied.record(request, slot, is_repeat || !part.is_harmless_twice);
+        }
+    }
+
+    /// Whether the client's library sends writes again, so that this must be told of its requests.
+    pub fn is_needed(&self) -> bool {
+        self.siblings.get().is_some()
+    }
+
+    /// Notes a write that is all of the client's input. It does nothing, and returns false, if any repeat is expected.
+    pub fn admit_lone_write(
+        &self,
+        request: &[u8],
+        slot: HashSlot,
+        is_harmless_twice: bool,
+    ) -> bool {
+        let fingerprint = Fingerprint::of([request]);
+        self.siblings.get().into_iter().for_each(|it| self.review_siblings(it, || fingerprint));
+        let is_admitted = !self.repeats.has_any.load(Acquire);
+        if is_admitted {
+            self.handle_input(request.len());
+            lock(&self.pipeline).applied.record(fingerprint, slot, !is_harmless_twice);
+        }
+        is_admitted
+    }
+
+    /// Finds whether the client has abandoned another connection that has this `write`.
+    fn review_siblings(&self, siblings: &Mutex<Siblings>, write: impl FnOnce() -> Fingerprint) {
+        let write = LazyCell::new(write);
+        for sibling in
+            lock(siblings).overdue(self.clock.now()).filter(|it| !Arc::ptr_eq(it, &self.pipeline))
+        {
+            let mut sibling = lock(&sibling);
+            if sibling.applied.contains(*write) {
+                sibling.review(&self.repeats, self.clock.now());
+            }
         }
     }
 

@@ -21,17 +21,50 @@ pub struct ScriptBodies(Mutex<ScriptTable>);
 
 #[derive(Default)]
 struct ScriptTable {
-    by_digest: BTreeMap<Vec<u8>, Bytes>,
-    oldest_first: VecDeque<Vec<u8>>,
+    by_digest: BTreeMap<Digest, Script>,
+    oldest_first: VecDeque<Digest>,
     bytes: usize,
     /// The digests of the scripts that have been found to publish in a transaction.
-    publishers: BTreeSet<Vec<u8>>,
+    publishers: BTreeSet<Digest>,
+}
+
+/// In lower case.
+type Digest = [u8; 2 * sha1_smol::DIGEST_LENGTH];
+
+struct Script {
+    body: Bytes,
+    mention: Mention,
+}
+
+/// How a script has the name of `PUBLISH` in it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Mention {
+    None,
+    /// Somewhere, or else its body is unknown here.
+    Possible,
+    /// As a whole string. To go by that only spares a first try that its node would refuse.
+    Plain,
+}
+
+impl Mention {
+    fn in_text(text: &[u8]) -> Self {
+        const NAME: &[u8] = b"publish";
+        let is_name_at = |start: usize| {
+            text.get(start..start + NAME.len()).is_some_and(|it| it.eq_ignore_ascii_case(NAME))
+        };
+        if !memchr::memchr2_iter(b'p', b'P', text).any(is_name_at) {
+            return Self::None;
+        }
+        let is_name =
+            |word: &[u8]| word.eq_ignore_ascii_case(NAME) || word.eq_ignore_ascii_case(b"spublish");
+        let is_plain = text.split(|byte| b"'\"[]".contains(byte)).any(is_name);
+        if is_plain { Self::Plain } else { Self::Possible }
+    }
 }
 
 impl ScriptBodies {
     pub fn get(&self, digest: &[u8]) -> Option<Bytes> {
-        let digest = Some(digest).filter(|it| it.len() == 2 * sha1_smol::DIGEST_LENGTH)?;
-        self.table().by_digest.get(&digest.to_ascii_lowercase()).cloned()
+        Some(self.table().by_digest.get(&parse_digest(digest)?)?.body.clone())
     }
 
     pub fn has_body_for(&self, evalsha: &[u8]) -> bool {
@@ -63,20 +96,33 @@ impl ScriptBodies {
         if table.by_digest.contains_key(&digest) {
             return;
         }
-        table.by_digest.insert(digest.clone(), Bytes::copy_from_slice(body));
+        table.by_digest.insert(
+            digest,
+            Script { body: Bytes::copy_from_slice(body), mention: Mention::in_text(body) },
+        );
         table.oldest_first.push_back(digest);
         table.bytes += body.len() + OVERHEAD_BYTES;
         while table.bytes > MAX_BYTES
             && let Some(oldest) = table.oldest_first.pop_front()
         {
             table.bytes -=
-                table.by_digest.remove(&oldest).map_or(0, |body| body.len() + OVERHEAD_BYTES);
+                table.by_digest.remove(&oldest).map_or(0, |it| it.body.len() + OVERHEAD_BYTES);
         }
     }
 
-    /// Whether the script with this digest names `PUBLISH`, or is unknown here.
-    pub fn may_name_publish(&self, digest: &[u8]) -> bool {
-        self.get(digest).is_none_or(|body| names_publish(&body))
+    /// The most that the script of an `EVAL` or an `EVALSHA` says of `PUBLISH`, in its body or among its arguments.
+    pub fn mention_in(&self, args: RequestArgs<'_>, is_digest: bool) -> Mention {
+        let table = self.table();
+        if !table.publishers.is_empty()
+            && script_in(args).is_some_and(|it| table.publishers.contains(&it))
+        {
+            return Mention::Plain;
+        }
+        let known = || Some(table.by_digest.get(&parse_digest(&args[1])?)?.mention);
+        let in_stored = is_digest.then(|| known().unwrap_or(Mention::Possible));
+        drop(table);
+        let in_body = in_stored.unwrap_or_else(|| Mention::in_text(&args[1]));
+        args.skip(2).iter().map(Mention::in_text).fold(in_body, Ord::max)
     }
 
     /// Notes the script of a request, if it has one.
@@ -90,11 +136,6 @@ impl ScriptBodies {
         }
     }
 
-    pub fn has_published(&self, args: RequestArgs<'_>) -> bool {
-        let has_any = !self.table().publishers.is_empty();
-        has_any && script_in(args).is_some_and(|digest| self.table().publishers.contains(&digest))
-    }
-
     pub fn clear(&self) {
         *self.table() = ScriptTable::default();
     }
@@ -104,37 +145,25 @@ impl ScriptBodies {
     }
 }
 
-fn digest_of(body: &[u8]) -> Vec<u8> {
-    sha1_smol::Sha1::from(body).digest().to_string().into_bytes()
+fn digest_of(body: &[u8]) -> Digest {
+    let mut digest = [0; _];
+    for (pair, byte) in digest.chunks_mut(2).zip(sha1_smol::Sha1::from(body).digest().bytes()) {
+        pair.copy_from_slice(
+            &[byte >> 4, byte & 15].map(|it| b"0123456789abcdef"[usize::from(it)]),
+        );
+    }
+    digest
+}
+
+fn parse_digest(word: &[u8]) -> Option<Digest> {
+    Some(Digest::try_from(word).ok()?.map(|byte| byte.to_ascii_lowercase()))
 }
 
 /// The digest of the script that a request runs, if it runs one.
-fn script_in(args: RequestArgs<'_>) -> Option<Vec<u8>> {
+fn script_in(args: RequestArgs<'_>) -> Option<Digest> {
     match &*args[0].to_ascii_lowercase() {
         b"eval" | b"eval_ro" => Some(digest_of(&args[1])),
-        b"evalsha" | b"evalsha_ro" if args[1].len() == 2 * sha1_smol::DIGEST_LENGTH => {
-            Some(args[1].to_ascii_lowercase())
-        }
+        b"evalsha" | b"evalsha_ro" => parse_digest(&args[1]),
         _ => None,
     }
-}
-
-/// Whether the script of an `EVAL` or an `EVALSHA` has the name of that command as a whole string, in its body or among
-/// its arguments. This only spares a first try that its node would refuse.
-pub fn calls_publish(args: RequestArgs<'_>, scripts: &ScriptBodies) -> bool {
-    let is_name = |word: &[u8]| {
-        word.eq_ignore_ascii_case(b"publish") || word.eq_ignore_ascii_case(b"spublish")
-    };
-    let body = scripts.get(&args[1]);
-    let mut strings = body.as_deref().unwrap_or(&args[1]).split(|byte| b"'\"[]".contains(byte));
-    strings.any(is_name) || args.skip(2).iter().any(is_name)
-}
-
-/// Whether a script's body or argument has the name of that command in it.
-pub fn names_publish(text: &[u8]) -> bool {
-    const NAME: &[u8] = b"publish";
-    let mut starts = memchr::memchr2_iter(b'p', b'P', text);
-    starts.any(|start| {
-        text.get(start..start + NAME.len()).is_some_and(|it| it.eq_ignore_ascii_case(NAME))
-    })
 }

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use commands::{INVALID_TICKET, NOTHING_POPPED, Route, refused_exec_error};
+use commands::{INVALID_TICKET, MAX_KEPT_READ_BYTES, NOTHING_POPPED, Route, refused_exec_error};
 use resp::{OwnedArgs, ParseLimits, ParseProgress, ParsedRequest, RequestArgs, RequestParser};
 use tokio::sync::oneshot;
 
@@ -19,7 +19,8 @@ use crate::connection::{self, Connection};
 use crate::hangup::ClientStatus;
 use crate::nodes::Nodes;
 use crate::pacing::{Predecessors, SlotLoads};
-use crate::part::{LIMITS, Part, Publishing};
+use crate::part::{LIMITS, Part, Publishing, keep_reads};
+use crate::short_way::{Loan, ShortWay};
 use crate::socket::Socket;
 use crate::split::{Joining, share_ticket, split};
 use crate::subscriber::{Delivery, Subscriber};
@@ -43,6 +44,7 @@ const NOT_IN_TRANSACTION: &str = "ERR Command not allowed inside a transaction";
 
 pub struct Session {
     nodes: Rc<Nodes>,
+    short_way: Rc<ShortWay>,
     io: ClientIo,
     parser: RequestParser,
     progress: ParseProgress,
@@ -73,6 +75,8 @@ struct Wave {
     parts: Vec<Part>,
     predecessors: Predecessors,
     most_requests: usize,
+    /// Whether the last wave had a reply that its lane would not have kept for a read.
+    had_long_reply: bool,
 }
 
 /// What the start of the input calls for.
@@ -86,7 +90,12 @@ enum NextStep {
 }
 
 impl Session {
-    pub fn new(socket: Socket, origin: ClientOrigin, nodes: Rc<Nodes>) -> Self {
+    pub fn new(
+        socket: Socket,
+        origin: ClientOrigin,
+        nodes: Rc<Nodes>,
+        short_way: Rc<ShortWay>,
+    ) -> Self {
         let account = Rc::new(Account::open(&nodes.gateway.budget));
         let status = Rc::new(ClientStatus::new(socket.state().clone()));
         let connection = Connection::new(nodes.clone(), account.clone(), status.clone(), origin);
@@ -99,6 +108,7 @@ impl Session {
                 &nodes,
             ),
             nodes,
+            short_way,
             pipeline_requests: 0,
             was_pipelining: false,
             parser: RequestParser::default(),
@@ -194,6 +204,14 @@ impl Session {
             let Some(reading) = self.run_requests().await? else { continue };
             let is_idle = !self.io.has_input() && !self.commands.transaction.is_under_way();
             match stop_deadline() {
+                None if let Some(loan) = self.lend_socket(reading) => {
+                    tokio::select! {
+                        biased;
+                        () = self.io.await_return(&loan) => {}
+                        () = &mut stop => {}
+                    }
+                    self.take_back(loan).await?;
+                }
                 None => tokio::select! {
                     biased;
                     () = &mut stop => {}
@@ -214,6 +232,33 @@ impl Session {
                     outcome = self.await_event(reading) => outcome?,
                 },
             }
+        }
+        Ok(())
+    }
+
+    /// Leaves the next requests to the short way, if they are likely to come alone and need nothing of the session.
+    fn lend_socket(&mut self, reading: Reading) -> Option<Loan> {
+        let is_plain = (reading == Reading::ForRequest)
+            && !self.was_pipelining
+            && self.subscriber.is_none()
+            && !self.commands.transaction.is_open();
+        let caller = self.commands.connection.caller.as_ref().filter(|_| is_plain)?;
+        Some(self.short_way.lend(caller.terms(self.io.idle_socket()?)))
+    }
+
+    /// Finishes the request that the short way has sent, if there is one.
+    async fn take_back(&mut self, loan: Loan) -> Result<(), Dropped> {
+        let outcome = loan.end();
+        self.io.handle_return(&outcome);
+        let caller = self.commands.connection.caller.as_mut().expect("the client has logged in");
+        caller.restore_tickets(outcome.tickets);
+        if let Some(first_try) = outcome.first_try {
+            assert!(matches!(self.gather_wave(), NextStep::RunWave), "it has been forwarded");
+            let caller = self.commands.connection.caller.as_mut().expect("it has lent its socket");
+            let call = Box::pin(caller.take_up(&mut self.wave.parts, first_try));
+            beside_transfers(&mut self.io, Reading::Ahead, call).await?;
+            self.answer_wave();
+            self.handle_step_end();
         }
         Ok(())
     }
@@ -257,9 +302,13 @@ impl Session {
                 Box::pin(self.run_alone(&route, args.as_args())).await?
             }
         }
+        self.handle_step_end();
+        Ok(None)
+    }
+
+    fn handle_step_end(&mut self) {
         self.account.set(Holding::Replies, 0);
         self.is_closing |= self.commands.connection.caller.as_ref().is_some_and(Caller::must_close);
-        Ok(None)
     }
 
     fn may_write(&self, step: &NextStep) -> bool {
@@ -307,7 +356,7 @@ impl Session {
         let (input, mut used) = (io.input(), 0);
         let has_tickets = self.nodes.ticket_clock.is_set();
         let mut has_met_ticket = false;
-        let mut loads = SlotLoads::new();
+        let mut loads = SlotLoads::new(!wave.had_long_reply);
         let next = loop {
             let is_first = wave.parts.is_empty();
             if !is_first && (wave.requests.len() >= wave.most_requests || used >= WAVE_BYTES) {
@@ -382,6 +431,9 @@ impl Session {
             }
         };
         drop(input);
+        if loads.calls_for_kept_reads() {
+            keep_reads(&mut wave.parts);
+        }
         io.consume(used);
         if has_met_ticket {
             io.handle_ticket();
@@ -398,13 +450,20 @@ impl Session {
             caller.call_all(&mut self.wave.parts, Via::Shared),
         )
         .await?;
+        self.answer_wave();
+        Ok(())
+    }
+
+    fn answer_wave(&mut self) {
         let is_lone = self.is_lone_request();
         let Self { io, commands, wave, .. } = self;
         let (mut parts, count, mut reply_bytes) = (&mut wave.parts[..], wave.requests.len(), 1);
+        wave.had_long_reply = false;
         for (joining, part_count) in wave.requests.drain(..) {
             let reply = joining
                 .join(parts.split_off_mut(..part_count).expect("each request has its parts"));
             reply_bytes += reply.len();
+            wave.had_long_reply |= reply.len() > MAX_KEPT_READ_BYTES;
             io.push(if is_lone { reply } else { commands.connection.prevent_resend(reply) });
         }
         wave.most_requests = (count * WAVE_BYTES / reply_bytes)
@@ -413,7 +472,6 @@ impl Session {
         wave.predecessors = Predecessors::None;
         wave.parts.shrink_to(FIRST_WAVE_REQUESTS);
         wave.requests.shrink_to(FIRST_WAVE_REQUESTS);
-        Ok(())
     }
 
     async fn run_alone(&mut self, route: &Route, args: RequestArgs<'_>) -> Result<(), Dropped> {

@@ -5,6 +5,7 @@
 use std::cell::{Cell, Ref, RefCell, RefMut};
 use std::collections::VecDeque;
 use std::future::poll_fn;
+use std::ops::Deref;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
@@ -79,10 +80,20 @@ pub struct SocketState {
     has_write_failed: Cell<bool>,
     reports_flush: Cell<bool>,
     task: RefCell<Option<Waker>>,
+    taker: RefCell<Option<Rc<dyn InputTaker>>>,
+}
+
+/// Is told of a connection's input, in place of its task.
+pub trait InputTaker {
+    fn handle_input(self: Rc<Self>);
 }
 
 /// The task's side of a connection. To drop it closes the connection.
-pub struct Socket {
+pub struct Socket(SocketHandle);
+
+/// The same, but it does not close the connection.
+#[derive(Clone)]
+pub struct SocketHandle {
     pub id: ConnId,
     state: Rc<SocketState>,
     table: Rc<SocketTable>,
@@ -93,7 +104,7 @@ impl SocketTable {
         let id = ConnId(self.count.replace(self.count.get() + 1));
         let state = Rc::<SocketState>::default();
         self.by_id.borrow_mut().insert(id, state.clone());
-        Socket { id, state, table: self.clone() }
+        Socket(SocketHandle { id, state, table: self.clone() })
     }
 
     pub fn dial(self: &Rc<Self>, address: Rc<str>) -> Socket {
@@ -122,7 +133,10 @@ impl SocketState {
     pub fn handle_bytes(&self, bytes: &[u8]) {
         self.room_bytes.update(|room| room.saturating_sub(bytes.len()));
         self.input.borrow_mut().extend_from_slice(bytes);
-        self.wake();
+        match &*self.taker.borrow() {
+            Some(taker) => taker.clone().handle_input(),
+            None => self.wake(),
+        }
     }
 
     pub fn handle_input_end(&self, end: InputEnd) {
@@ -186,7 +200,38 @@ impl SocketState {
     }
 }
 
-impl Socket {
+impl Deref for Socket {
+    type Target = SocketHandle;
+
+    fn deref(&self) -> &SocketHandle {
+        &self.0
+    }
+}
+
+impl SocketHandle {
+    /// Has `taker` told of the input from now on. Every other event still wakes the task.
+    pub fn divert_input(&self, taker: Option<Rc<dyn InputTaker>>) {
+        self.state.taker.replace(taker);
+    }
+
+    pub fn wake(&self) {
+        self.state.wake();
+    }
+
+    #[inline]
+    pub fn is_open_both_ways(&self) -> bool {
+        self.input_end().is_none() && !self.has_write_failed()
+    }
+
+    /// Drops the input, makes room for as much again, and sends the output.
+    #[inline]
+    pub fn end_exchange(&self) {
+        let mut input = self.input_mut();
+        self.set_room(self.state.room_bytes.get() + input.len());
+        input.clear();
+        self.flush();
+    }
+
     fn request(&self, action: IoAction) {
         self.table.actions.borrow_mut().push_back(action);
     }

@@ -2,13 +2,13 @@
 //! joined. Every key's part is atomic, and the whole is not.
 
 use bytes::Bytes;
-use commands::{FORGOTTEN_PREFIX, Route, SecondRun, slot_of};
+use commands::{FORGOTTEN_PREFIX, Route, slot_of};
 use resp::RequestArgs;
 use rustc_hash::FxHashMap;
 
 use crate::Gateway;
 use crate::frames::{self, error_in};
-use crate::part::{Part, has_room_for_ticket};
+use crate::part::{Part, has_room_for_ticket, is_harmless_twice};
 use crate::tickets::PartTicket;
 
 /// Which requests on several slots a gateway divides.
@@ -85,8 +85,7 @@ pub fn split(
         "mset" if args.len() % 2 == 1 => (2, Joining::AllOk),
         _ => (0, Joining::Whole),
     };
-    let is_harmless_twice =
-        route.is_repeatable || SecondRun::of_write(route.name, args) == SecondRun::Overwrites;
+    let is_harmless_twice = is_harmless_twice(route, args);
     if let Joining::Whole = joining {
         let part = Part::of(route, args, request, &gateway.scripts);
         parts.push(Part { is_harmless_twice: is_harmless_twice || part.is_repeatable, ..part });

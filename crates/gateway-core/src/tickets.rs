@@ -5,7 +5,6 @@
 //! only rise.
 
 use std::cell::{Cell, RefCell};
-use std::io::Write;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -67,13 +66,26 @@ impl PartTicket {
         self.watches.push(0);
     }
 
+    /// Appends `request`, with the ticket before its command.
+    pub fn write_before(&self, request: &[u8], out: &mut Vec<u8>) {
+        let line_end =
+            memchr::memchr(b'\r', request).expect("a request begins with its count of words");
+        let count = resp::parse_integer(&request[1..line_end]).expect("no request is sent inline");
+        resp::ReplyWriter::new(out, resp::RespVersion::Resp2).array(count as usize + 2);
+        out.extend_from_slice(b"$4\r\nONCE\r\n");
+        self.write(out);
+        out.extend_from_slice(&request[line_end + 2..]);
+    }
+
     /// Appends the ticket as one word of a request.
     pub fn write(&self, out: &mut Vec<u8>) {
         let numbers = [self.client, self.number, self.oldest, self.fence];
         let numbers = || numbers.iter().chain(&self.watches);
         let digit_count = |number: u64| number.max(1).ilog2() / 4 + 1;
         let length = numbers().map(|&it| digit_count(it) + 1).sum::<u32>() - 1;
-        write!(out, "${length}\r\n").expect("a vector takes any bytes");
+        out.push(b'$');
+        out.extend_from_slice(itoa::Buffer::new().format(length).as_bytes());
+        out.extend_from_slice(b"\r\n");
         for &number in numbers() {
             let digit = |place: u32| b"0123456789abcdef"[(number >> (4 * place)) as usize & 15];
             out.extend((0..digit_count(number)).rev().map(digit));
@@ -85,6 +97,7 @@ impl PartTicket {
 }
 
 /// Makes the tickets of one connection, which has one call at a time.
+#[derive(Clone, Copy)]
 pub struct TicketIssuer {
     client: u64,
     /// The steady time of the last ticket, and of the present call's first. No two tickets have the same.

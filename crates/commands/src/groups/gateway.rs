@@ -132,8 +132,13 @@ pub fn gateway(context: &mut RequestContext, args: RequestArgs) -> CommandResult
 fn settle(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     let ticket = Ticket::parse(&args[3]).ok_or(INVALID_TICKET)?.without_watches();
     let slot = u16::try_from(args[4].integer()?).ok().filter(|it| *it < HashSlot::COUNT);
-    context.ticket =
-        Some(RequestTicket { ticket, is_blocking: false, slot: None, is_settled: false });
+    context.ticket = Some(RequestTicket {
+        ticket,
+        is_blocking: false,
+        is_read: false,
+        slot: None,
+        is_settled: false,
+    });
     context.transact_once(Some(HashSlot(slot.ok_or(SYNTAX)?)), |_| fail(UNRUN))
 }
 

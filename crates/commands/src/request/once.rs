@@ -12,6 +12,7 @@ use resp::ReplyWriter;
 use super::receipt_channels::{take_gaps, with_channels};
 use super::{CommandTxn, RequestContext};
 use crate::failure::{CommandFailure, CommandResult, exceed, fail};
+use crate::gateway_link::{MAX_KEPT_READ_BYTES, UNKEPT};
 use crate::script_source::NO_SCRIPT;
 use crate::ticket::{
     AHEAD_PREFIX, DONE, FORGOTTEN_PREFIX, SUPERSEDED, TICKET_VERSION, TICKETS_NEED_UPGRADE, Ticket,
@@ -52,6 +53,8 @@ pub struct RequestTicket<'a> {
     pub ticket: Ticket<'a>,
     /// Whether the request may wait for long after its ticket was made.
     pub is_blocking: bool,
+    /// Whether it only reads, so that its reply is worth keeping only if that is short.
+    pub is_read: bool,
     /// The slot in which the request has looked for its receipt.
     pub slot: Option<HashSlot>,
     /// Whether the request's answer agrees with its receipt, or needs none.
@@ -68,6 +71,7 @@ struct Redemption {
     /// If the request is one share of a divided one, the ticket of the whole. That has marks, and no receipt.
     whole: Option<LaneTicket>,
     is_blocking: bool,
+    is_read: bool,
     shut_out_to: u64,
     /// Where the request's reply begins.
     start: usize,
@@ -128,7 +132,7 @@ impl RequestContext<'_> {
     fn redeem(&mut self, slot: HashSlot, start: usize, work: Work<'_>) -> CommandResult {
         let own = self.ticket.as_mut().expect("the caller has looked");
         own.slot = Some(slot);
-        let RequestTicket { ticket, is_blocking, .. } = *own;
+        let RequestTicket { ticket, is_blocking, is_read, .. } = *own;
         self.lane_of(slot)?;
         let map = self.host.map().expect("a slot has a lane only in a map");
         if map.settings.cluster_version < TICKET_VERSION {
@@ -152,6 +156,7 @@ impl RequestContext<'_> {
             ticket,
             whole,
             is_blocking,
+            is_read,
             shut_out_to: map.settings.ticket_floor_us,
             start,
         };
@@ -197,7 +202,12 @@ impl Redemption {
                 return self.answer_without_running(txn, status);
             }
         }
-        let outcome = work(txn);
+        let mut outcome = work(txn);
+        if self.is_read && outcome.is_ok() && (txn.reply.mark() - self.start > MAX_KEPT_READ_BYTES)
+        {
+            txn.reply.rewind(self.start);
+            outcome = fail(UNKEPT);
+        }
         let mut error = Vec::new();
         let receipt = match &outcome {
             Ok(true) if txn.fork_outcome().is_some_and(|it| it.is_reply_withheld.get()) => {
@@ -267,6 +277,8 @@ impl Redemption {
     #[cold]
     fn answer_without_running(self, txn: &mut CommandTxn, status: TicketStatus) -> CommandResult {
         match status {
+            // As a failure, it has the rest of its batch skipped in this try too.
+            TicketStatus::Answered(Some(reply)) if is_unkept(&reply) => fail(UNKEPT),
             TicketStatus::Answered(Some(mut reply)) => {
                 reach(RarePath::RepeatAnswered);
                 let pubsub = &mut txn.keys.observers.pubsub;
@@ -301,6 +313,10 @@ impl Redemption {
             }
         }
     }
+}
+
+fn is_unkept(reply: &[u8]) -> bool {
+    reply.strip_prefix(b"-").is_some_and(|error| error.trim_ascii_end() == UNKEPT.as_bytes())
 }
 
 fn ahead_error(accepted: u64) -> String {

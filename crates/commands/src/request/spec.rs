@@ -330,6 +330,14 @@ impl CommandSpec {
         writes_in_one_slot || matches!(self.name, "exec" | "watch")
     }
 
+    /// Whether a gateway's ticket has the reply kept, though the command only reads.
+    #[inline]
+    pub fn is_read_of_keys(&self) -> bool {
+        self.has_flag(CommandFlag::Read)
+            && matches!(self.handler, CommandHandler::Data(_))
+            && (self.keys != KeySpec::SCRIPT)
+    }
+
     /// The one slot of the request's keys, if it has any.
     #[inline]
     pub fn slot(&self, args: RequestArgs<'_>) -> CommandResult<Option<HashSlot>> {

@@ -43,14 +43,8 @@ impl Part {
         let is_transaction = matches!(self.kind, PartKind::Transaction { .. });
         let (before, last) =
             request.split_at(if is_transaction { request.len() - EXEC.len() } else { 0 });
-        let line_end =
-            memchr::memchr(b'\r', last).expect("a request begins with its count of words");
-        let count = resp::parse_integer(&last[1..line_end]).expect("no request is sent inline");
         out.extend_from_slice(before);
-        resp::ReplyWriter::new(out, resp::RespVersion::Resp2).array(count as usize + 2);
-        out.extend(b"$4\r\nONCE\r\n");
-        ticket.write(out);
-        out.extend_from_slice(&last[line_end + 2..]);
+        ticket.write_before(last, out);
     }
 
     /// Takes the reply to `SETTLE`.
@@ -115,6 +109,9 @@ impl Part {
         if std::mem::take(&mut self.is_in_doubt) {
             self.reply = frames::error(UNCERTAIN);
             self.next = NextTry::None;
+        }
+        if self.is_kept_read {
+            self.conclude_kept_read();
         }
     }
 }

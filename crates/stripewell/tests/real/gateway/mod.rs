@@ -11,6 +11,7 @@ mod repeats;
 mod rights;
 mod scripts;
 mod transactions;
+mod turns;
 mod watches;
 
 use std::collections::BTreeSet;
