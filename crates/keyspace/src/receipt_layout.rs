@@ -126,7 +126,9 @@ impl ReceiptRoot {
     /// Where the directory points to the bucket of `hash`.
     #[inline]
     pub fn pointer_to(&self, hash: u32) -> u32 {
-        self.directory.wrapping_add(4 * hash.unbounded_shr(32_u32.wrapping_sub(self.depth)))
+        // A prefetch asks this of a root that has not been verified.
+        let entry = hash.unbounded_shr(32_u32.wrapping_sub(self.depth));
+        self.directory.wrapping_add(entry.wrapping_mul(4))
     }
 
     pub fn directory_bytes(&self) -> u32 {

@@ -161,3 +161,71 @@ fn every_key_and_field_is_reclaimed_by_the_first_maintenance_after_its_time() {
         );
     }
 }
+
+fn keys_left(memory: &mut PlainMemory) -> u64 {
+    at(0, memory, |keys| keys.usage()).unwrap().keys
+}
+
+/// The survey passes over the records that have been rewritten, and these writes leave each expiry as it was.
+#[test]
+fn a_key_that_is_rewritten_before_a_new_owners_survey_reads_it_still_expires() {
+    let memory = &mut PlainMemory::default();
+    (0..5000)
+        .for_each(|key| assert!(set(memory, &format!("{key}"), (key % 500 == 0).then_some(9000))));
+    set_field(0, memory, "brief", Some(9000));
+    *memory.free_map() = Default::default();
+    let state = &mut MaintenanceState::default();
+    at(1, memory, |keys| keys.maintain(state)).unwrap();
+    for key in (0..5000).step_by(500) {
+        let entry =
+            KeyEntry { kind: ValueKind::String, expires_at_ms: Some(9000), value: b"longer" };
+        at(1, memory, |keys| keys.put(format!("{key}").as_bytes(), entry)).unwrap();
+    }
+    set_field(1, memory, "also brief", Some(9500));
+    for now_ms in [2, 9001, 9501] {
+        while at(now_ms, memory, |keys| keys.maintain(state)).unwrap() == MaintenanceBacklog::Urgent
+        {
+        }
+    }
+    assert_eq!(keys_left(memory), 4990);
+}
+
+/// Each step that is rolled back has shortened a hash where it lay, and has then seen its new end in the index.
+#[test]
+fn a_survey_learns_nothing_from_a_step_that_is_rolled_back() {
+    let memory = &mut PlainMemory::default();
+    (0..40)
+        .for_each(|field| set_field(0, memory, &field.to_string(), (field == 0).then_some(1000)));
+    (0..2000).for_each(|key| assert!(set(memory, &format!("{key}"), None)));
+    *memory.free_map() = Default::default();
+    let state = &mut MaintenanceState::default();
+    loop {
+        let _ = at(2000, memory, |keys| {
+            keys.update_field(HASH, b"1", &Unmetered, |_| {
+                Ok(MemberUpdate::field(&[7; 90][..], None))
+            })
+            .unwrap();
+            keys.maintain(&mut state.clone()).unwrap();
+            Err::<(), ()>(())
+        });
+        let backlog = at(1, memory, |keys| keys.maintain(state)).unwrap();
+        at(1, memory, |keys| keys.check()).unwrap();
+        if backlog == MaintenanceBacklog::Clear {
+            break;
+        }
+    }
+}
+
+#[test]
+fn a_new_owner_surveys_hundreds_of_short_keys_in_each_step() {
+    let memory = &mut PlainMemory::default();
+    (0..100_000).for_each(|key| assert!(set(memory, &format!("{key}"), Some(9000))));
+    *memory.free_map() = Default::default();
+    let (state, mut steps) = (&mut MaintenanceState::default(), 0);
+    while at(1, memory, |keys| keys.maintain(state)).unwrap() == MaintenanceBacklog::Urgent {
+        steps += 1;
+    }
+    assert!(steps < 1000, "it took {steps} steps");
+    while at(9001, memory, |keys| keys.maintain(state)).unwrap() == MaintenanceBacklog::Urgent {}
+    assert_eq!(keys_left(memory), 0);
+}

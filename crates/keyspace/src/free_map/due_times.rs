@@ -24,11 +24,13 @@ impl HashGroup {
     }
 }
 
-/// No key or field expires before its group's time, unless the table is unknown or the group is being visited.
+/// No key or field expires before its group's time, unless the table is unknown, the group is being visited, or the
+/// table awaits a survey that has yet to read that record.
 /// A time may be too early, which costs only a visit. So a write lowers it, and that is never undone.
 #[derive(Clone, Debug, Default)]
 pub struct DueTimes {
     is_known: bool,
+    awaits_survey: bool,
     origin_ms: u64,
     /// A power of two of them, or none while no key has had an expiry.
     groups: Vec<u32>,
@@ -40,6 +42,15 @@ impl DueTimes {
     /// The table of a lane in which nothing expires.
     pub fn none() -> Self {
         Self { is_known: true, ..Self::default() }
+    }
+
+    /// The table of a lane whose survey is to note the time of each record that it reads.
+    pub fn to_be_surveyed() -> Self {
+        Self { awaits_survey: true, ..Self::none() }
+    }
+
+    pub fn awaits_survey(&self) -> bool {
+        self.awaits_survey
     }
 
     pub fn is_known(&self) -> bool {

@@ -136,6 +136,10 @@ impl HashTable<'_> {
         // next tick, when a parity's refusal has been forgotten, and so would wait for ever.
         self.heap.waits_for_room = false;
         let mut budget = StepBudget::FULL;
+        // Expiry must not wait for a survey that may never end.
+        if maintenance.left_out[MaintenanceTask::Survey as usize] || maintenance.survey.is_stuck {
+            self.stop_awaiting_due_times(&mut maintenance.expiry);
+        }
         for task in MaintenanceTask::ALL {
             if !maintenance.left_out[task as usize] {
                 maintenance.running = Some(task);

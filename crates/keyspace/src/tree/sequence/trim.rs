@@ -113,7 +113,7 @@ impl Tree {
         }
         // During a survey, a run could reach over the edge of an unknown range, which no single block does.
         let free_map = heap.free_map();
-        removed.blocks.iter().for_each(|&block| free_map.mark_used(block));
+        removed.blocks.iter().for_each(|&block| _ = free_map.mark_used(block));
         // Leaves that were pushed one after another mostly adjoin, and the free map is told of each run once.
         removed.blocks.sort_unstable_by_key(|block| block.start);
         for run in removed.blocks.chunk_by(|block, next| block.end == next.start) {
