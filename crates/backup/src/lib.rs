@@ -35,6 +35,7 @@ mod pieces;
 mod plan;
 mod reader;
 mod retention;
+mod section_cache;
 mod segment_index;
 mod spare_buffer;
 mod store;

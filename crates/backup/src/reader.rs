@@ -7,7 +7,7 @@ use stripe::{LaneImage, MalformedImage};
 
 use crate::object::{self, ObjectHeader, SectionLocation};
 use crate::pieces::PieceReader;
-use crate::segment_index::{SegmentIndex, SegmentIndexCache};
+use crate::segment_index::{LogCache, SegmentIndex, SegmentIndexCache};
 use crate::{
     BackupError, ChainEntry, CheckpointName, LogName, Manifest, ObjectFlaw, ObjectInfo, ObjectRead,
     ObjectStore, SegmentName,
@@ -51,6 +51,19 @@ struct ChainSection {
     location: SectionLocation,
 }
 
+/// Where a section's bytes come from.
+enum SectionSource {
+    AtHand(Bytes),
+    /// The next of a batch's reads, which begins at this offset of the segment.
+    Read {
+        segment: SegmentName,
+        index: SegmentIndex,
+        offset: u64,
+    },
+    /// The batch has no room for them.
+    Later,
+}
+
 /// One chain's deltas in a segment.
 enum ChainLog {
     Checked(Bytes),
@@ -75,7 +88,7 @@ impl BackupReader<'_> {
         (name, taken_at_us): (CheckpointName, u64),
         until_us: Option<u64>,
         mut image: LaneImage,
-        cache: &SegmentIndexCache,
+        cache: &LogCache,
         visit: impl FnOnce(&[u8]) -> Result<T, BackupError>,
     ) -> Result<T, BackupError> {
         let manifest = self.manifest((name, taken_at_us))?;
@@ -250,34 +263,57 @@ impl BackupReader<'_> {
         self,
         segments: &[(SegmentName, u64)],
         chain: u64,
-        cache: &SegmentIndexCache,
+        cache: &LogCache,
     ) -> Result<(Vec<ChainLog>, Option<BackupError>), BackupError> {
-        let (mut sections, mut error) = (Vec::new(), None);
-        for (&(name, size_bytes), indexed) in segments.iter().zip(self.indexes(segments, cache)?) {
+        let (mut sections, mut reads, mut error) = (Vec::new(), Vec::new(), None);
+        let mut total_bytes = 0;
+        let indexes = self.indexes(segments, &cache.indexes)?;
+        for (&(segment, size_bytes), indexed) in segments.iter().zip(indexes) {
             let Ok((index, start)) = indexed.map_err(|flaw| error = Some(flaw)) else { break };
-            let Some(location) = index.find(chain) else { break };
-            sections.push(ChainSection {
-                name: name.object(self.cluster),
-                size_bytes,
-                start,
-                location,
-            });
+            let Some(own) = index.find(chain) else { break };
+            cache.sections.offer(segment, &index, chain, 0, &start);
+            let name = segment.object(self.cluster);
+            let section = ChainSection { name, size_bytes, start, location: own.location };
+            let source = match cache.sections.get(segment, chain) {
+                Some(bytes) => SectionSource::AtHand(bytes),
+                None if !section.needs_read() => SectionSource::AtHand(section.bytes_in_start()),
+                None => {
+                    let mut range = cache.sections.widen((segment, size_bytes), &index, &own);
+                    if total_bytes + range.end - range.start > MAX_WHOLE_READ_BYTES {
+                        range = own.location.range();
+                    }
+                    let (offset, max_bytes) = (range.start, range.end - range.start);
+                    total_bytes += max_bytes;
+                    if total_bytes <= MAX_WHOLE_READ_BYTES {
+                        reads.push(ObjectRead {
+                            name: section.name.clone(),
+                            range: Some(range),
+                            max_bytes,
+                        });
+                        SectionSource::Read { segment, index, offset }
+                    } else {
+                        SectionSource::Later
+                    }
+                }
+            };
+            sections.push((section, source));
         }
-        let reads = sections.iter().filter_map(ChainSection::read).scan(0, |total_bytes, read| {
-            *total_bytes += read.max_bytes;
-            (*total_bytes <= MAX_WHOLE_READ_BYTES).then_some(read)
-        });
-        let reads: Vec<_> = reads.collect();
         let mut fetched = self.store.get(&reads)?.into_iter();
         let mut logs = Vec::new();
-        for section in sections {
-            let bytes = match section.needs_read().then(|| fetched.next()) {
-                Some(Some(bytes)) => bytes.ok_or(ObjectFlaw::Missing),
-                Some(None) => {
+        for (section, source) in sections {
+            let bytes = match source {
+                SectionSource::AtHand(bytes) => Ok(bytes),
+                SectionSource::Read { segment, index, offset } => {
+                    let bytes = fetched.next().expect("each read has an answer");
+                    bytes.ok_or(ObjectFlaw::Missing).map(|bytes| {
+                        cache.sections.offer(segment, &index, chain, offset, &bytes);
+                        section.bytes_among(offset, &bytes)
+                    })
+                }
+                SectionSource::Later => {
                     logs.push(ChainLog::Unread(section));
                     continue;
                 }
-                None => Ok(section.bytes_in_start()),
             };
             match bytes.and_then(|it| section.location.check(&it).map(|()| it)) {
                 Ok(log) => logs.push(ChainLog::Checked(log)),
@@ -325,20 +361,17 @@ impl ChainSection {
         !range.is_empty() && range.end > self.start.len() as u64 && range.end <= self.size_bytes
     }
 
-    fn read(&self) -> Option<ObjectRead> {
-        let range = Some(self.location.range());
-        self.needs_read().then(|| ObjectRead {
-            name: self.name.clone(),
-            range,
-            max_bytes: self.location.size_bytes().into(),
-        })
-    }
-
     /// As much of the section as came with the header.
     fn bytes_in_start(&self) -> Bytes {
+        self.bytes_among(0, &self.start)
+    }
+
+    /// As much of the section as is among the `bytes` at `offset`, which is not beyond its start.
+    fn bytes_among(&self, offset: u64, bytes: &Bytes) -> Bytes {
         let range = self.location.range();
-        let [start, end] = [range.start, range.end].map(|it| self.start.len().min(it as usize));
-        self.start.slice(start..end)
+        let [start, end] =
+            [range.start, range.end].map(|it| bytes.len().min((it - offset) as usize));
+        bytes.slice(start..end)
     }
 }
 
@@ -363,7 +396,7 @@ mod tests {
     use cluster::{MapVersion, NodeId};
 
     use super::*;
-    use crate::{MemoryStore, NewObject, SlotSpan};
+    use crate::{CheckpointRank, MemoryStore, NewObject, SlotSpan};
 
     /// Each batch has one delta, of no extents, which sets the lane's length to its label.
     #[test]
@@ -407,7 +440,7 @@ mod tests {
         let lanes =
             (0..).map(entry).zip(["first", "second", "third"].map(|it| vec![Bytes::from(it)]));
         let mut bytes = NewObject::segment(cluster, name, lanes).encode().concat();
-        let (size, cache) = (bytes.len(), SegmentIndexCache::default());
+        let (size, cache) = (bytes.len(), LogCache::default());
         let read = |bytes: &[u8], chain| {
             store.put(&name.object(cluster), vec![bytes.to_vec().into()]).unwrap();
             let reader = BackupReader { store: &store, cluster };
@@ -423,5 +456,48 @@ mod tests {
         assert_eq!(read(&bytes, 2), None);
         cache.clear();
         assert_eq!(read(&bytes, 1), None);
+    }
+
+    #[test]
+    fn a_segment_is_read_once_for_all_the_lanes_that_are_expected_and_have_room() {
+        let (store, cluster) = (MemoryStore::default(), ClusterId(1));
+        let log = LogName { node: NodeId(1), began: MapVersion(1) };
+        let name = SegmentName { log, number: 5, closed_at_us: 1 };
+        let slots = |chain: u64| SlotSpan { first: chain as u16, last: chain as u16 };
+        let deltas = |chain: u64| Bytes::from(vec![chain as u8; 20_000]);
+        let lane = |chain| {
+            let (stored, pending) = (None, None);
+            let slots = slots(chain);
+            let entry = ChainEntry {
+                chain,
+                slots,
+                complete_at_us: 1,
+                keys: 1,
+                has_writes: true,
+                stored,
+                pending,
+            };
+            (entry, vec![deltas(chain)])
+        };
+        let checkpoint = |(chain, first_segment)| {
+            let rank = CheckpointRank { generation: 0, version: MapVersion(1), number: chain };
+            CheckpointName { slots: slots(chain), rank, log, first_segment }
+        };
+        let object = NewObject::segment(cluster, name, (0..6).map(lane)).encode();
+        let segments = [(name, object.concat().len() as u64)];
+        let (reader, cache) = (BackupReader { store: &store, cluster }, LogCache::default());
+        let is_read = |chain| {
+            let (logs, _) = reader.chain_logs(&segments, chain, &cache).unwrap();
+            matches!(&logs[..], [ChainLog::Checked(log)] if *log == deltas(chain))
+        };
+        // The checkpoint of chain 1 is later than the segment, and there is room for only three sections.
+        let expected = [(0, 5), (1, 6), (2, 0), (3, 0), (4, 0), (5, 0)];
+        cache.sections.expect(expected.map(checkpoint).to_vec(), 70_000);
+        store.put(&name.object(cluster), object).unwrap();
+        assert!(is_read(2));
+        store.delete(vec![name.object(cluster)]).unwrap();
+        assert_eq!([0, 1, 3, 4, 5].map(is_read), [true, false, true, true, false]);
+        cache.sections.expect(vec![checkpoint((4, 0))], 70_000);
+        assert_eq!([3, 4].map(is_read), [false, true]);
     }
 }

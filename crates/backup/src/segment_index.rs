@@ -1,22 +1,43 @@
 //! Remembers where each chain's deltas lie in the segments whose headers have been read.
 //!
 //! A node restores many lanes from each log, and each would otherwise read and decode every header
-//! again. The deltas themselves are not kept: they are as large as the data, and in a large cluster
-//! nearly all are for other nodes (journal/068).
+//! again.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::object::{ObjectHeader, SectionLocation};
-use crate::{ChainEntry, SegmentName};
+use crate::section_cache::SectionCache;
+use crate::{ChainEntry, SegmentName, SlotSpan};
 
-/// The cache takes no more indexes once it has this many locations, of 32 bytes each. It evicts none,
+/// The cache takes no more indexes once it has this many locations, of 40 bytes each. It evicts none,
 /// since every lane reads its log in the same order, and would find the one that it needs just gone.
 const MAX_LOCATIONS: usize = 1 << 19;
 
 /// Each chain of one segment, and the location of its deltas.
 #[derive(Clone)]
-pub(crate) struct SegmentIndex(Arc<[(u64, SectionLocation)]>);
+pub(crate) struct SegmentIndex(Arc<[IndexedChain]>);
+
+#[derive(Clone, Copy)]
+pub(crate) struct IndexedChain {
+    pub chain: u64,
+    pub slots: SlotSpan,
+    pub location: SectionLocation,
+}
+
+/// All that a reader keeps of logs from one lane to the next.
+#[derive(Default)]
+pub(crate) struct LogCache {
+    pub indexes: SegmentIndexCache,
+    pub sections: SectionCache,
+}
+
+impl LogCache {
+    pub fn clear(&self) {
+        self.indexes.clear();
+        self.sections.clear();
+    }
+}
 
 /// The indexes of one cluster's segments. A segment never changes once it is stored.
 #[derive(Default)]
@@ -30,11 +51,20 @@ struct CachedIndexes {
 
 impl SegmentIndex {
     pub fn new(header: &ObjectHeader<Vec<ChainEntry>>) -> Self {
-        Self(header.description.iter().map(|it| it.chain).zip(header.locations()).collect())
+        let chains = header.description.iter().zip(header.locations());
+        Self(
+            chains
+                .map(|(it, location)| IndexedChain { chain: it.chain, slots: it.slots, location })
+                .collect(),
+        )
     }
 
-    pub fn find(&self, chain: u64) -> Option<SectionLocation> {
-        self.0.iter().find(|it| it.0 == chain).map(|it| it.1)
+    pub fn chains(&self) -> &[IndexedChain] {
+        &self.0
+    }
+
+    pub fn find(&self, chain: u64) -> Option<IndexedChain> {
+        self.0.iter().find(|it| it.chain == chain).copied()
     }
 }
 

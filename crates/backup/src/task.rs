@@ -9,7 +9,7 @@ use keyspace::Superblock;
 
 use crate::{
     BackupError, CatalogSummary, ClusterPruning, DoubtChange, LaneLoader, LoadedLane, LogName,
-    Mark, NewObject, ObjectStore, StoreError, format, retention,
+    Mark, NewObject, ObjectStore, SlotSpan, StoreError, format, retention,
 };
 
 /// A node looks for the folder's format with its first mark, and again with each of this many, in case the
@@ -66,6 +66,10 @@ pub enum StoreTask {
         now_ms: u64,
         /// The longest that the lane may be.
         max_bytes: u32,
+        /// The slots of all the node's lanes that are yet to be built.
+        unbuilt: Vec<SlotSpan>,
+        /// How much may be read ahead for those.
+        read_ahead_bytes: u64,
     },
 }
 
@@ -150,7 +154,8 @@ impl StoreTask {
                     whole_cluster.as_ref().map_or(Ok(()), prune_cluster);
                 retention::prune_log(store, *cluster, *log).and(pruned)?;
             }
-            Self::Load { loader, superblock, now_ms, max_bytes } => {
+            Self::Load { loader, superblock, now_ms, max_bytes, unbuilt, read_ahead_bytes } => {
+                loader.expect(store, unbuilt, *read_ahead_bytes);
                 let lane = loader.load(store, *superblock, *now_ms, *max_bytes)?;
                 return Ok(StoreOutcome::Loaded(lane));
             }

@@ -8,7 +8,7 @@ use stripe::{Geometry, LaneImage};
 use crate::catalog::overlapping;
 use crate::load::{VisitedLane, visit_keys};
 use crate::reader::BackupReader;
-use crate::segment_index::SegmentIndexCache;
+use crate::segment_index::LogCache;
 use crate::{BackupError, Catalog, CheckpointName, KeyPiece, ObjectStore, SlotSpan, SlotsError};
 
 /// How many times in a row a checkpoint may be pruned while it is being read.
@@ -94,7 +94,7 @@ impl VerifyStep {
             checkpoint,
             until_us,
             LaneImage::new(geometry, u32::MAX),
-            &SegmentIndexCache::default(),
+            &LogCache::default(),
             |lane| {
                 let invalid = || reader.invalid_lane(checkpoint);
                 let (mut keys, mut current_keys) = (0, 0);

@@ -314,7 +314,14 @@ mod tests {
         };
         let loader = LaneLoader::new(source, stripe::Geometry::REAL, None);
         let superblock = keyspace::Superblock::new(0..=0, 0);
-        let task = StoreTask::Load { loader, superblock, now_ms: 0, max_bytes: 0 };
+        let task = StoreTask::Load {
+            loader,
+            superblock,
+            now_ms: 0,
+            max_bytes: 0,
+            unbuilt: Vec::new(),
+            read_ahead_bytes: 0,
+        };
         StoreRequest { id: 7, url: url.into(), task }
     }
 

@@ -37,6 +37,9 @@ const INTERVALS_FOR_LAST_WRITES: u32 = 3;
 /// How many lanes are being built or written at once, at most. Each takes memory for itself, and for
 /// the old lane that it is reading.
 const MAX_LANES_AT_ONCE: usize = 4;
+/// The deltas that are read ahead for later lanes take at most this part of the node's room, and this many bytes.
+const READ_AHEAD_DIVISOR: u64 = 32;
+const MAX_READ_AHEAD_BYTES: u64 = 256 << 20;
 /// The lane grows this many steps ahead of its writes, so that few steps wait for a claim.
 const STEPS_OF_GROWTH: usize = 8;
 /// A lane that could not be loaded is tried again after this many of the backup's intervals.
@@ -231,9 +234,24 @@ impl RestoreScheduler {
         let superblock = table.data(id).expect("it is closed").superblock();
         let request = self.source.clone().map(|(url, loader)| {
             let now_ms = options.unix_ms;
-            table
-                .store_queue()
-                .push(&url, StoreTask::Load { loader, superblock, now_ms, max_bytes })
+            let unbuilt = table.data_lanes().filter(|(_, it)| {
+                matches!(
+                    it.progress().restore,
+                    Some(RestoreStep::Queued { .. } | RestoreStep::Building(_))
+                )
+            });
+            let unbuilt = unbuilt.map(|(_, it)| it.superblock().slots().into()).collect();
+            let room_bytes = table.reservations().restore_limits().total_bytes;
+            let read_ahead_bytes = (room_bytes / READ_AHEAD_DIVISOR).min(MAX_READ_AHEAD_BYTES);
+            let task = StoreTask::Load {
+                loader,
+                superblock,
+                now_ms,
+                max_bytes,
+                unbuilt,
+                read_ahead_bytes,
+            };
+            table.store_queue().push(&url, task)
         });
         let (data, _) = table.data_mut(id).expect("it is closed");
         self.is_writing |= request.is_none();
