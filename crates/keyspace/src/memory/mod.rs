@@ -190,6 +190,12 @@ pub trait TxnMemory {
     /// Replaces bytes within the length. Long runs of bytes that stay the same cost nothing.
     fn write(&mut self, offset: u32, bytes: &[u8]) -> Result<(), TxnAbort>;
 
+    /// The same, for bytes that the caller has in two parts.
+    fn write_joined(&mut self, offset: u32, [head, tail]: [&[u8]; 2]) -> Result<(), TxnAbort> {
+        self.write(offset, head)?;
+        self.write(offset + head.len() as u32, tail)
+    }
+
     /// Grows by zeros, or shrinks. Shrinking costs as much as writing the bytes that go.
     fn resize(&mut self, length: u32) -> Result<(), TxnAbort>;
 

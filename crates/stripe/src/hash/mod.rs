@@ -18,34 +18,36 @@ pub fn xxh3(bytes: &[u8]) -> u64 {
     XxHash3_64::oneshot(bytes)
 }
 
-/// Copies whole pages, and shows `accept` the index and the hash of each copy, even if `source` changes meanwhile.
-/// Stops at the first that is not accepted, whose index is the error.
+/// The same, for one page.
 #[inline(always)]
-pub fn copy_and_hash(
-    target: &mut [u8],
-    source: &[u8],
-    page_bytes: usize,
-    mut accept: impl FnMut(usize, u64) -> bool,
-) -> Result<(), usize> {
-    assert_eq!(target.len(), source.len());
+pub fn hash_page(page: &[u8]) -> u64 {
     #[cfg(target_arch = "x86_64")]
-    if let Some(outcome) = x86::copy_and_hash(target, source, page_bytes, &mut accept) {
-        return outcome;
+    if let Some(hash) = x86::hash_page(page) {
+        return hash;
     }
-    copy_then_hash(target, source, page_bytes, &mut accept)
+    hash_any_page(page)
 }
 
-#[inline(never)]
-fn copy_then_hash(
-    target: &mut [u8],
-    source: &[u8],
-    page_bytes: usize,
-    accept: &mut impl FnMut(usize, u64) -> bool,
-) -> Result<(), usize> {
+#[cold]
+fn hash_any_page(page: &[u8]) -> u64 {
+    xxh3(page)
+}
+
+/// Copies a page, and returns the hash of the copy, even if `source` changes meanwhile.
+#[inline(always)]
+pub fn copy_and_hash(target: &mut [u8], source: &[u8]) -> u64 {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(hash) = x86::copy_and_hash(target, source) {
+        return hash;
+    }
+    copy_then_hash(target, source)
+}
+
+#[cold]
+fn copy_then_hash(target: &mut [u8], source: &[u8]) -> u64 {
     target.copy_from_slice(source);
     // The compiler must not hash the source in the copy's place.
-    let mut pages = std::hint::black_box(target).chunks(page_bytes).enumerate();
-    pages.position(|(index, page)| !accept(index, xxh3(page))).map_or(Ok(()), Err)
+    xxh3(std::hint::black_box(target))
 }
 
 #[cfg(test)]
@@ -63,14 +65,7 @@ mod tests {
         for length in 0..bytes.len() {
             let (source, mut copy) = (&bytes[bytes.len() - length..], vec![0; length]);
             assert_eq!(xxh3(source), XxHash3_64::oneshot(source), "{length}");
-            let mut hashes = Vec::new();
-            let page_bytes = if length % 1024 == 0 { 1024 } else { length };
-            let note = |_, hash| {
-                hashes.push(hash);
-                true
-            };
-            assert_eq!(copy_and_hash(&mut copy, source, page_bytes, note), Ok(()));
-            assert!(source.chunks(page_bytes).map(XxHash3_64::oneshot).eq(hashes), "{length}");
+            assert_eq!([hash_page(source), copy_and_hash(&mut copy, source)], [xxh3(source); 2]);
             assert_eq!(copy, source);
         }
     }

@@ -47,25 +47,29 @@ pub fn hash(bytes: &[u8]) -> Option<u64> {
     }
 }
 
-/// [`super::copy_and_hash`], if a kernel here can take the pages. Otherwise it does nothing.
+/// The hash of one page, if a kernel here can take it.
 #[inline(always)]
-pub fn copy_and_hash(
-    target: &mut [u8],
-    source: &[u8],
-    page_bytes: usize,
-    accept: &mut impl FnMut(usize, u64) -> bool,
-) -> Option<Result<(), usize>> {
-    let (target, source) = (target.as_chunks_mut().0, source.as_chunks().0);
-    if page_bytes != BLOCK_BYTES {
-        None
-    } else if is_x86_feature_detected!("avx512f") {
+pub fn hash_page(page: &[u8]) -> Option<u64> {
+    let page = page.as_array()?;
+    if is_x86_feature_detected!("avx512f") {
         // SAFETY: the processor has the instructions.
-        Some(unsafe { avx512::copy_and_hash(target, source, accept) })
-    } else if is_x86_feature_detected!("avx2") {
-        // SAFETY: likewise.
-        Some(unsafe { avx2::copy_and_hash(target, source, accept) })
+        Some(unsafe { avx512::hash_page(page) })
     } else {
-        None
+        // SAFETY: likewise.
+        is_x86_feature_detected!("avx2").then(|| unsafe { avx2::hash_page(page) })
+    }
+}
+
+/// [`super::copy_and_hash`], if a kernel here can take the page. Otherwise it does nothing.
+#[inline(always)]
+pub fn copy_and_hash(target: &mut [u8], source: &[u8]) -> Option<u64> {
+    let (target, source) = (target.as_mut_array()?, source.as_array()?);
+    if is_x86_feature_detected!("avx512f") {
+        // SAFETY: the processor has the instructions.
+        Some(unsafe { avx512::copy_and_hash(target, source) })
+    } else {
+        // SAFETY: likewise.
+        is_x86_feature_detected!("avx2").then(|| unsafe { avx2::copy_and_hash(target, source) })
     }
 }
 
@@ -82,7 +86,7 @@ macro_rules! each_line {
     };
 }
 
-/// Writes the two kernels of one instruction set, from the operations on a `Line` that its module has.
+/// Writes the kernels of one instruction set, from the operations on a `Line` that its module has.
 macro_rules! kernels {
     ($feature:literal) => {
         #[inline]
@@ -136,9 +140,6 @@ macro_rules! kernels {
 
         #[target_feature(enable = $feature)]
         pub fn hash(bytes: &[u8]) -> u64 {
-            if let Ok(block) = bytes.try_into() {
-                return hash_block(block, |_, _| {});
-            }
             let (blocks, rest) = bytes[..bytes.len() - 1].as_chunks::<BLOCK_BYTES>();
             let mut sums = first_sums();
             for block in blocks {
@@ -157,19 +158,14 @@ macro_rules! kernels {
         }
 
         #[target_feature(enable = $feature)]
-        pub fn copy_and_hash(
-            targets: &mut [Block],
-            sources: &[Block],
-            accept: &mut impl FnMut(usize, u64) -> bool,
-        ) -> Result<(), usize> {
-            for (page, (target, source)) in targets.iter_mut().zip(sources).enumerate() {
-                let targets = target.as_chunks_mut().0;
-                let hash = hash_block(source, |index, line| store(&mut targets[index], line));
-                if !accept(page, hash) {
-                    return Err(page);
-                }
-            }
-            Ok(())
+        pub fn hash_page(page: &Block) -> u64 {
+            hash_block(page, |_, _| {})
+        }
+
+        #[target_feature(enable = $feature)]
+        pub fn copy_and_hash(target: &mut Block, source: &Block) -> u64 {
+            let targets = target.as_chunks_mut().0;
+            hash_block(source, |index, line| store(&mut targets[index], line))
         }
     };
 }
@@ -338,10 +334,12 @@ mod tests {
             // SAFETY: the processor has the instructions.
             assert_eq!(unsafe { avx2::hash(source) }, XxHash3_64::oneshot(source));
         }
-        let (sources, mut copies) = (bytes[7..].as_chunks().0, [[0; BLOCK_BYTES]; 4]);
-        let is_right = &mut |page: usize, hash| hash == XxHash3_64::oneshot(&sources[page]);
-        // SAFETY: likewise.
-        assert_eq!(unsafe { avx2::copy_and_hash(&mut copies, sources, is_right) }, Ok(()));
-        assert_eq!(copies, sources);
+        for source in bytes[7..].as_chunks().0 {
+            let mut copy = [0; BLOCK_BYTES];
+            // SAFETY: likewise.
+            let hashes =
+                unsafe { [avx2::copy_and_hash(&mut copy, source), avx2::hash_page(source)] };
+            assert_eq!((hashes, &copy), ([XxHash3_64::oneshot(source); 2], source));
+        }
     }
 }

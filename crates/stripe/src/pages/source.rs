@@ -41,30 +41,19 @@ impl LanePages {
 }
 
 impl PageSource<'_> {
-    /// Fills `target` with the pages from `first` on. `accept` is shown each page's number, the checksum of its
-    /// copy, and the one that is stored. The first page that it does not accept is the error.
+    /// Fills `target` with a page. Returns the checksum of the copy, and the one that is stored.
     #[inline(always)]
-    pub(crate) fn copy_pages(
-        &self,
-        first: u32,
-        target: &mut [u8],
-        mut accept: impl FnMut(u32, u32, u32) -> bool,
-    ) -> Result<(), u32> {
-        let Self { bytes, checksums, hash_of_zeros, page_shift, place } = *self;
-        let start = (first as usize) << page_shift;
-        let source = &bytes[start..start + target.len()];
-        let outcome = hash::copy_and_hash(
-            target,
-            source,
-            1 << page_shift,
-            #[inline(always)]
-            move |index, hash| {
-                let page = first + index as u32;
-                let stored = u32::from_le_bytes(checksums[page as usize]);
-                accept(page, checksum_from(hash, place, page, hash_of_zeros), stored)
-            },
-        );
-        outcome.map_err(|index| first + index as u32)
+    pub(crate) fn copy_page(&self, page: u32, target: &mut [u8]) -> (u32, u32) {
+        let source = &self.bytes[(page as usize) << self.page_shift..][..target.len()];
+        let stored = u32::from_le_bytes(self.checksums[page as usize]);
+        let hash = hash::copy_and_hash(target, source);
+        (checksum_from(hash, self.place, page, self.hash_of_zeros), stored)
+    }
+
+    /// The size of a page.
+    #[inline(always)]
+    pub(crate) fn page_bytes(&self) -> usize {
+        1 << self.page_shift
     }
 
     /// Notes the pages that a range lies on in `hints`. Prefetches their first checksum, and as much of the range

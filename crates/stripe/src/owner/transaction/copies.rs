@@ -8,62 +8,50 @@
 use std::cell::Cell;
 use std::ops::Range;
 
-use super::run_index::RunIndex;
+use crate::prefetch::CACHE_LINE_BYTES;
 use crate::{Geometry, delta};
 
-const CACHE_LINE_BYTES: usize = 64;
-/// How many pages have a guess of their own in [`PageCopies::hints`].
-const HINT_COUNT: usize = 64;
-/// So many runs are searched one by one sooner than their index is built.
-const MAX_UNINDEXED_RUNS: usize = 16;
+/// A slot's number fits in a byte, so the tables need no checks of their bounds.
+const MAX_SLOTS: usize = 1 << u8::BITS;
 
-/// Consecutive pages of the lane that are also consecutive among the copies.
+/// What one slot of the arena has.
 #[derive(Clone, Copy, Default)]
-struct Run {
-    /// Where the pages begin in the lane.
-    offset: u32,
-    length: u32,
-    /// Where they begin among the copies.
-    start: u32,
-}
-
-impl Run {
-    /// Where some bytes of the lane begin among the copies, if the run has them all.
-    #[inline(always)]
-    fn locate(self, offset: u32, length: u32) -> Option<usize> {
-        let skipped = offset.wrapping_sub(self.offset);
-        (u64::from(skipped) + u64::from(length) <= u64::from(self.length))
-            .then(|| self.start as usize + skipped as usize)
-    }
+struct CopiedPage {
+    page: u32,
+    /// The slots from this one on have the lane's bytes up to this offset.
+    run_end: u32,
+    /// The checksum that the page matched before the transaction changed it.
+    checksum: u32,
+    /// The next older slot of its chain.
+    older: Option<u8>,
+    is_written: bool,
 }
 
 /// The copies of one transaction. A node needs only one set for all its lanes.
 ///
-/// A read lends one slice, so its pages must lie side by side. A page may therefore be in several runs.
+/// A read lends one slice, so its pages must lie side by side, as a *run*. A page may therefore have several copies.
+/// The arena fills from its end. A record is read from its end too, so the run of its trailer can most often just grow
+/// to take in its value.
 ///
-/// The arena fills from its end. A record is read from its end too, so the run of its trailer can most often just
-/// grow to take in its value.
-///
-/// Invariants: all copies of a page are equal. The runs lie in the last `used_bytes` of the arena. Their
-/// bytes may have been lent out, and so change only through `&mut self`. No reference to the rest exists.
+/// Invariants: all copies of a page are equal, and agree on `is_written`. The slots from `free_slots` on may have been
+/// lent out, and so change only through `&mut self`. No reference to the others exists.
 pub struct PageCopies {
     arena: Box<[Cell<u8>]>,
     /// The arena's first byte that begins a cache line.
     first_byte: usize,
-    capacity_bytes: usize,
-    used_bytes: Cell<usize>,
+    slot_count: usize,
     page_shift: u32,
-    runs: Box<[Cell<Run>]>,
-    run_count: Cell<usize>,
-    /// For each page number, modulo the table's size, the run that is searched first.
-    hints: [Cell<u16>; HINT_COUNT],
-    /// A bit for each page number, modulo 64, that may have a copy. Most searches that would fail end here.
-    filter: Cell<u64>,
-    /// It never has the newest run, which may still grow.
-    index: RunIndex,
-    /// For each page of the arena, the checksum that it matched before the transaction changed it.
-    checksums: Box<[Cell<u32>]>,
-    distinct_pages: Cell<usize>,
+    free_slots: Cell<usize>,
+    /// Only the slots from this one on are found.
+    first_live: Cell<usize>,
+    slots: [Cell<CopiedPage>; MAX_SLOTS],
+    /// The pages whose numbers have the same low byte form a chain, and this is its newest slot. The table is never
+    /// cleared, so an entry counts only if its slot is live and has such a page.
+    newest: [Cell<u8>; MAX_SLOTS],
+    /// How many slots have a page that an older one has too.
+    twins: Cell<usize>,
+    /// A slot of each page that has been changed.
+    written: Vec<u8>,
 }
 
 impl Default for PageCopies {
@@ -73,340 +61,371 @@ impl Default for PageCopies {
 }
 
 impl PageCopies {
-    fn with_room(pages: usize, page_shift: u32) -> Self {
-        let capacity_bytes = pages << page_shift;
+    #[cold]
+    fn with_room(slot_count: usize, page_shift: u32) -> Self {
+        assert!(slot_count <= MAX_SLOTS, "a slot's number fits in a byte");
         // Zeroed memory is resident only once it has been used, and most transactions use a few pages.
-        let zeros = vec![0_u8; capacity_bytes + CACHE_LINE_BYTES].into_boxed_slice();
+        let zeros = vec![0_u8; (slot_count << page_shift) + CACHE_LINE_BYTES].into_boxed_slice();
         // SAFETY: a `Cell<u8>` has the layout of a `u8`, and the box is not used again.
         let arena = unsafe { Box::from_raw(Box::into_raw(zeros) as *mut [Cell<u8>]) };
         Self {
             first_byte: arena.as_ptr().addr().wrapping_neg() % CACHE_LINE_BYTES,
             arena,
-            capacity_bytes,
-            used_bytes: Cell::new(0),
+            slot_count,
             page_shift,
-            runs: vec![Cell::default(); pages].into(),
-            run_count: Cell::new(0),
-            hints: [const { Cell::new(0) }; HINT_COUNT],
-            filter: Cell::new(0),
-            index: RunIndex::new(),
-            checksums: vec![Cell::new(0); pages].into(),
-            distinct_pages: Cell::new(0),
+            free_slots: Cell::new(slot_count),
+            first_live: Cell::new(slot_count),
+            slots: std::array::from_fn(|_| Cell::default()),
+            newest: [const { Cell::new(0) }; _],
+            twins: Cell::new(0),
+            written: Vec::with_capacity(slot_count),
         }
     }
 
     /// Forgets every copy, for a new transaction on a lane of this geometry.
     #[inline]
     pub fn reset(&mut self, geometry: &Geometry) {
-        if self.runs.len() != geometry.copied_pages || self.page_shift != geometry.page_shift {
-            *self = Self::with_room(geometry.copied_pages, geometry.page_shift);
+        if (self.slot_count != geometry.copied_pages) || (self.page_shift != geometry.page_shift) {
+            self.resize(geometry);
         }
-        self.forget();
+        self.free_slots.set(self.slot_count);
+        self.first_live.set(self.slot_count);
+        self.twins.set(0);
+        self.written.clear();
+    }
+
+    #[cold]
+    fn resize(&mut self, geometry: &Geometry) {
+        *self = Self::with_room(geometry.copied_pages, geometry.page_shift);
     }
 
     /// Forgets every copy, and lends all the room for them.
     #[inline]
     pub fn lend_room(&mut self, geometry: &Geometry) -> &mut [u8] {
         self.reset(geometry);
+        let length = self.slot_count << self.page_shift;
         // SAFETY: the room is within the arena, and the exclusive borrow has ended every loan.
-        unsafe { std::slice::from_raw_parts_mut(self.address(0), self.capacity_bytes) }
+        unsafe { std::slice::from_raw_parts_mut(self.address(0, 0), length) }
     }
 
     /// Makes every later [`Self::find`] fail. What has been lent stays as it is, until the next reset.
     #[inline]
     pub fn close(&self) {
-        self.run_count.set(0);
-    }
-
-    #[inline]
-    fn forget(&mut self) {
-        self.used_bytes.set(0);
-        self.run_count.set(0);
-        self.distinct_pages.set(0);
-        self.filter.set(0);
-        self.index.forget();
+        self.free_slots.set(0);
+        self.first_live.set(self.slot_count);
+        self.twins.set(0);
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.arena.len()
-            + size_of_val(&*self.runs)
-            + size_of_val(&*self.checksums)
-            + RunIndex::BYTES
+        size_of::<Self>() + self.arena.len() + self.written.capacity()
     }
 
     /// How many different pages have been copied.
     #[inline]
     pub fn page_count(&self) -> usize {
-        self.distinct_pages.get()
+        self.slot_count - self.first_live.get() - self.twins.get()
     }
 
-    /// The pages of each run.
-    pub fn pages(&self) -> impl Iterator<Item = Range<u32>> {
-        self.live_runs().iter().map(|run| self.pages_of(run.get()))
+    /// The page of each copy.
+    pub fn pages(&self) -> impl Iterator<Item = u32> {
+        self.slots[self.first_live.get()..self.slot_count].iter().map(|slot| slot.get().page)
     }
 
-    /// The copy of some bytes, if the run that was last used for their first page has them all.
+    /// The copy of some bytes, if the newest slot of their chain has them.
     #[inline(always)]
     pub fn find_quickly(&self, offset: u32, length: u32) -> Option<&[u8]> {
-        let start = self.locate_quickly(offset, length)?;
-        // SAFETY: the bytes lie in a run.
-        Some(unsafe { self.lend(start, length as usize) })
+        let slot = self.newest[usize::from((offset >> self.page_shift) as u8)].get();
+        let is_live = usize::from(slot) >= self.first_live.get();
+        // SAFETY: the bytes lie in the slot's run.
+        (is_live && self.has(slot, offset, length))
+            .then(|| unsafe { self.lend(slot, offset, length) })
     }
 
     /// The copy of some bytes, if one run has them all.
-    #[inline]
-    pub fn find(&self, offset: u32, length: u32) -> Option<&[u8]> {
-        let start = self.locate(offset, length)?;
-        // SAFETY: the bytes lie in a run.
-        Some(unsafe { self.lend(start, length as usize) })
-    }
-
-    /// Like [`Self::find`], for a write. That must end with [`Self::write_twins`].
     #[inline(always)]
-    pub fn find_mut(&mut self, offset: u32, length: u32) -> Option<&mut [u8]> {
-        let start = self.locate(offset, length)?;
-        // SAFETY: the bytes lie in a run, and the exclusive borrow has ended every loan.
-        Some(unsafe { std::slice::from_raw_parts_mut(self.address(start), length as usize) })
+    pub fn find(&self, offset: u32, length: u32) -> Option<&[u8]> {
+        // SAFETY: the bytes lie in the slot's run.
+        self.locate(offset, length).map(|slot| unsafe { self.lend(slot, offset, length) })
     }
 
-    /// The copy of a page, and the checksum that the page had before the transaction.
-    #[inline]
-    pub fn find_page(&self, page: u32) -> Option<(&[u8], u32)> {
-        let start = self.locate(page << self.page_shift, 1 << self.page_shift)?;
-        // SAFETY: the page lies in a run.
-        let bytes = unsafe { self.lend(start, 1 << self.page_shift) };
-        Some((bytes, self.checksums[start >> self.page_shift].get()))
+    /// Changes some bytes, if one run has them all. Returns whether it has.
+    ///
+    /// `change` is lent the bytes, and a marker that it must tell of each range that it has changed.
+    #[inline(always)]
+    pub fn write(
+        &mut self,
+        offset: u32,
+        length: u32,
+        change: impl FnOnce(&mut [u8], &mut WriteMarker<'_>),
+    ) -> bool {
+        let Some(slot) = self.locate(offset, length) else { return false };
+        let start = self.address(slot.into(), offset);
+        // SAFETY: the bytes lie in the slot's run, and the exclusive borrow has ended every loan.
+        let bytes = unsafe { std::slice::from_raw_parts_mut(start, length as usize) };
+        let Self { slots, written, page_shift, .. } = self;
+        let start =
+            (usize::from(slot) << *page_shift) + (offset & ((1 << *page_shift) - 1)) as usize;
+        change(bytes, &mut WriteMarker { slots, written, start, page_shift: *page_shift });
+        if self.twins.get() > 0 {
+            self.write_twins(slot, offset..offset + length);
+        }
+        true
+    }
+
+    /// Repeats a write to the run of `first_slot` in the other copies of its pages.
+    #[inline(never)]
+    fn write_twins(&mut self, first_slot: u8, Range { mut start, end }: Range<u32>) {
+        let mut slot = usize::from(first_slot);
+        while start < end {
+            let CopiedPage { page, is_written, .. } = self.slots[slot].get();
+            let length = (end.min((page + 1) << self.page_shift) - start) as usize;
+            for twin in self.copies_of(page).map(usize::from).filter(|&it| it != slot) {
+                self.slots[twin].update(|it| CopiedPage { is_written, ..it });
+                // SAFETY: the bytes lie in two different slots, and the exclusive borrow has ended every loan.
+                let (target, source) = unsafe {
+                    (
+                        std::slice::from_raw_parts_mut(self.address(twin, start), length),
+                        std::slice::from_raw_parts(self.address(slot, start), length),
+                    )
+                };
+                delta::copy_short(target, source);
+            }
+            slot += 1;
+            start += length as u32;
+        }
+    }
+
+    /// The number and the bytes of each page that has been changed, and the checksum that it had before.
+    #[inline(always)]
+    pub fn written_pages(&self) -> impl Iterator<Item = (u32, &[u8], u32)> {
+        self.written.iter().map(|&slot| {
+            let CopiedPage { page, checksum, .. } = self.slots[usize::from(slot)].get();
+            // SAFETY: the page is that slot.
+            (page, unsafe { self.lend(slot, 0, 1 << self.page_shift) }, checksum)
+        })
     }
 
     /// Whether there is room for a run of so many pages.
     #[inline]
     pub fn has_room_for(&self, pages: usize) -> bool {
-        self.used_bytes.get() + (pages << self.page_shift) <= self.capacity_bytes
+        pages <= self.free_slots.get()
     }
 
-    /// Adds a run, for which there must be room, and returns its bytes. `copy` fills in the pages from some
-    /// page on that have no copy yet, and their checksums. If it fails, it names a page, which is then the error.
+    /// Adds a run with some bytes, and returns those. There must be room for their pages.
+    ///
+    /// `copy` fills in each page that has no copy yet, and gives its checksum. If it gives none, that page is the error.
     #[inline(always)]
     pub fn add(
         &self,
-        pages: Range<u32>,
-        mut copy: impl FnMut(u32, &mut [u8], &[Cell<u32>]) -> Result<(), u32>,
-    ) -> Result<&[u8], u32> {
-        assert!(!pages.is_empty() && self.has_room_for(pages.len()));
-        let (index, missing, end) = match self.run_to_extend(&pages) {
-            Some((index, held)) => (index, pages.start..held.start, held.end),
-            None => (self.run_count.get(), pages.clone(), pages.end),
-        };
-        // The room is taken first, so that it is ours even if `copy` were to add a run too.
-        self.used_bytes.update(|used| used + (missing.len() << self.page_shift));
-        let start = self.capacity_bytes - self.used_bytes.get();
-        let length = ((end - pages.start) as usize) << self.page_shift;
-        let (mut page, mut new_pages) = (missing.start, 0);
-        while page < missing.end {
-            // The filter has no bit for most pages, and those are all copied at once.
-            let unknown_pages = self.filter.get().rotate_right(page).trailing_zeros();
-            let count = unknown_pages.clamp(1, missing.end - page) as usize;
-            let at = start + (((page - pages.start) as usize) << self.page_shift);
-            // SAFETY: the pages are within the arena, and in no run yet, so nothing else refers to them.
-            let target = unsafe {
-                std::slice::from_raw_parts_mut(self.address(at), count << self.page_shift)
-            };
-            let checksums = &self.checksums[at >> self.page_shift..][..count];
-            if unknown_pages == 0
-                && let Some((earlier, checksum)) = self.find_page(page)
-            {
-                target.copy_from_slice(earlier);
-                checksums[0].set(checksum);
-            } else {
-                copy(page, target, checksums)?;
-                new_pages += count;
-            }
-            page += count as u32;
-        }
-        let offset = pages.start << self.page_shift;
-        self.runs[index].set(Run { offset, length: length as u32, start: start as u32 });
-        self.run_count.set(index + 1);
-        self.distinct_pages.set(self.distinct_pages.get() + new_pages);
-        for page in pages {
-            self.hints[page as usize % HINT_COUNT].set(index as u16);
-            self.filter.set(self.filter.get() | 1 << (page % 64));
-        }
-        // SAFETY: the bytes are the new run.
-        Ok(unsafe { self.lend(start, length) })
-    }
-
-    /// The newest run's index and pages, if `pages` begin before it and end within it, and it has room to grow.
-    #[inline(always)]
-    fn run_to_extend(&self, pages: &Range<u32>) -> Option<(usize, Range<u32>)> {
-        let run = self.live_runs().last()?.get();
-        let held = self.pages_of(run);
-        // A copy that failed has left its room behind.
-        let is_lowest = run.start as usize + self.used_bytes.get() == self.capacity_bytes;
-        (is_lowest && pages.start < held.start && held.contains(&(pages.end - 1)))
-            .then(|| (self.run_count.get() - 1, held))
-    }
-
-    /// Repeats a write in every copy of its bytes, if any page has more than one.
-    #[inline(always)]
-    pub fn write_twins(&mut self, offset: u32, new: &[u8]) {
-        if self.used_bytes.get() != self.distinct_pages.get() << self.page_shift {
-            self.write(offset, new);
-        }
-    }
-
-    #[inline(never)]
-    fn write(&mut self, offset: u32, new: &[u8]) {
-        if self.run_count.get() > MAX_UNINDEXED_RUNS {
-            return self.write_by_index(offset, new);
-        }
-        (0..self.run_count.get()).for_each(|index| self.write_in_run(index, offset, new));
-    }
-
-    #[inline(never)]
-    fn write_by_index(&mut self, offset: u32, new: &[u8]) {
-        let end_page = (offset + new.len() as u32).div_ceil(1 << self.page_shift);
-        for index in self.candidates((offset >> self.page_shift)..end_page) {
-            self.write_in_run(index, offset, new);
-        }
-    }
-
-    #[inline(always)]
-    fn write_in_run(&mut self, index: usize, offset: u32, new: &[u8]) {
-        let (run, end) = (self.runs[index].get(), offset + new.len() as u32);
-        let (from, to) = (offset.max(run.offset), end.min(run.offset + run.length));
-        if from < to {
-            let source = &new[(from - offset) as usize..(to - offset) as usize];
-            let start = self.address((run.start + (from - run.offset)) as usize);
-            // SAFETY: the bytes lie in the run, and the exclusive borrow has ended every loan.
-            let target = unsafe { std::slice::from_raw_parts_mut(start, source.len()) };
-            delta::copy_short(target, source);
-        }
-    }
-
-    /// The indexes of the runs that may have some of `pages`. There must be a run.
-    #[inline(always)]
-    fn candidates(&self, pages: Range<u32>) -> impl DoubleEndedIterator<Item = usize> + use<> {
-        let newest = self.run_count.get() - 1;
-        self.index.update(newest, |index| self.pages_of(self.runs[index].get()));
-        self.index.candidates(pages).chain(newest..newest + 1)
-    }
-
-    #[inline(always)]
-    fn pages_of(&self, run: Run) -> Range<u32> {
-        (run.offset >> self.page_shift)..((run.offset + run.length) >> self.page_shift)
-    }
-
-    #[inline(always)]
-    fn locate_quickly(&self, offset: u32, length: u32) -> Option<usize> {
-        self.live_runs().get(usize::from(self.hint(offset).get()))?.get().locate(offset, length)
-    }
-
-    #[inline(always)]
-    fn locate(&self, offset: u32, length: u32) -> Option<usize> {
-        if self.filter.get() >> ((offset >> self.page_shift) % 64) & 1 == 0 {
-            return None;
-        }
-        self.locate_quickly(offset, length).or_else(|| self.search(offset, length))
-    }
-
-    #[inline(never)]
-    fn search(&self, offset: u32, length: u32) -> Option<usize> {
-        if self.run_count.get() > MAX_UNINDEXED_RUNS {
-            return self.search_by_index(offset, length);
-        }
-        self.search_among(0..self.run_count.get(), offset, length)
-    }
-
-    #[inline(never)]
-    fn search_by_index(&self, offset: u32, length: u32) -> Option<usize> {
-        let page = offset >> self.page_shift;
-        self.search_among(self.candidates(page..page + 1), offset, length)
-    }
-
-    #[inline(always)]
-    fn search_among(
-        &self,
-        indexes: impl DoubleEndedIterator<Item = usize>,
         offset: u32,
         length: u32,
-    ) -> Option<usize> {
-        let runs = self.live_runs();
-        let (index, start) = indexes
-            .rev()
-            .find_map(|index| Some((index, runs[index].get().locate(offset, length)?)))?;
-        self.hint(offset).set(index as u16);
-        Some(start)
+        mut copy: impl FnMut(u32, &mut [u8]) -> Option<u32>,
+    ) -> Result<&[u8], u32> {
+        let first = offset >> self.page_shift;
+        let (count, run_end) = self.run_for(first, offset + length);
+        assert!(length > 0 && self.has_room_for(count), "the caller has looked for room");
+        // The room is taken first, so that it is ours even if `copy` were to add a run too.
+        let first_slot = self.free_slots.get() - count;
+        self.free_slots.set(first_slot);
+        let mut twins = 0;
+        for (slot, page) in (first_slot..first_slot + count).zip(first..) {
+            // SAFETY: the slot is within the arena, and in no run yet, so nothing else refers to it.
+            let target = unsafe {
+                std::slice::from_raw_parts_mut(self.address(slot, 0), 1 << self.page_shift)
+            };
+            let older = self.chain_of(page);
+            let mut copied = CopiedPage { page, run_end, older, checksum: 0, is_written: false };
+            match older.and_then(|_| self.copy_twin(page, target)) {
+                Some(twin) => {
+                    copied.checksum = twin.checksum;
+                    copied.is_written = twin.is_written;
+                    twins += 1;
+                }
+                None => {
+                    copied.checksum = copy(page, target).ok_or_else(|| self.give_up(first_slot..slot, count, page))?
+                }
+            }
+            self.slots[slot % MAX_SLOTS].set(copied);
+            // A run has too few pages for two to share a chain.
+            self.newest[usize::from(page as u8)].set(slot as u8);
+        }
+        assert_eq!(self.first_live.replace(first_slot), first_slot + count, "runs leave no gap");
+        self.twins.update(|it| it + twins);
+        // SAFETY: the bytes lie in the new run.
+        Ok(unsafe { self.lend(first_slot as u8, offset, length) })
+    }
+
+    /// Gives back the `count` slots of a run, since `page` is corrupt. The `filled` ones are in their chains.
+    #[cold]
+    fn give_up(&self, filled: Range<usize>, count: usize, page: u32) -> u32 {
+        assert_eq!(self.free_slots.get() + count, self.first_live.get(), "no later run was lent");
+        for CopiedPage { page, older, .. } in self.slots[filled].iter().map(Cell::get) {
+            older.into_iter().for_each(|slot| self.newest[usize::from(page as u8)].set(slot));
+        }
+        self.free_slots.set(self.first_live.get());
+        page
+    }
+
+    /// How many slots the pages from `first` up to the offset `end` need, and where their run will end. If those pages
+    /// end within the newest run, that run grows.
+    #[inline(always)]
+    fn run_for(&self, first: u32, end: u32) -> (usize, u32) {
+        let newest = self.slots[self.first_live.get() % MAX_SLOTS].get();
+        let is_live = self.first_live.get() < self.slot_count;
+        let end_page = ((end - 1) >> self.page_shift) + 1;
+        if is_live && (first < newest.page) && (newest.page < end_page) && (end <= newest.run_end) {
+            ((newest.page - first) as usize, newest.run_end)
+        } else {
+            ((end_page - first) as usize, end_page << self.page_shift)
+        }
+    }
+
+    /// Fills `target` from a copy of `page`, if there is one.
+    #[inline(never)]
+    fn copy_twin(&self, page: u32, target: &mut [u8]) -> Option<CopiedPage> {
+        let twin = self.copies_of(page).next()?;
+        // SAFETY: the page is that slot.
+        target.copy_from_slice(unsafe { self.lend(twin, 0, 1 << self.page_shift) });
+        Some(self.slots[usize::from(twin)].get())
+    }
+
+    /// The newest slot of the chain of `page`.
+    #[inline(always)]
+    fn chain_of(&self, page: u32) -> Option<u8> {
+        let slot = self.newest[usize::from(page as u8)].get();
+        let is_live = usize::from(slot) >= self.first_live.get();
+        (is_live && (self.slots[usize::from(slot)].get().page as u8 == page as u8)).then_some(slot)
     }
 
     #[inline(always)]
-    fn live_runs(&self) -> &[Cell<Run>] {
-        &self.runs[..self.run_count.get()]
+    fn copies_of(&self, page: u32) -> impl Iterator<Item = u8> {
+        let slot_at = |slot: u8| self.slots[usize::from(slot)].get();
+        std::iter::successors(self.chain_of(page), move |&slot| slot_at(slot).older)
+            .filter(move |&slot| slot_at(slot).page == page)
     }
 
+    /// The slot at which a copy of some bytes begins.
     #[inline(always)]
-    fn hint(&self, offset: u32) -> &Cell<u16> {
-        &self.hints[(offset >> self.page_shift) as usize % HINT_COUNT]
+    fn locate(&self, offset: u32, length: u32) -> Option<u8> {
+        let mut slot = self.chain_of(offset >> self.page_shift)?;
+        while !self.has(slot, offset, length) {
+            slot = self.slots[usize::from(slot)].get().older?;
+        }
+        Some(slot)
     }
 
+    /// Whether some bytes begin in a live slot, and end within its run.
     #[inline(always)]
-    fn address(&self, start: usize) -> *mut u8 {
+    fn has(&self, slot: u8, offset: u32, length: u32) -> bool {
+        let CopiedPage { page, run_end, .. } = self.slots[usize::from(slot)].get();
+        (page == offset >> self.page_shift)
+            && (u64::from(offset) + u64::from(length) <= u64::from(run_end))
+    }
+
+    /// Where a slot has the byte of its page that lies at `offset` in the lane.
+    #[inline(always)]
+    fn address(&self, slot: usize, offset: u32) -> *mut u8 {
+        let start = (slot << self.page_shift) + (offset & ((1 << self.page_shift) - 1)) as usize;
         self.arena.as_ptr().cast::<u8>().cast_mut().wrapping_add(self.first_byte + start)
     }
 
     /// # Safety
     ///
-    /// The bytes must lie in a run. They then stay as they are for as long as `self` is borrowed.
+    /// The bytes must lie in the slot's run. They then stay as they are for as long as `self` is borrowed.
     #[inline(always)]
-    unsafe fn lend(&self, start: usize, length: usize) -> &[u8] {
+    unsafe fn lend(&self, slot: u8, offset: u32, length: u32) -> &[u8] {
         // SAFETY: by the caller's promise, and the type's invariants.
-        unsafe { std::slice::from_raw_parts(self.address(start), length) }
+        unsafe { std::slice::from_raw_parts(self.address(slot.into(), offset), length as usize) }
+    }
+}
+
+/// Notes which pages a write changes.
+pub struct WriteMarker<'c> {
+    slots: &'c mut [Cell<CopiedPage>; MAX_SLOTS],
+    written: &'c mut Vec<u8>,
+    /// Where the write begins in the arena.
+    start: usize,
+    page_shift: u32,
+}
+
+impl WriteMarker<'_> {
+    /// Says that some of the write's bytes have changed. The range may not be empty.
+    #[inline(always)]
+    pub fn mark(&mut self, Range { start, end }: Range<usize>) {
+        let [first, last] = [start, end - 1].map(|at| (self.start + at) >> self.page_shift);
+        for slot in first..last + 1 {
+            if !std::mem::replace(&mut self.slots[slot % MAX_SLOTS].get_mut().is_written, true) {
+                self.written.push(slot as u8);
+            }
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use proptest::prelude::*;
 
     use super::*;
 
-    const GEOMETRY: Geometry = Geometry { copied_pages: 200, ..Geometry::MINIATURE };
+    const GEOMETRY: Geometry = Geometry { copied_pages: 256, ..Geometry::MINIATURE };
+    /// Pages that are this far apart share a chain.
+    const CHAIN_BYTES: u32 = 64 * MAX_SLOTS as u32;
+    const CORRUPT_PAGE: u32 = 20;
 
     proptest! {
-            #[test]
-            fn overlapping_runs_show_every_write_and_copy_no_page_twice(
-                steps in prop::collection::vec((0..8000_u32, 1..200_u32, any::<Option<u8>>()), 1..40),
-            ) {
-                let lane = Vec::from_iter((0..9000_u32).map(|at| (at % 251) as u8));
-                let (mut model, mut copied) = (lane.clone(), Vec::new());
-                let mut copies = PageCopies::default();
+        #[test]
+        fn overlapping_runs_show_every_write_and_copy_no_page_twice(
+            transactions in prop::collection::vec(
+                prop::collection::vec((0..3_u32, 0..3000_u32, 1..200_u32, any::<Option<u8>>()), 1..50),
+                1..4,
+            ),
+        ) {
+            let lane = Vec::from_iter((0..3 * CHAIN_BYTES).map(|at| (at % 251) as u8));
+            let mut copies = PageCopies::default();
+            for steps in transactions {
+                let (mut model, mut copied, mut written) = (lane.clone(), BTreeSet::new(), BTreeSet::new());
                 copies.reset(&GEOMETRY);
-                for (offset, length, fill) in steps {
-                    let range = offset as usize..(offset + length) as usize;
+                for (lap, offset, length, fill) in steps {
+                    let offset = lap * CHAIN_BYTES + offset;
+                    let (range, pages) = (offset as usize..(offset + length) as usize, GEOMETRY.pages_of(offset, length));
                     if copies.find(offset, length).is_none() {
-                        let copy = |first: u32, target: &mut [u8], checksums: &[Cell<u32>]| {
-                        for (page, checksum) in (first..).zip(checksums) {
+                        let added = copies.add(offset, length, |page, target| {
                             assert!(!copied.contains(&page));
-                            copied.push(page);
-                            checksum.set(page + 7);
+                            target.copy_from_slice(&lane[64 * page as usize..][..64]);
+                            (page != CORRUPT_PAGE).then_some(page + 7)
+                        });
+                        if pages.contains(&CORRUPT_PAGE) {
+                            prop_assert_eq!(added, Err(CORRUPT_PAGE));
+                            continue;
                         }
-                        target.copy_from_slice(&lane[64 * first as usize..][..target.len()]);
-                        Ok(())
-                    };
-                    copies.add(GEOMETRY.pages_of(offset, length), copy).unwrap();
+                        prop_assert_eq!(added, Ok(&model[range.clone()]));
+                        copied.extend(pages.clone());
                     }
                     if let Some(fill) = fill {
                         model[range.clone()].fill(fill);
-                        copies.find_mut(offset, length).unwrap().fill(fill);
-    copies.write_twins(offset, &model[range.clone()]);
+                        written.extend(pages);
+                        let is_written = copies.write(offset, length, |bytes, marker| {
+                            bytes.fill(fill);
+                            marker.mark(0..bytes.len());
+                        });
+                        prop_assert!(is_written);
                     }
-                    prop_assert_eq!(copies.find(offset, length), Some(&model[range.clone()]));
-                    prop_assert_eq!(copies.find_quickly(offset, length), Some(&model[range]));
+                    let expected = &model[range];
+                    prop_assert_eq!(copies.find(offset, length), Some(expected));
+                    prop_assert!(copies.find_quickly(offset, length).is_none_or(|it| it == expected));
+                    let page_of = |page: u32| &model[64 * page as usize..][..64];
                     for &page in &copied {
-                        let expected = (&model[64 * page as usize..][..64], page + 7);
-                        prop_assert_eq!(copies.find_page(page), Some(expected));
+                        prop_assert_eq!(copies.find(64 * page, 64), Some(page_of(page)));
                     }
+                    let mut found = Vec::from_iter(copies.written_pages());
+                    found.sort();
+                    prop_assert_eq!(found, Vec::from_iter(written.iter().map(|&it| (it, page_of(it), it + 7))));
                     prop_assert_eq!(copies.page_count(), copied.len());
+                    prop_assert_eq!(&BTreeSet::from_iter(copies.pages()), &copied);
                 }
             }
         }
+    }
 }

@@ -3,13 +3,50 @@
 #![allow(unsafe_code)]
 
 use std::mem::MaybeUninit;
+use std::ops::Range;
 
-use crate::delta::CHUNK_BYTES;
+use crate::delta::{self, CHUNK_BYTES, DeltaBuilder, Plane};
+
+/// Overwrites `copy`, which lies at `offset` in its lane, with the two parts. Each range that differs is added to
+/// `delta`, and shown to `note_change`.
+#[inline(always)]
+pub fn overwrite(
+    copy: &mut [u8],
+    [mut new, mut later]: [&[u8]; 2],
+    (delta, offset): (&mut DeltaBuilder, u32),
+    mut note_change: impl FnMut(Range<usize>),
+) {
+    let mut done = 0;
+    loop {
+        let rest = &mut copy[done..][..new.len()];
+        let changed = delta.push_by(
+            Plane::Bytes,
+            offset + done as u32,
+            #[inline(always)]
+            |out| overwrite_while_different(rest, new, out),
+        );
+        if changed > 0 {
+            note_change(done..done + changed);
+        }
+        let passed = match new.len() - changed {
+            // So short a rest has been compared whole.
+            ..=CHUNK_BYTES => new.len(),
+            _ => changed + delta::unchanged_bytes(&rest[changed..], &new[changed..]),
+        };
+        done += passed;
+        new = &new[passed..];
+        if new.is_empty() {
+            if later.is_empty() {
+                return;
+            }
+            new = std::mem::take(&mut later);
+        }
+    }
+}
 
 /// Overwrites `copy` with `new` up to the first chunk in which the two are equal, and appends their XOR to `out`.
-/// Returns how many bytes that was.
 #[inline(always)]
-pub fn overwrite_while_different(copy: &mut [u8], new: &[u8], out: &mut Vec<u8>) -> usize {
+fn overwrite_while_different(copy: &mut [u8], new: &[u8], out: &mut Vec<u8>) {
     assert_eq!(copy.len(), new.len());
     out.reserve(new.len());
     let room = &mut out.spare_capacity_mut()[..new.len()];
@@ -20,7 +57,6 @@ pub fn overwrite_while_different(copy: &mut [u8], new: &[u8], out: &mut Vec<u8>)
     }
     // SAFETY: both functions have initialized as much of the room as they have overwritten of the copy.
     unsafe { out.set_len(out.len() + done) };
-    done
 }
 
 #[inline]
@@ -103,7 +139,26 @@ fn xor<const N: usize>(one: [u8; N], other: [u8; N]) -> [u8; N] {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::delta;
+
+    #[test]
+    fn the_delta_of_two_parts_turns_the_old_bytes_into_the_new_and_names_every_change() {
+        let cases = (1..140).flat_map(|length| [0, 9, 32, 33, 70].map(|split| (length, split)));
+        for (length, split) in cases.filter(|(length, split)| split <= length) {
+            for (first, step) in (0..length).flat_map(|it| [(it, 1), (it, 31), (it, 70)]) {
+                let old = Vec::from_iter((0..length).map(|at| at as u8));
+                let mut new = old.clone();
+                new[first..].iter_mut().step_by(step).for_each(|byte| *byte ^= 0x5a);
+                let (mut copy, mut delta) = (old.clone(), DeltaBuilder::default());
+                let mut noted = old.clone();
+                overwrite(&mut copy, new.split_at(split).into(), (&mut delta, 5), |range| {
+                    noted[range.clone()].copy_from_slice(&new[range]);
+                });
+                assert_eq!((&copy, &noted), (&new, &new));
+                delta::xor_into(&mut copy, 5, &delta.bytes);
+                assert_eq!(copy, old);
+            }
+        }
+    }
 
     #[test]
     fn it_stops_where_a_plain_comparison_does_and_leaves_the_rest_alone() {
@@ -113,7 +168,8 @@ mod tests {
                 let mut new = old.clone();
                 new[..changed].iter_mut().rev().step_by(step).for_each(|byte| *byte ^= 0x5a);
                 let (mut copy, mut out) = (old.clone(), vec![7]);
-                let done = overwrite_while_different(&mut copy, &new, &mut out);
+                overwrite_while_different(&mut copy, &new, &mut out);
+                let done = out.len() - 1;
                 let first = delta::next_change(&old, &new, 0).filter(|it| it.start == 0);
                 assert_eq!(done, first.map_or(0, |it| it.end));
                 assert_eq!(copy, [&new[..done], &old[done..]].concat());

@@ -85,7 +85,7 @@ impl TxnLane<'_> {
         }
         reach(RarePath::OutgrewCopies);
         let touched = touched.get_mut();
-        copies.pages().for_each(|pages| touched.add(pages));
+        copies.pages().for_each(|page| touched.add(page..page + 1));
         touched.checked = touched.pages.len();
         copies.close();
         Ok(())

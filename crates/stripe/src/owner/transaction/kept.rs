@@ -5,7 +5,6 @@
 //! takes its page from the lane, and verifies it (`journal/855`).
 
 use crate::Geometry;
-use crate::delta;
 
 /// Enough for the directory of half a million keys.
 const MAX_PAGES: usize = 16;
@@ -15,6 +14,8 @@ const MAX_PAGES: usize = 16;
 pub struct KeptPages {
     pages: [u32; MAX_PAGES],
     count: usize,
+    /// A bit for each page number, modulo 64, that may be kept.
+    filter: u64,
     bytes: Vec<u8>,
 }
 
@@ -66,24 +67,22 @@ impl KeptPages {
         if self.would_keep(page) {
             self.pages[self.count] = page;
             self.count += 1;
+            self.filter |= 1 << (page % u64::BITS);
             self.bytes.extend_from_slice(bytes);
         }
     }
 
-    /// Follows a delta, which changes only the `written` pages.
-    #[inline]
-    pub fn apply(&mut self, delta: &[u8], written: &[u32], geometry: &Geometry) {
-        for &page in written {
-            if let Some(index) = self.index_of(page) {
-                let copy =
-                    &mut self.bytes[index * geometry.page_bytes()..][..geometry.page_bytes()];
-                delta::xor_into(copy, page << geometry.page_shift, delta);
-            }
+    /// Follows a change that is being committed. `bytes` are a verified copy of the page, with that change.
+    #[inline(always)]
+    pub fn replace(&mut self, page: u32, bytes: &[u8]) {
+        if let Some(index) = self.index_of(page) {
+            self.bytes[index * bytes.len()..][..bytes.len()].copy_from_slice(bytes);
         }
     }
 
     #[inline]
     fn index_of(&self, page: u32) -> Option<usize> {
+        (self.filter >> (page % u64::BITS) & 1 == 1).then_some(())?;
         self.pages[..self.count].iter().position(|&it| it == page)
     }
 }

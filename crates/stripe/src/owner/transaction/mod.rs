@@ -13,7 +13,6 @@ mod difference;
 mod in_place;
 mod kept;
 mod reader;
-mod run_index;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::ops::Range;
@@ -26,7 +25,7 @@ pub use self::kept::KeptPages;
 pub use self::reader::LaneReader;
 use super::Owner;
 use crate::delta::{self, DeltaBuilder, Plane};
-use crate::pages::checksum_range;
+use crate::pages::{PageSource, checksum_range};
 use crate::region::Need;
 use crate::{GrowthLimit, LaneIo, PacedPrefetches, PageHints, Position};
 
@@ -58,7 +57,7 @@ pub struct DeltaBuffers {
 #[derive(Default)]
 struct Changes {
     delta: DeltaBuilder,
-    /// The pages that the transaction has changed.
+    /// The pages that a transaction in place has changed.
     written: Vec<u32>,
     touched: RefCell<TouchedPages>,
     missing: RefCell<MissingPages>,
@@ -226,20 +225,23 @@ impl<'t> LaneTxn<'t> {
     /// Reads `length` bytes at `offset`. Fails if a page is absent or corrupt.
     #[inline(always)]
     pub fn read(&self, offset: u32, length: u32) -> Result<&[u8], TxnError> {
-        self.assert_within(offset, length);
-        if let Some(kept) =
-            self.kept.as_ref().filter(|_| offset + length <= self.kept_head_bytes.get())
-        {
-            return Ok(&kept.bytes()[offset as usize..][..length as usize]);
-        }
-        match self.copies.find_quickly(offset, length) {
-            Some(bytes) => Ok(bytes),
-            None => self.read_slowly(offset, length),
-        }
+        self.read_at_hand(offset, length).map_or_else(|| self.read_slowly(offset, length), Ok)
     }
 
-    #[inline(never)]
-    fn read_slowly(&self, offset: u32, length: u32) -> Result<&[u8], TxnError> {
+    /// Like [`Self::read`], if the bytes lie within the lane, and a copy is found at the first look. It cannot panic.
+    #[inline(always)]
+    pub fn read_at_hand(&self, offset: u32, length: u32) -> Option<&[u8]> {
+        let end = offset.checked_add(length).filter(|&end| end <= self.length)?;
+        if end <= self.kept_head_bytes.get() {
+            return self.kept.as_ref()?.bytes().get(offset as usize..end as usize);
+        }
+        self.copies.find_quickly(offset, length)
+    }
+
+    /// Like [`Self::read`], for a caller that has tried [`Self::read_at_hand`].
+    #[inline(always)]
+    pub fn read_slowly(&self, offset: u32, length: u32) -> Result<&[u8], TxnError> {
+        self.assert_within(offset, length);
         if let Some(lane) = &*self.untouched.borrow() {
             // A page that has been written has a copy, so it is never looked for among the kept ones.
             if let Some(bytes) = self.copies.find(offset, length) {
@@ -258,6 +260,11 @@ impl<'t> LaneTxn<'t> {
                 return Ok(bytes);
             }
         }
+        self.read_in_place(offset, length)
+    }
+
+    #[inline(never)]
+    fn read_in_place(&self, offset: u32, length: u32) -> Result<&[u8], TxnError> {
         // A page that changes under the transaction can make its links go round in a circle (`journal/2023`).
         if self.reads_in_place.get() == MAX_READS_IN_PLACE {
             return Err(TxnError::Endless);
@@ -287,7 +294,7 @@ impl<'t> LaneTxn<'t> {
         let copied = Vec::from_iter(self.copies.pages());
         let TxnLane { owner, changes, .. } = self.lane_mut();
         let (touched, absent) = (changes.touched.get_mut(), &mut changes.missing.get_mut().absent);
-        let wanted = copied.into_iter().chain(absent.iter().cloned()).flatten();
+        let wanted = copied.into_iter().chain(absent.iter().cloned().flatten());
         let is_beyond = !owner.can_keep(touched.pages().iter().copied().chain(wanted));
         if is_beyond {
             absent.clear();
@@ -306,18 +313,34 @@ impl<'t> LaneTxn<'t> {
     }
 
     /// Overwrites the bytes at `offset`, and adds the difference to the delta.
+    #[inline]
     pub fn write(&mut self, offset: u32, new: &[u8]) -> Result<(), TxnError> {
-        self.assert_within(offset, new.len() as u32);
+        self.write_joined(offset, [new, &[]])
+    }
+
+    /// Like [`Self::write`], for bytes that the caller has in two parts.
+    pub fn write_joined(&mut self, offset: u32, parts: [&[u8]; 2]) -> Result<(), TxnError> {
+        let length = u32::try_from(parts[0].len() + parts[1].len()).expect("a lane is under 4 GiB");
+        self.assert_within(offset, length);
         if offset < self.kept_head_bytes.get() {
             self.kept_head_bytes.set(0);
         }
         if let Some(lane) = self.untouched.get_mut()
-            && lane.write_copy(self.copies, offset, new)?
+            && lane.write_copy(self.copies, (offset, length), parts)?
         {
             return Ok(());
         }
+        self.write_in_place(offset, parts)
+    }
+
+    #[inline(never)]
+    fn write_in_place(&mut self, offset: u32, [head, tail]: [&[u8]; 2]) -> Result<(), TxnError> {
         self.go_in_place()?;
-        self.lane_mut().write_in_place(offset, new)
+        self.lane_mut().write_in_place(offset, head)?;
+        if tail.is_empty() {
+            return Ok(());
+        }
+        self.lane_mut().write_in_place(offset + head.len() as u32, tail)
     }
 
     /// Whether the changes cannot be committed, for lack of room for their pages or at a follower.
@@ -403,12 +426,20 @@ impl<'t> LaneTxn<'t> {
 
     /// Streams the changes to the followers as one delta, and returns its position. Rolls them back
     /// instead if the files have no room for the delta, or a page has been damaged meanwhile.
+    #[inline(always)]
     pub fn commit(mut self) -> Result<Position, TxnError> {
+        self.commit_where_it_lies()
+    }
+
+    /// The same, for a caller that would otherwise have to move the transaction. It may then only be dropped.
+    pub fn commit_where_it_lies(&mut self) -> Result<Position, TxnError> {
         let present = self.with_lane(|lane| (lane.owner.length, 0));
         assert_eq!(self.base, present, "a transaction that looked back cannot commit");
         if self.lacks_room() {
             return Err(TxnError::Full);
         }
+        // No base is so long, so a second commit fails the assertion.
+        self.base.1 = usize::MAX;
         let length = self.length;
         match self.untouched.get_mut() {
             Some(lane) => lane.commit_copies(self.copies, self.kept.as_deref_mut(), length),
@@ -449,7 +480,9 @@ impl<'t> LaneTxn<'t> {
         if let Some(page) = self.hinted_page.get()
             && is_present
             && owner.recent_transactions >= BUSY_TRANSACTIONS
-            && let Some((bytes, _)) = self.copies.find_page(page)
+            && let geometry = owner.pages.geometry()
+            && let Some(bytes) =
+                self.copies.find(page << geometry.page_shift, geometry.page_bytes() as u32)
         {
             owner.kept.get_or_insert_default().keep(page, bytes);
         }
@@ -482,8 +515,13 @@ impl TxnLane<'_> {
         absent.is_empty() || !pages.geometry().pages_of(offset, length).any(is_missing)
     }
 
-    #[inline]
+    #[inline(always)]
     fn request(&self, offset: u32, length: u32) -> bool {
+        self.owner.absent.is_empty() || self.request_if_absent(offset, length)
+    }
+
+    #[inline(never)]
+    fn request_if_absent(&self, offset: u32, length: u32) -> bool {
         let is_present = self.is_present(offset, length);
         if !is_present {
             let pages = self.owner.pages.geometry().pages_of(offset, length);
@@ -519,35 +557,29 @@ impl TxnLane<'_> {
         if !copies.has_room_for(pages.len()) || is_far_back || !probes::takes_shortcuts() {
             return Ok(None);
         }
-        let skipped = offset as usize & (geometry.page_bytes() - 1);
-        let run = copies.add(
-            pages,
+        let source = self.owner.page_source();
+        let bytes = copies.add(
+            offset,
+            length,
             #[inline(always)]
-            |first, target, checksums| self.copy_verified(first, target, checksums),
+            |page, target| self.copy_verified(&source, page, target),
         );
-        let run = run.map_err(|page| self.report_corrupt(page))?;
         self.changes.upcoming.issue_one();
-        Ok(Some(&run[skipped..][..length as usize]))
+        bytes.map(Some).map_err(|page| self.report_corrupt(page))
     }
 
-    /// Fills `target` with the pages from `first` on, and `checksums` with those that they match. A page that matches
-    /// none is the error. [check-pages]
+    /// Fills `target` with a page, and returns the checksum that it matches, if there is one. [check-pages]
     #[inline(always)]
-    fn copy_verified(
-        &self,
-        first: u32,
-        target: &mut [u8],
-        checksums: &[Cell<u32>],
-    ) -> Result<(), u32> {
-        self.owner.page_source().copy_pages(first, target, move |page, found, stored| {
-            let is_sound = found == stored || !follows_rule(Rule::CheckPages);
-            checksums[(page - first) as usize].set(if is_sound { stored } else { found });
-            is_sound || self.is_cached_with(page, found)
-        })?;
-        if self.undone_bytes > 0 {
-            self.undo_in_copy(first, target);
+    fn copy_verified(&self, source: &PageSource<'_>, page: u32, target: &mut [u8]) -> Option<u32> {
+        let (found, stored) = source.copy_page(page, target);
+        let is_sound = found == stored || !follows_rule(Rule::CheckPages);
+        if !is_sound && !self.is_cached_with(page, found) {
+            return None;
         }
-        Ok(())
+        if self.undone_bytes > 0 {
+            self.undo_in_copy(page, target);
+        }
+        Some(if is_sound { stored } else { found })
     }
 
     /// The checksum of a page that is only cached is kept outside the lane.
@@ -568,43 +600,32 @@ impl TxnLane<'_> {
     fn write_copy(
         &mut self,
         copies: &mut PageCopies,
-        offset: u32,
-        new: &[u8],
+        (offset, length): (u32, u32),
+        parts: [&[u8]; 2],
     ) -> Result<bool, TxnError> {
-        let geometry = self.owner.pages.geometry();
+        let most_bytes = self.owner.pages.geometry().copied_bytes();
         // A cached page has no room in the files for a commit to change.
         if !self.owner.cached.is_empty()
-            || self.changes.delta.bytes.len() + new.len() > geometry.copied_bytes()
+            || (self.changes.delta.bytes.len() + length as usize > most_bytes)
         {
             return Ok(false);
         }
-        let length = new.len() as u32;
         if length == 0 {
             return Ok(true);
         }
-        if copies.find(offset, length).is_none() && self.add_copy(copies, offset, length)?.is_none()
-        {
-            return Ok(false);
-        }
-        let copy = copies.find_mut(offset, length).expect("the bytes have a copy");
-        let Changes { delta, written, .. } = &mut *self.changes;
-        let mut done = 0;
-        while done < new.len() {
-            let at = offset + done as u32;
-            let changed = delta.push_by(Plane::Bytes, at, |out| {
-                difference::overwrite_while_different(&mut copy[done..], &new[done..], out);
-            });
-            for page in geometry.pages_of(at, changed as u32) {
-                if !written.iter().rev().any(|&it| it == page) {
-                    written.push(page);
-                }
-            }
-            done += changed;
-            if done < new.len() {
-                done += delta::unchanged_bytes(&copy[done..], &new[done..]);
+        while !copies.write(
+            offset,
+            length,
+            #[inline(always)]
+            |copy, marker| {
+                let delta = &mut self.changes.delta;
+                difference::overwrite(copy, parts, (delta, offset), |range| marker.mark(range));
+            },
+        ) {
+            if self.add_copy(copies, offset, length)?.is_none() {
+                return Ok(false);
             }
         }
-        copies.write_twins(offset, new);
         Ok(true)
     }
 
@@ -618,17 +639,19 @@ impl TxnLane<'_> {
         length: u32,
     ) -> Result<Position, TxnError> {
         self.changes.upcoming.issue_one();
-        let (Changes { delta, written, .. }, owner) = (&mut *self.changes, &mut *self.owner);
-        written.sort_unstable();
-        for &page in &*written {
-            let (bytes, old) = copies.find_page(page).expect("a written page has been copied");
+        let (delta, owner) = (&mut self.changes.delta, &mut *self.owner);
+        for (page, bytes, old) in copies.written_pages() {
             let change = old ^ owner.pages.checksum_of(owner.place, page, bytes);
             delta.push(Plane::Checksums, checksum_range(page).offset, &change.to_le_bytes());
         }
         if !owner.log.make_room_to_write(owner.place.into(), delta.bytes.len()) {
             return Err(TxnError::Full);
         }
-        kept.into_iter().for_each(|it| it.apply(&delta.bytes, written, owner.pages.geometry()));
+        if let Some(kept) = kept {
+            for (page, bytes, _) in copies.written_pages() {
+                kept.replace(page, bytes);
+            }
+        }
         let position = owner.publish(&delta.bytes, length, self.io);
         delta.clear();
         Ok(position)
@@ -657,12 +680,11 @@ impl Drop for LaneTxn<'_> {
         let is_present = self.lane_mut().changes.delta.bytes.is_empty();
         self.return_kept_pages(is_present);
         let lane = self.lane_mut();
-        let Changes { delta, written, missing, .. } = &mut *lane.changes;
+        let Changes { delta, missing, .. } = &mut *lane.changes;
         if !delta.bytes.is_empty() {
             reach(RarePath::RolledBack);
             delta.clear();
         }
-        written.clear();
         if !missing.get_mut().absent.is_empty() || missing.get_mut().corrupt.is_some() {
             lane.request_missing();
         }

@@ -116,7 +116,14 @@ impl LaneReader<'_> {
 
 /// Fills `target` with the pages from `first` on, and fails if one does not match its checksum. [check-pages]
 #[inline(always)]
-fn copy_verified(source: &PageSource<'_>, first: u32, target: &mut [u8]) -> Option<()> {
-    let is_sound = |_, found, stored| found == stored || !follows_rule(Rule::CheckPages);
-    source.copy_pages(first, target, is_sound).ok()
+fn copy_verified(source: &PageSource<'_>, first: u32, mut target: &mut [u8]) -> Option<()> {
+    let mut page = first;
+    while let Some(copy) = target.split_off_mut(..source.page_bytes()) {
+        let (found, stored) = source.copy_page(page, copy);
+        if found != stored && follows_rule(Rule::CheckPages) {
+            return None;
+        }
+        page += 1;
+    }
+    Some(())
 }
