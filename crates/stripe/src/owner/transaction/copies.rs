@@ -9,7 +9,7 @@ use std::cell::Cell;
 use std::ops::Range;
 
 use crate::prefetch::CACHE_LINE_BYTES;
-use crate::{Geometry, delta};
+use crate::{Geometry, PageSize, delta};
 
 /// A slot's number fits in a byte, so the tables need no checks of their bounds.
 const MAX_SLOTS: usize = 1 << u8::BITS;
@@ -40,7 +40,7 @@ pub struct PageCopies {
     /// The arena's first byte that begins a cache line.
     first_byte: usize,
     slot_count: usize,
-    page_shift: u32,
+    page_size: PageSize,
     free_slots: Cell<usize>,
     /// Only the slots from this one on are found.
     first_live: Cell<usize>,
@@ -56,23 +56,23 @@ pub struct PageCopies {
 
 impl Default for PageCopies {
     fn default() -> Self {
-        Self::with_room(0, 0)
+        Self::with_room(0, Geometry::REAL.page_size())
     }
 }
 
 impl PageCopies {
     #[cold]
-    fn with_room(slot_count: usize, page_shift: u32) -> Self {
+    fn with_room(slot_count: usize, page_size: PageSize) -> Self {
         assert!(slot_count <= MAX_SLOTS, "a slot's number fits in a byte");
         // Zeroed memory is resident only once it has been used, and most transactions use a few pages.
-        let zeros = vec![0_u8; (slot_count << page_shift) + CACHE_LINE_BYTES].into_boxed_slice();
+        let zeros = vec![0_u8; slot_count * page_size.bytes() + CACHE_LINE_BYTES].into_boxed_slice();
         // SAFETY: a `Cell<u8>` has the layout of a `u8`, and the box is not used again.
         let arena = unsafe { Box::from_raw(Box::into_raw(zeros) as *mut [Cell<u8>]) };
         Self {
             first_byte: arena.as_ptr().addr().wrapping_neg() % CACHE_LINE_BYTES,
             arena,
             slot_count,
-            page_shift,
+            page_size,
             free_slots: Cell::new(slot_count),
             first_live: Cell::new(slot_count),
             slots: std::array::from_fn(|_| Cell::default()),
@@ -85,7 +85,7 @@ impl PageCopies {
     /// Forgets every copy, for a new transaction on a lane of this geometry.
     #[inline]
     pub fn reset(&mut self, geometry: &Geometry) {
-        if (self.slot_count != geometry.copied_pages) || (self.page_shift != geometry.page_shift) {
+        if (self.slot_count != geometry.copied_pages) || (self.page_size != geometry.page_size()) {
             self.resize(geometry);
         }
         self.free_slots.set(self.slot_count);
@@ -96,14 +96,14 @@ impl PageCopies {
 
     #[cold]
     fn resize(&mut self, geometry: &Geometry) {
-        *self = Self::with_room(geometry.copied_pages, geometry.page_shift);
+        *self = Self::with_room(geometry.copied_pages, geometry.page_size());
     }
 
     /// Forgets every copy, and lends all the room for them.
     #[inline]
     pub fn lend_room(&mut self, geometry: &Geometry) -> &mut [u8] {
         self.reset(geometry);
-        let length = self.slot_count << self.page_shift;
+        let length = self.slot_count * self.page_size.bytes();
         // SAFETY: the room is within the arena, and the exclusive borrow has ended every loan.
         unsafe { std::slice::from_raw_parts_mut(self.address(0, 0), length) }
     }
@@ -134,7 +134,7 @@ impl PageCopies {
     /// The copy of some bytes, if the newest slot of their chain has them.
     #[inline(always)]
     pub fn find_quickly(&self, offset: u32, length: u32) -> Option<&[u8]> {
-        let slot = self.newest[usize::from((offset >> self.page_shift) as u8)].get();
+        let slot = self.newest[usize::from(self.page_size.page_of(offset) as u8)].get();
         let is_live = usize::from(slot) >= self.first_live.get();
         // SAFETY: the bytes lie in the slot's run.
         (is_live && self.has(slot, offset, length))
@@ -162,10 +162,9 @@ impl PageCopies {
         let start = self.address(slot.into(), offset);
         // SAFETY: the bytes lie in the slot's run, and the exclusive borrow has ended every loan.
         let bytes = unsafe { std::slice::from_raw_parts_mut(start, length as usize) };
-        let Self { slots, written, page_shift, .. } = self;
-        let start =
-            (usize::from(slot) << *page_shift) + (offset & ((1 << *page_shift) - 1)) as usize;
-        change(bytes, &mut WriteMarker { slots, written, start, page_shift: *page_shift });
+        let (page_size, Self { slots, written, .. }) = (self.page_size, &mut *self);
+        let start = usize::from(slot) * page_size.bytes() + page_size.within(offset);
+        change(bytes, &mut WriteMarker { slots, written, start, page_size });
         if self.twins.get() > 0 {
             self.write_twins(slot, offset..offset + length);
         }
@@ -178,7 +177,7 @@ impl PageCopies {
         let mut slot = usize::from(first_slot);
         while start < end {
             let CopiedPage { page, is_written, .. } = self.slots[slot].get();
-            let length = (end.min((page + 1) << self.page_shift) - start) as usize;
+            let length = (end.min(self.page_size.start_of(page + 1)) - start) as usize;
             for twin in self.copies_of(page).map(usize::from).filter(|&it| it != slot) {
                 self.slots[twin].update(|it| CopiedPage { is_written, ..it });
                 // SAFETY: the bytes lie in two different slots, and the exclusive borrow has ended every loan.
@@ -201,7 +200,7 @@ impl PageCopies {
         self.written.iter().map(|&slot| {
             let CopiedPage { page, checksum, .. } = self.slots[usize::from(slot)].get();
             // SAFETY: the page is that slot.
-            (page, unsafe { self.lend(slot, 0, 1 << self.page_shift) }, checksum)
+            (page, unsafe { self.lend(slot, 0, self.page_size.bytes() as u32) }, checksum)
         })
     }
 
@@ -221,7 +220,7 @@ impl PageCopies {
         length: u32,
         mut copy: impl FnMut(u32, &mut [u8]) -> Option<u32>,
     ) -> Result<&[u8], u32> {
-        let first = offset >> self.page_shift;
+        let first = self.page_size.page_of(offset);
         let (count, run_end) = self.run_for(first, offset + length);
         assert!(length > 0 && self.has_room_for(count), "the caller has looked for room");
         // The room is taken first, so that it is ours even if `copy` were to add a run too.
@@ -231,7 +230,7 @@ impl PageCopies {
         for (slot, page) in (first_slot..first_slot + count).zip(first..) {
             // SAFETY: the slot is within the arena, and in no run yet, so nothing else refers to it.
             let target = unsafe {
-                std::slice::from_raw_parts_mut(self.address(slot, 0), 1 << self.page_shift)
+                std::slice::from_raw_parts_mut(self.address(slot, 0), self.page_size.bytes())
             };
             let older = self.chain_of(page);
             let mut copied = CopiedPage { page, run_end, older, checksum: 0, is_written: false };
@@ -272,11 +271,11 @@ impl PageCopies {
     fn run_for(&self, first: u32, end: u32) -> (usize, u32) {
         let newest = self.slots[self.first_live.get() % MAX_SLOTS].get();
         let is_live = self.first_live.get() < self.slot_count;
-        let end_page = ((end - 1) >> self.page_shift) + 1;
+        let end_page = self.page_size.page_of(end - 1) + 1;
         if is_live && (first < newest.page) && (newest.page < end_page) && (end <= newest.run_end) {
             ((newest.page - first) as usize, newest.run_end)
         } else {
-            ((end_page - first) as usize, end_page << self.page_shift)
+            ((end_page - first) as usize, self.page_size.start_of(end_page))
         }
     }
 
@@ -285,7 +284,7 @@ impl PageCopies {
     fn copy_twin(&self, page: u32, target: &mut [u8]) -> Option<CopiedPage> {
         let twin = self.copies_of(page).next()?;
         // SAFETY: the page is that slot.
-        target.copy_from_slice(unsafe { self.lend(twin, 0, 1 << self.page_shift) });
+        target.copy_from_slice(unsafe { self.lend(twin, 0, self.page_size.bytes() as u32) });
         Some(self.slots[usize::from(twin)].get())
     }
 
@@ -307,7 +306,7 @@ impl PageCopies {
     /// The slot at which a copy of some bytes begins.
     #[inline(always)]
     fn locate(&self, offset: u32, length: u32) -> Option<u8> {
-        let mut slot = self.chain_of(offset >> self.page_shift)?;
+        let mut slot = self.chain_of(self.page_size.page_of(offset))?;
         while !self.has(slot, offset, length) {
             slot = self.slots[usize::from(slot)].get().older?;
         }
@@ -318,14 +317,14 @@ impl PageCopies {
     #[inline(always)]
     fn has(&self, slot: u8, offset: u32, length: u32) -> bool {
         let CopiedPage { page, run_end, .. } = self.slots[usize::from(slot)].get();
-        (page == offset >> self.page_shift)
+        (page == self.page_size.page_of(offset))
             && (u64::from(offset) + u64::from(length) <= u64::from(run_end))
     }
 
     /// Where a slot has the byte of its page that lies at `offset` in the lane.
     #[inline(always)]
     fn address(&self, slot: usize, offset: u32) -> *mut u8 {
-        let start = (slot << self.page_shift) + (offset & ((1 << self.page_shift) - 1)) as usize;
+        let start = slot * self.page_size.bytes() + self.page_size.within(offset);
         self.arena.as_ptr().cast::<u8>().cast_mut().wrapping_add(self.first_byte + start)
     }
 
@@ -345,14 +344,14 @@ pub struct WriteMarker<'c> {
     written: &'c mut Vec<u8>,
     /// Where the write begins in the arena.
     start: usize,
-    page_shift: u32,
+    page_size: PageSize,
 }
 
 impl WriteMarker<'_> {
     /// Says that some of the write's bytes have changed. The range may not be empty.
     #[inline(always)]
     pub fn mark(&mut self, Range { start, end }: Range<usize>) {
-        let [first, last] = [start, end - 1].map(|at| (self.start + at) >> self.page_shift);
+        let [first, last] = [start, end - 1].map(|at| (self.start + at) >> self.page_size.shift());
         for slot in first..last + 1 {
             if !std::mem::replace(&mut self.slots[slot % MAX_SLOTS].get_mut().is_written, true) {
                 self.written.push(slot as u8);

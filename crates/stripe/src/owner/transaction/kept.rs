@@ -24,7 +24,7 @@ impl KeptPages {
     /// longer pieces than a pointer.
     #[inline]
     pub fn is_hinted_by(offset: u32, length: u32, geometry: &Geometry) -> bool {
-        length as usize == size_of::<u32>() || offset >> geometry.page_shift == 0
+        length as usize == size_of::<u32>() || geometry.page_size().page_of(offset) == 0
     }
 
     /// The kept pages, of which the first is the lane's first.
@@ -45,7 +45,7 @@ impl KeptPages {
             return self.bytes.get(start..end);
         }
         let (index, page_bytes) =
-            (self.index_of(offset >> geometry.page_shift)?, geometry.page_bytes());
+            (self.index_of(geometry.page_size().page_of(offset))?, geometry.page_bytes());
         let page = &self.bytes[index * page_bytes..][..page_bytes];
         page[offset as usize & (page_bytes - 1)..].get(..length as usize)
     }

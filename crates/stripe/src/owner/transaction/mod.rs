@@ -254,7 +254,7 @@ impl<'t> LaneTxn<'t> {
                     return Ok(bytes);
                 }
                 self.hinted_page
-                    .set(self.hinted_page.get().or(Some(offset >> geometry.page_shift)));
+                    .set(self.hinted_page.get().or(Some(geometry.page_size().page_of(offset))));
             }
             if let Some(bytes) = lane.add_copy(self.copies, offset, length)? {
                 return Ok(bytes);
@@ -482,7 +482,7 @@ impl<'t> LaneTxn<'t> {
             && owner.recent_transactions >= BUSY_TRANSACTIONS
             && let geometry = owner.pages.geometry()
             && let Some(bytes) =
-                self.copies.find(page << geometry.page_shift, geometry.page_bytes() as u32)
+                self.copies.find(geometry.page_size().start_of(page), geometry.page_bytes() as u32)
         {
             owner.kept.get_or_insert_default().keep(page, bytes);
         }

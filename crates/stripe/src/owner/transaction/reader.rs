@@ -74,7 +74,7 @@ impl LaneReader<'_> {
                 return decode(bytes);
             }
             // A transaction will keep the page, and later readers will find it.
-            if kept.would_keep(offset >> self.geometry.page_shift) {
+            if kept.would_keep(self.geometry.page_size().page_of(offset)) {
                 return None;
             }
         }
