@@ -132,7 +132,7 @@ impl FrameSum {
     /// Takes in the frame's next message, which has so many `bytes` there.
     #[inline(always)]
     pub fn add_routine(&mut self, envelope: Envelope, message: RoutineMessage<'_>, bytes: usize) {
-        self.add(envelope.routine_words(message).map(u64::to_le_bytes).as_flattened());
+        self.add_hash(stripe::xxh3_of_words(envelope.routine_words(message)));
         self.message_bytes += bytes;
     }
 
@@ -158,7 +158,12 @@ impl FrameSum {
 
     #[inline(always)]
     fn add(&mut self, bytes: &[u8]) {
-        self.sum = self.sum.rotate_left(1).wrapping_add(stripe::xxh3(bytes));
+        self.add_hash(stripe::xxh3(bytes));
+    }
+
+    #[inline(always)]
+    fn add_hash(&mut self, hash: u64) {
+        self.sum = self.sum.rotate_left(1).wrapping_add(hash);
     }
 }
 

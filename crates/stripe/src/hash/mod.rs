@@ -3,10 +3,13 @@
 //! A `SET` hashes about 12 KB on its three nodes. `twox-hash` has no kernel for AVX-512, and cannot copy as it
 //! hashes, so the long inputs have kernels here. They give the library's results (`journal/852`).
 
+mod words;
 #[cfg(target_arch = "x86_64")]
 mod x86;
 
 use twox_hash::XxHash3_64;
+
+pub use self::words::xxh3_of_words;
 
 /// The same as [`XxHash3_64::oneshot`].
 #[inline]

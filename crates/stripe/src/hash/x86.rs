@@ -8,6 +8,8 @@ use std::arch::x86_64::*;
 use twox_hash::xxhash3_64::SecretBuffer;
 use zerocopy::IntoBytes;
 
+use super::words::{PRIME_64, avalanche, fold};
+
 /// XXH3 hashes anything shorter in other ways.
 const MIN_BYTES: usize = 241;
 const LINE_BYTES: usize = 64;
@@ -18,7 +20,6 @@ const SCRAMBLE_KEY: usize = 128;
 const LAST_LINE_KEY: usize = 121;
 const MERGE_KEY: usize = 11;
 const PRIME_32: u64 = 0x9E37_79B1;
-const PRIME_64: u64 = 0x9E37_79B1_85EB_CA87;
 const FIRST_SUMS: [u64; 8] = [
     0xC2B2_AE3D,
     PRIME_64,
@@ -172,12 +173,8 @@ macro_rules! kernels {
 
 #[inline(always)]
 fn merge(pairs: [[u64; 2]; 4], length: usize) -> u64 {
-    let hash = pairs.into_iter().fold((length as u64).wrapping_mul(PRIME_64), |hash, [a, b]| {
-        let product = u128::from(a) * u128::from(b);
-        hash.wrapping_add(product as u64 ^ (product >> 64) as u64)
-    });
-    let hash = (hash ^ (hash >> 37)).wrapping_mul(0x1656_6791_9E37_79F9);
-    hash ^ (hash >> 32)
+    let start = (length as u64).wrapping_mul(PRIME_64);
+    avalanche(pairs.into_iter().fold(start, |hash, [one, other]| hash.wrapping_add(fold(one, other))))
 }
 
 mod avx512 {

@@ -22,9 +22,9 @@
 use probes::{RarePath, reach};
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::Geometry;
 use crate::delta::{self, Extent, Plane};
 use crate::region::publish_word;
+use crate::{Geometry, PageSize};
 
 const SIDES_OFFSET: usize = 64;
 
@@ -36,13 +36,13 @@ pub struct Planes<'a> {
     pub stored_checksums: Option<&'a mut [u8]>,
 }
 
-/// How far a delta has been added. Invariant: `sides[0]` has the old bytes of the block that `word` names.
+/// How far a delta has been added. Invariant: `side` has the old bytes of the block that `word` names.
 pub struct RedoCursor<'a> {
     word: &'a mut u64,
-    /// The side that the word names, and the other.
-    sides: [&'a mut [u8]; 2],
-    /// The number of the first of those.
-    side: u32,
+    sides: &'a mut [u8],
+    /// The side that the word names.
+    side: bool,
+    page_size: PageSize,
     delta_id: u32,
 }
 
@@ -54,24 +54,22 @@ impl<'a> RedoCursor<'a> {
     /// How much of its file a cursor takes.
     #[inline]
     pub fn file_bytes(geometry: &Geometry) -> usize {
-        SIDES_OFFSET + 2 * block_bytes(geometry)
+        SIDES_OFFSET + 2 * block_bytes(geometry.page_size())
     }
 
     /// Puts the cursor before a delta. That must come before the delta's commit.
     #[inline]
     pub fn begin(file: &'a mut [u8], delta_id: u32, geometry: &Geometry) -> Self {
-        let mut cursor = Self::at_side(file, 0, delta_id, geometry);
+        let mut cursor = Self::at_side(file, false, delta_id, geometry);
         cursor.publish(0);
         cursor
     }
 
     #[inline(always)]
-    fn at_side(file: &'a mut [u8], side: u32, delta_id: u32, geometry: &Geometry) -> Self {
+    fn at_side(file: &'a mut [u8], side: bool, delta_id: u32, geometry: &Geometry) -> Self {
         let (start, sides) = file[..Self::file_bytes(geometry)].split_at_mut(SIDES_OFFSET);
         let (word, _) = u64::mut_from_prefix(start).expect("a mapping is aligned");
-        let (first, second) = sides.split_at_mut(block_bytes(geometry));
-        let sides = if side == 0 { [first, second] } else { [second, first] };
-        Self { word, sides, side, delta_id }
+        Self { word, sides, side, page_size: geometry.page_size(), delta_id }
     }
 
     /// Whether the cursor in `file` is of this delta.
@@ -80,12 +78,12 @@ impl<'a> RedoCursor<'a> {
         word.is_some_and(|word| word == word_of(word as u32, delta_id))
     }
 
-    /// Saves the old bytes of the block that begins `at` this index of the delta.
+    /// Has `copy` save the old bytes of the block that begins `at` this index of the delta.
     #[inline(always)]
-    fn advance(&mut self, at: usize, old: &[u8]) {
-        self.side ^= 1;
-        self.sides.swap(0, 1);
-        delta::copy_short(&mut self.sides[0][..old.len()], old);
+    fn advance(&mut self, at: usize, old: &[u8], copy: impl Fn(&mut [u8], &[u8])) {
+        self.side = !self.side;
+        let (first, second) = self.sides.split_at_mut(block_bytes(self.page_size));
+        copy(&mut (if self.side { second } else { first })[..old.len()], old);
         self.publish(at);
     }
 
@@ -93,15 +91,15 @@ impl<'a> RedoCursor<'a> {
     fn publish(&mut self, at: usize) {
         publish_word(
             self.word.as_mut_bytes(),
-            word_of((at as u32) << 1 | self.side, self.delta_id),
+            word_of((at as u32) << 1 | u32::from(self.side), self.delta_id),
         );
     }
 }
 
 /// Two sides and the word fit in one of the system's pages, and most values in one block.
-#[inline]
-fn block_bytes(geometry: &Geometry) -> usize {
-    geometry.page_bytes() * 15 / 8
+#[inline(always)]
+fn block_bytes(page_size: PageSize) -> usize {
+    page_size.bytes() * 15 / 8
 }
 
 #[inline(always)]
@@ -130,7 +128,7 @@ pub fn finish(
 ) -> Result<(), WrongCursor> {
     let file = file.get_mut(..RedoCursor::file_bytes(geometry)).ok_or(WrongCursor)?;
     let place = u32::from_le_bytes(file.as_chunks().0[0]) as usize;
-    let (at, side, block_bytes) = (place >> 1, place & 1, block_bytes(geometry));
+    let (at, side, block_bytes) = (place >> 1, place & 1, block_bytes(geometry.page_size()));
     if at > 0 {
         let mut torn = None;
         for_each_block(delta, block_bytes, |start, block| {
@@ -156,7 +154,7 @@ pub fn finish(
         planes,
         factor,
         delta,
-        Some(RedoCursor::at_side(file, side as u32, delta_id, geometry)),
+        Some(RedoCursor::at_side(file, side == 1, delta_id, geometry)),
     );
     Ok(())
 }
@@ -170,7 +168,7 @@ fn add_from(
     delta: &[u8],
     mut cursor: Option<RedoCursor<'_>>,
 ) {
-    let block_bytes = cursor.as_ref().map_or(usize::MAX, |it| it.sides[0].len());
+    let block_bytes = cursor.as_ref().map_or(usize::MAX, |it| block_bytes(it.page_size));
     for_each_block(
         delta,
         block_bytes,
@@ -179,38 +177,73 @@ fn add_from(
             if at < first {
                 return;
             }
-            let (start, length) = (block.offset as usize, block.bytes.len());
-            if block.plane == Plane::Bytes {
-                return add_block(
-                    &mut bytes[start..start + length],
-                    factor,
-                    block.bytes,
-                    &mut cursor,
-                    at,
-                );
-            }
-            let target = &mut checksums[start..start + length];
-            add_block(target, factor, block.bytes, &mut cursor, at);
-            if let Some(stored) = &mut stored_checksums {
-                delta::copy_short(&mut stored[start..start + length], target);
+            let range = block.range().indices();
+            let (target, stored) = match block.plane {
+                Plane::Bytes => (&mut bytes[range], None),
+                Plane::Checksums => (
+                    &mut checksums[range.clone()],
+                    stored_checksums.as_deref_mut().map(|stored| &mut stored[range]),
+                ),
+            };
+            let (block, cursor) = (Block { at, factor, terms: block.bytes, stored }, &mut cursor);
+            // Most blocks are a pointer, some counters or a few checksums, which stay in registers.
+            match target.len() {
+                4..=8 => block.add_by_ends::<4>(target, cursor),
+                9..=16 => block.add_by_ends::<8>(target, cursor),
+                17..=32 => block.add_by_ends::<16>(target, cursor),
+                _ => block.add(target, cursor, <[u8]>::copy_from_slice, code::mul_add),
             }
         },
     );
 }
 
-/// Takes the three steps for the block that begins `at` this index of its delta.
-#[inline(always)]
-fn add_block(
-    target: &mut [u8],
-    factor: u8,
-    block: &[u8],
-    cursor: &mut Option<RedoCursor<'_>>,
+/// One block of a delta, with all that adding it takes.
+struct Block<'b> {
+    /// The index in the delta at which it begins.
     at: usize,
-) {
-    if let Some(cursor) = cursor {
-        cursor.advance(at, target);
+    factor: u8,
+    terms: &'b [u8],
+    /// Where the sum must be stored too.
+    stored: Option<&'b mut [u8]>,
+}
+
+impl Block<'_> {
+    /// Takes the three steps.
+    #[inline(always)]
+    fn add(
+        self,
+        target: &mut [u8],
+        cursor: &mut Option<RedoCursor<'_>>,
+        copy: impl Fn(&mut [u8], &[u8]),
+        mul_add: impl FnOnce(&mut [u8], u8, &[u8]),
+    ) {
+        if let Some(cursor) = cursor {
+            cursor.advance(self.at, target, &copy);
+        }
+        mul_add(target, self.factor, self.terms);
+        if let Some(stored) = self.stored {
+            copy(stored, target);
+        }
     }
-    code::mul_add(target, factor, block);
+
+    /// The same for a block whose first and last `N` bytes are all.
+    #[inline(always)]
+    fn add_by_ends<const N: usize>(self, target: &mut [u8], cursor: &mut Option<RedoCursor<'_>>) {
+        self.add(
+            target,
+            cursor,
+            delta::copy_ends::<N>,
+            #[inline(always)]
+            |target, factor, terms| {
+                if factor != 1 {
+                    return code::mul_add(target, factor, terms);
+                }
+                let ([low, high], last) = (delta::xor_of_ends::<N>(target, terms), target.len() - N);
+                target[..N].copy_from_slice(&low);
+                target[last..][..N].copy_from_slice(&high);
+            },
+        );
+    }
 }
 
 /// Cuts the extents of a delta into blocks, and passes each with the index in the delta at which its bytes begin.
@@ -221,11 +254,6 @@ fn for_each_block<'d>(
     mut visit: impl FnMut(usize, Extent<'d>),
 ) {
     for mut rest in delta::extents(delta) {
-        // Most extents are one word: a pointer or a checksum. With the length known, they stay in a register.
-        if let Ok(word) = <&[u8; 4]>::try_from(rest.bytes) {
-            visit(word.as_ptr().addr() - delta.as_ptr().addr(), Extent { bytes: word, ..rest });
-            continue;
-        }
         while !rest.bytes.is_empty() {
             let (bytes, later) = rest.bytes.split_at(rest.bytes.len().min(block_bytes));
             visit(bytes.as_ptr().addr() - delta.as_ptr().addr(), Extent { bytes, ..rest });

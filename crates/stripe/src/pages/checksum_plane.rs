@@ -96,7 +96,7 @@ impl ChecksumPlane {
 
     /// Whether the file lacks the last change, as nearly any old copy of it does. That takes one load, so
     /// every change can ask.
-    #[inline]
+    #[inline(always)]
     pub fn lacks_last_change(&self) -> bool {
         self.last_change().is_some_and(|[own, stored]| own != stored)
     }
@@ -108,7 +108,7 @@ impl ChecksumPlane {
     }
 
     /// The checksum that was changed last, here and in the file.
-    #[inline]
+    #[inline(always)]
     fn last_change(&self) -> Option<[&PageChecksum; 2]> {
         let stored = self.file()?.bytes().get(..self.last_end)?.last_chunk()?;
         Some([self.bytes().get(..self.last_end)?.last_chunk()?, stored])

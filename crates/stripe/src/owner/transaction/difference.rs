@@ -79,7 +79,7 @@ fn overwrite_chunks(copy: &mut [u8], new: &[u8], room: &mut [MaybeUninit<u8>]) -
         // SAFETY: the processor has the instructions.
         return unsafe { with_avx2(copy, new, room) };
     }
-    overwrite_chunks_by(copy, new, room, |old, new| (old != new).then(|| xor(old, new)))
+    overwrite_chunks_by(copy, new, room, |old, new| (old != new).then(|| delta::xor_of_ends(&old, &new)[0]))
 }
 
 type Chunk = [u8; CHUNK_BYTES];
@@ -109,31 +109,21 @@ fn overwrite_short(copy: &mut [u8], new: &[u8], room: &mut [MaybeUninit<u8>]) ->
     /// The first and the last `N` bytes may overlap, so both are read before either is written.
     #[inline(always)]
     fn by_ends<const N: usize>(copy: &mut [u8], new: &[u8], room: &mut [MaybeUninit<u8>]) -> bool {
-        let last = new.len() - N;
-        let piece =
-            |bytes: &[u8], at: usize| *bytes[at..].first_chunk::<N>().expect("it is within");
-        let (low, high) =
-            (xor(piece(copy, 0), piece(new, 0)), xor(piece(copy, last), piece(new, last)));
-        copy[..N].copy_from_slice(&new[..N]);
-        copy[last..][..N].copy_from_slice(&new[last..]);
+        let ([low, high], last) = (delta::xor_of_ends::<N>(new, copy), new.len() - N);
+        delta::copy_ends::<N>(copy, new);
         room[..N].write_copy_of_slice(&low);
         room[last..][..N].write_copy_of_slice(&high);
         (low != [0; N]) | (high != [0; N])
     }
+    assert!(new.len() < CHUNK_BYTES, "less than a chunk is left");
     match new.len() {
-        0 => false,
+        16.. => by_ends::<16>(copy, new, room),
+        8.. => by_ends::<8>(copy, new, room),
+        4.. => by_ends::<4>(copy, new, room),
+        2.. => by_ends::<2>(copy, new, room),
         1 => by_ends::<1>(copy, new, room),
-        2..4 => by_ends::<2>(copy, new, room),
-        4..8 => by_ends::<4>(copy, new, room),
-        8..16 => by_ends::<8>(copy, new, room),
-        16..=32 => by_ends::<16>(copy, new, room),
-        _ => unreachable!("less than a chunk is left"),
+        0 => false,
     }
-}
-
-#[inline(always)]
-fn xor<const N: usize>(one: [u8; N], other: [u8; N]) -> [u8; N] {
-    std::array::from_fn(|index| one[index] ^ other[index])
 }
 
 #[cfg(test)]
