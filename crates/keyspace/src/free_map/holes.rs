@@ -86,26 +86,70 @@ fn size_key(hole: ByteRange) -> u64 {
     u64::from(hole.size()) << 32 | u64::from(hole.start)
 }
 
+fn hole_of(size_key: u64) -> ByteRange {
+    ByteRange::starting_at(size_key as u32, (size_key >> 32) as u32)
+}
+
 impl HoleSet {
     /// The total size of the holes.
     pub fn bytes(&self) -> u32 {
         self.bytes
     }
 
+    /// A block together with the holes on either side of it.
+    #[inline]
+    pub fn widen(&self, block: ByteRange) -> ByteRange {
+        let [(first, end_below), (last, start_above)] =
+            [HoleEdge::at(block.start, false), HoleEdge::at(block.end, true)];
+        let (lower, upper) = (self.edges_of(first), self.edges_of(last));
+        let rank = lower.partition_point(|&edge| edge < end_below);
+        let has_hole_below = lower.get(rank) == Some(&end_below);
+        // No edge lies within the block, so the next one needs no search.
+        let next_rank = if first == last { rank + usize::from(has_hole_below) } else { 0 };
+        let mut free = block;
+        if has_hole_below {
+            free.start = self.edge_below(first, rank);
+        }
+        if upper.get(next_rank) == Some(&start_above) {
+            free.end = self.edge_above(last, next_rank);
+        }
+        free
+    }
+
+    #[inline(always)]
+    fn edges_of(&self, chunk: usize) -> &[HoleEdge] {
+        self.chunks.get(chunk).map_or(&[], |edges| &edges.0)
+    }
+
+    /// The start of the hole whose end is at `rank` in `chunk`.
+    #[inline(always)]
+    fn edge_below(&self, mut chunk: usize, mut rank: usize) -> u32 {
+        while rank == 0 {
+            chunk -= 1;
+            rank = self.chunks[chunk].0.len();
+        }
+        self.chunks[chunk].0[rank - 1].position(chunk)
+    }
+
+    /// The end of the hole whose start is at `rank` in `chunk`.
+    #[inline(always)]
+    fn edge_above(&self, mut chunk: usize, rank: usize) -> u32 {
+        let mut next_rank = rank + 1;
+        while next_rank == self.chunks[chunk].0.len() {
+            chunk += 1;
+            next_rank = 0;
+        }
+        self.chunks[chunk].0[next_rank].position(chunk)
+    }
+
     pub fn starting_at(&self, start: u32) -> Option<ByteRange> {
         let (chunk, rank) = self.find(start, true)?;
-        let within = self.chunks[chunk].0.get(rank + 1).map(|edge| edge.position(chunk));
-        let beyond = || {
-            let mut later = self.chunks.iter().enumerate().skip(chunk + 1);
-            later.find_map(|(chunk, edges)| Some(edges.0.first()?.position(chunk)))
-        };
-        Some(ByteRange { start, end: within.or_else(beyond)? })
+        Some(ByteRange { start, end: self.edge_above(chunk, rank) })
     }
 
     pub fn ending_at(&self, end: u32) -> Option<ByteRange> {
         let (chunk, rank) = self.find(end, false)?;
-        let (start, _) = self.down_from(chunk, rank).next()?;
-        Some(ByteRange { start, end })
+        Some(ByteRange { start: self.edge_below(chunk, rank), end })
     }
 
     /// The memory that a search for a hole near `at` reads.
@@ -124,8 +168,13 @@ impl HoleSet {
 
     /// The listed holes of at least `size`, ordered by size and then by offset.
     pub fn fitting(&self, size: u32) -> impl Iterator<Item = ByteRange> {
-        let listings = self.by_size.from(u64::from(size) << 32);
-        listings.map(|listing| ByteRange::starting_at(listing as u32, (listing >> 32) as u32))
+        self.by_size.from(u64::from(size) << 32).map(hole_of)
+    }
+
+    /// The first of those.
+    #[inline]
+    pub fn best_fit(&self, size: u32) -> Option<ByteRange> {
+        self.by_size.first_from(u64::from(size) << 32).map(hole_of)
     }
 
     pub fn insert(&mut self, hole: ByteRange, is_listed: bool) {
@@ -203,6 +252,13 @@ mod tests {
             for at in (0..7).flat_map(|chunk| (-3..4).map(move |offset| position((chunk, offset)))) {
                 let find = |test: &dyn Fn(ByteRange) -> bool| plain.iter().copied().rfind(|&it| test(it));
                 prop_assert_eq!(holes.starting_at(at), find(&|hole| hole.start == at));
+                for end in [1, 2, CHUNK_BYTES - 1, CHUNK_BYTES].map(|size| at + size) {
+                    if find(&|hole| hole.start < end && at < hole.end).is_none() {
+                        let start = find(&|hole| hole.end == at).map_or(at, |hole| hole.start);
+                        let widened = ByteRange { start, end: find(&|hole| hole.start == end).map_or(end, |hole| hole.end) };
+                        prop_assert_eq!(holes.widen(ByteRange { start: at, end }), widened);
+                    }
+                }
                 prop_assert_eq!(holes.ending_at(at), find(&|hole| hole.end == at));
                 prop_assert_eq!(holes.below(at), find(&|hole| hole.end <= at));
             }

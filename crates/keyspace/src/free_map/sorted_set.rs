@@ -60,6 +60,15 @@ impl SortedSet {
         blocks.flat_map(move |block| &block.numbers()[block.rank(least)..]).copied()
     }
 
+    /// The first of those.
+    #[inline]
+    pub fn first_from(&self, least: u64) -> Option<u64> {
+        let mut blocks = self.blocks[self.block_of(least)..].iter();
+        let block = blocks.next()?;
+        let first = block.numbers().get(block.rank(least));
+        first.or_else(|| blocks.find_map(|later| later.numbers().first())).copied()
+    }
+
     /// Adds a number that is not in the set.
     pub fn insert(&mut self, number: u64) {
         let index = self.block_of(number);
@@ -133,6 +142,7 @@ mod tests {
                     } else if tree.insert(number) {
                         set.insert(number);
                     }
+                    prop_assert_eq!(set.first_from(number), set.from(number).next());
                     prop_assert_eq!(set.from(number).next(), tree.range(number..).next().copied());
                 }
                 prop_assert!(set.from(first / 2).eq(tree.range(first / 2..).copied()));
