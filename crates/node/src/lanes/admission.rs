@@ -8,8 +8,6 @@ use super::data::DataLane;
 use super::io::NodeLaneIo;
 use super::txn::TxnDenial;
 
-/// A lane that owes more compaction than this takes no write.
-const MAX_DEBT_BYTES: isize = 64 << 10;
 /// A write of up to this much takes no more memory than its lane's log has anyway.
 const SHORT_WRITE_BYTES: usize = 8 << 10;
 
@@ -96,7 +94,7 @@ impl DataLane {
             resources.unsaved.bytes() > 2 * resources.outbox.budget.unsaved_bytes;
         let followers = self.owner.followers().map(|it| NodeId(it.node));
         WriteRoom {
-            is_lane_full: self.compaction_debt_bytes > MAX_DEBT_BYTES || is_over_share,
+            is_lane_full: self.compaction_debt.is_too_high() || is_over_share,
             is_window_full: resources.outbox.is_any_window_full(followers),
             longest_bytes: if has_far_too_much { SHORT_WRITE_BYTES } else { usize::MAX },
             is_backup_full: resources.is_backup_full,

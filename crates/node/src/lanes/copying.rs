@@ -21,35 +21,50 @@ pub enum LaneService {
     WithoutClients,
 }
 
+/// A data lane's part in a reshape.
+pub(super) struct ReshapeRole {
+    pub service: LaneService,
+    /// Whether the lane is or was the target of a reshape, and k holders are not yet known to have heard of the switch.
+    /// Until they are, a source may still answer reads.
+    pub sources_may_read: bool,
+    /// The keys that have changed, while the lane is the source of a reshape.
+    pub change_log: Option<ChangeLog>,
+}
+
+impl ReshapeRole {
+    pub const NONE: Self =
+        Self { service: LaneService::Serving, sources_may_read: false, change_log: None };
+}
+
 impl DataLane {
     pub fn follow_stage(&mut self, stripe: &Stripe) {
-        self.service = if !stripe.has_slots() || self.superblock.slots().is_empty() {
+        self.reshape.service = if !stripe.has_slots() || self.superblock.slots().is_empty() {
             LaneService::WithoutClients
         } else if stripe.is_closed() && follows_rule(Rule::ReshapeClosesSources) {
             LaneService::Closed
         } else {
             LaneService::Serving
         };
-        self.sources_may_read |= !stripe.has_slots();
+        self.reshape.sources_may_read |= !stripe.has_slots();
         self.admission.revoke();
     }
 
     pub fn has_clients(&self) -> bool {
-        self.service != LaneService::WithoutClients
+        self.reshape.service != LaneService::WithoutClients
     }
 
     /// Whether the lane's keys are its own: it has slots, and they cannot have switched to another stripe.
     pub fn keeps_its_slots(&self) -> bool {
-        self.service == LaneService::Serving
+        self.reshape.service == LaneService::Serving
     }
 
     /// Begins or ends the log of which keys change.
     pub fn set_change_logging(&mut self, is_on: bool) {
-        self.change_log = is_on.then(ChangeLog::default);
+        self.reshape.change_log = is_on.then(ChangeLog::default);
     }
 
     pub fn take_changes(&mut self) -> Vec<KeyChange> {
-        self.change_log.as_mut().map(ChangeLog::take).unwrap_or_default()
+        self.reshape.change_log.as_mut().map(ChangeLog::take).unwrap_or_default()
     }
 
     /// The time of day for background work. Nothing expires in a target, whose source may yet prolong any key.

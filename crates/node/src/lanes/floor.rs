@@ -69,7 +69,7 @@ impl LaneHandle<'_> {
             return Err(TxnDenial::NeedsFloor);
         }
         // Fewer holders keep a floor than it takes to stop a source, which could then show the key again.
-        if data.sources_may_read && follows_rule(Rule::ReadWhileUnswitched) {
+        if data.reshape.sources_may_read && follows_rule(Rule::ReadWhileUnswitched) {
             return Err(TxnDenial::NeedsFloor);
         }
         let floor = loop {

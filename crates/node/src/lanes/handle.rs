@@ -12,8 +12,7 @@ use super::admission::LaneAccess;
 use super::copying::LaneService;
 use super::data::DataLane;
 use super::io::NodeLaneIo;
-use super::memory::{LaneMemory, ReadLane, to_abort};
-use super::overdraft::{ExpiryShortage, used_bytes};
+use super::memory::{LaneMemory, ReadLane};
 use super::txn::{LookBack, ReplyGate, TxnBuffers, TxnDenial, TxnOptions, TxnOutcome};
 
 /// A look back undoes and redoes all of a lane's unsaved writes, so a token bucket limits each lane
@@ -170,7 +169,7 @@ impl LaneHandle<'_> {
         if !self.data.owner.is_serving() {
             Err(TxnDenial::NotServing)
         } else if (self.data.is_closed() && follows_rule(Rule::RestoreClosesLanes))
-            || self.data.service == LaneService::Closed
+            || self.data.reshape.service == LaneService::Closed
         {
             Err(TxnDenial::Closed)
         } else {
@@ -191,117 +190,6 @@ impl LaneHandle<'_> {
             position,
             wrote,
         })
-    }
-
-    /// Runs `work` once, and commits it if it has changed anything. A read `AT_FLOOR` is answered even if
-    /// its changes are rolled back.
-    #[inline(always)]
-    pub(super) fn attempt<const AT_FLOOR: bool>(
-        &mut self,
-        unix_ms: u64,
-        may_be_late: bool,
-        work: TxnBody<'_>,
-    ) -> Result<TxnOutcome, TxnDenial> {
-        let Self { data, io, buffers } = self;
-        let (room, floor_ahead_ms) = (data.write_room(io), data.floor_ahead(io).unwrap_or(0));
-        let is_overdrawn = data.owner.is_overdrawn();
-        let mut memory = LaneMemory::begin(&mut data.owner, &mut data.free_map, buffers, io);
-        let overdrawn_bytes =
-            is_overdrawn.then(|| used_bytes(&memory.transaction, memory.free_map));
-        memory.has_snapshot = data.snapshot.is_set();
-        memory.snapshot = Some(&mut data.snapshot);
-        if let Some(log) = &mut data.change_log {
-            log.roll_back();
-            memory.change_log = Some(log.uncommitted());
-        }
-        if let Err(abort) = memory.run(data.superblock, unix_ms, work) {
-            match abort {
-                TxnAbort::Panicked | TxnAbort::DamagedValue => data.progress.audit.repeat(),
-                TxnAbort::Unchecked => data.progress.audit.handle_suspicion(),
-                TxnAbort::Busy => {
-                    drop(memory);
-                    io.note_busy_lane();
-                    return Err(TxnDenial::Aborted(abort));
-                }
-                TxnAbort::Full
-                    if memory.exempt.was_refused && (memory.soonest_deadline_ms < u64::MAX) =>
-                {
-                    drop(memory);
-                    let waits = data
-                        .expiry_shortage
-                        .handle_refusal(&mut io.resources.expiry_refused_at_ms, unix_ms);
-                    return Err(if waits {
-                        TxnDenial::AwaitsCompaction
-                    } else {
-                        TxnDenial::Aborted(abort)
-                    });
-                }
-                _ => {}
-            }
-            return Err(memory.deny(abort));
-        }
-        // A later owner may obey a floor that fast clocks have left, and would take the key for expired.
-        if memory.soonest_deadline_ms < floor_ahead_ms {
-            drop(memory);
-            return Err(if data.is_writable() {
-                TxnDenial::LaneBacklogged
-            } else {
-                TxnDenial::Unprotected
-            });
-        }
-        let has_changes = memory.transaction.has_changes();
-        if AT_FLOOR || !has_changes {
-            memory.confirm_reads()?;
-        }
-        if !has_changes {
-            drop(memory);
-            data.free_map.commit();
-            return Ok(TxnOutcome { position: self.latest_write_seen(), wrote: false });
-        }
-
-        // The braces move all of it, so that its loan of `io` ends with the transaction.
-        let LaneMemory { mut transaction, free_map, accesses, exempt, .. } = { memory };
-        let wrote =
-            accesses.iter().any(|it| matches!(it, KeyAccess::Changed(_) | KeyAccess::ChangedAll));
-        if wrote {
-            data.admission.check_write(&transaction, room, may_be_late)?;
-            if transaction.is_overdrawn() {
-                data.overdraft_ceiling
-                    .check_write(&mut transaction, free_map, overdrawn_bytes, exempt)
-                    .map_err(|error| TxnDenial::Aborted(to_abort(error)))?;
-            }
-            if exempt.added_bytes > 0 {
-                data.expiry_shortage = ExpiryShortage::default();
-            }
-        } else {
-            data.admission.check_upkeep(&transaction, room)?;
-        }
-        let changed_bytes = transaction.changed_bytes();
-        let is_large = wrote && changed_bytes > room.free_bytes;
-        if is_large && !room.has_permits {
-            drop(transaction);
-            let lane = io.lane();
-            io.resources.permits.want(lane, changed_bytes);
-            return Err(TxnDenial::LaneBacklogged);
-        }
-        let position = transaction.commit().map_err(|error| match to_abort(error) {
-            TxnAbort::Full if !wrote => TxnDenial::NeedsFloor,
-            abort => TxnDenial::Aborted(abort),
-        })?;
-        free_map.commit();
-        data.unsaved.record(accesses, position);
-        if let Some(log) = &mut data.change_log {
-            log.commit();
-        }
-        let generation = data.generation;
-        buffers.expiries.commit(|| ReplyGate { lane: io.lane(), generation, position, wrote });
-        if is_large {
-            io.resources.permits.record_sent(position);
-        }
-        if wrote {
-            data.charge_write(io);
-        }
-        Ok(TxnOutcome { position, wrote })
     }
 
     /// Orders a read before the unsaved writes that its `first` run saw, if it may be. That is linearizable

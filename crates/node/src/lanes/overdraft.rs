@@ -28,6 +28,13 @@ pub struct ExemptWrites {
     pub was_refused: bool,
 }
 
+/// What a lane remembers of its overdraft between transactions.
+#[derive(Default)]
+pub struct OverdraftState {
+    pub ceiling: OverdraftCeiling,
+    pub expiry_shortage: ExpiryShortage,
+}
+
 /// The most that other writes may have the lane use. It is set by the first write that finds the lane overdrawn.
 #[derive(Default)]
 pub struct OverdraftCeiling(Option<u32>);

@@ -38,6 +38,8 @@ pub struct UnsavedKeys {
     latest: FxHashMap<u64, Position>,
     /// The latest write that changed every key at once: a flush or a retraction.
     latest_clear: Position,
+    /// The lane's part of the node's [`UnsavedTotal`].
+    pub counted_bytes: usize,
 }
 
 struct UnsavedChange {
