@@ -1,6 +1,7 @@
 //! The ticket of a request in `ONCE ticket command ...`, as its client has written it, and the errors about tickets.
 
 use cluster::wire::ProtocolVersion;
+use wide::u8x16;
 
 /// The first cluster version at which a lane may be given receipts.
 pub const TICKET_VERSION: ProtocolVersion = cluster::ClusterSettings::TICKET_VERSION;
@@ -36,28 +37,36 @@ pub struct Ticket<'a> {
     watches: &'a [u8],
 }
 
-/// The value of each hexadecimal digit, and 16 for any other byte.
-const DIGIT_VALUES: [u8; 256] = {
-    let (mut values, mut byte) = ([16; 256], 0);
-    while byte < values.len() {
-        if let Some(value) = (byte as u8 as char).to_digit(16) {
-            values[byte] = value as u8;
-        }
-        byte += 1;
-    }
-    values
-};
+const MAX_DIGITS: usize = 16;
 
-/// The number that `text` starts with, and what follows it.
-#[inline(always)]
+/// The number that `text` starts with, and what follows it. A ticket has over 40 digits, so all of a number's are
+/// converted at once.
+#[inline]
 fn take_number(text: &[u8]) -> Option<(u64, &[u8])> {
-    let (mut number, mut length) = (0, 0);
-    for &byte in text.iter().take(16) {
-        let value @ ..16 = DIGIT_VALUES[usize::from(byte)] else { break };
-        number = number << 4 | u64::from(value);
-        length += 1;
+    let mut padded = [0; MAX_DIGITS];
+    let bytes = u8x16::from_array(*text.first_chunk().unwrap_or_else(|| {
+        padded[..text.len()].copy_from_slice(text);
+        &padded
+    }));
+    let is_at_most = |values: u8x16, most: u8| values.min(u8x16::splat(most)).simd_eq(values);
+    let lower_case = bytes | u8x16::splat(b'a' - b'A');
+    let is_letter = is_at_most(lower_case - u8x16::splat(b'a'), 5);
+    let length = (is_letter | is_at_most(bytes - u8x16::splat(b'0'), 9)).to_bitmask().trailing_ones();
+    if length == 0 {
+        return None;
     }
-    (length > 0).then(|| (number, &text[length..]))
+    let digits = (bytes & u8x16::splat(0xf)) + (is_letter & u8x16::splat(9));
+    let digits = u128::from_be_bytes(digits.to_array());
+    let all = join_digits((digits >> u64::BITS) as u64) << u32::BITS | join_digits(digits as u64);
+    Some((all >> (u64::BITS - 4 * length), &text[length as usize..]))
+}
+
+/// Packs the low halves of a word's eight bytes. The high halves must be zero.
+#[inline(always)]
+fn join_digits(digits: u64) -> u64 {
+    let pairs = (digits | digits >> 4) & 0x00ff_00ff_00ff_00ff;
+    let fours = (pairs | pairs >> 8) & 0x0000_ffff_0000_ffff;
+    (fours | fours >> 16) & 0xffff_ffff
 }
 
 #[inline(always)]
@@ -95,5 +104,26 @@ impl<'a> Ticket<'a> {
     pub fn watches(&self) -> impl Iterator<Item = u64> + use<'a> {
         std::iter::successors(take_next_number(self.watches), |(_, rest)| take_next_number(rest))
             .map(|(number, _)| number)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_number_ends_at_the_first_byte_that_is_no_digit_or_after_sixteen() {
+        for digits in [b"0123456789abcdefA", b"FfEeDdCcBbAa98765"] {
+            let cases = (0..digits.len()).flat_map(|at| (0..=u8::MAX).map(move |byte| (at, byte)));
+            for (at, byte) in cases {
+                let mut whole = *digits;
+                whole[at] = byte;
+                for text in [&whole[..at], &whole[..=at], &whole] {
+                    let length = text.iter().take(16).take_while(|it| it.is_ascii_hexdigit()).count();
+                    let number = u64::from_str_radix(str::from_utf8(&text[..length]).unwrap(), 16);
+                    assert_eq!(take_number(text), number.ok().map(|it| (it, &text[length..])));
+                }
+            }
+        }
     }
 }

@@ -96,7 +96,7 @@ impl ReceiptId {
     #[inline]
     pub fn new(user: &str, client: u64, number: u64, seed: u64) -> Self {
         let mut hasher = SipHasher13::new_with_keys(!seed, seed);
-        hasher.write(&client.to_le_bytes());
+        hasher.write_u64(client);
         hasher.write(user.as_bytes());
         Self { client: hasher.finish(), number }
     }
