@@ -51,7 +51,8 @@ fn take_number(text: &[u8]) -> Option<(u64, &[u8])> {
     let is_at_most = |values: u8x16, most: u8| values.min(u8x16::splat(most)).simd_eq(values);
     let lower_case = bytes | u8x16::splat(b'a' - b'A');
     let is_letter = is_at_most(lower_case - u8x16::splat(b'a'), 5);
-    let length = (is_letter | is_at_most(bytes - u8x16::splat(b'0'), 9)).to_bitmask().trailing_ones();
+    let length =
+        (is_letter | is_at_most(bytes - u8x16::splat(b'0'), 9)).to_bitmask().trailing_ones();
     if length == 0 {
         return None;
     }
@@ -119,7 +120,8 @@ mod tests {
                 let mut whole = *digits;
                 whole[at] = byte;
                 for text in [&whole[..at], &whole[..=at], &whole] {
-                    let length = text.iter().take(16).take_while(|it| it.is_ascii_hexdigit()).count();
+                    let length =
+                        text.iter().take(16).take_while(|it| it.is_ascii_hexdigit()).count();
                     let number = u64::from_str_radix(str::from_utf8(&text[..length]).unwrap(), 16);
                     assert_eq!(take_number(text), number.ok().map(|it| (it, &text[length..])));
                 }

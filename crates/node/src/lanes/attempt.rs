@@ -14,7 +14,10 @@ enum TxnEnd {
     Unchanged,
     Committed(Commit),
     /// The work could not go on. It may have lacked the room to set an expiry.
-    Aborted { abort: TxnAbort, lacks_room_for_expiry: bool },
+    Aborted {
+        abort: TxnAbort,
+        lacks_room_for_expiry: bool,
+    },
     /// It would set an expiry that a floor from fast clocks has passed. A later owner may obey that floor, and would take
     /// the key for expired.
     BehindFloor,
@@ -112,16 +115,20 @@ impl LaneHandle<'_> {
         if is_large && !room.has_permits {
             return Ok(TxnEnd::LacksPermits(delta_bytes));
         }
-        let position = transaction.commit_where_it_lies().map_err(|error| match to_abort(error) {
-            TxnAbort::Full if !wrote => TxnDenial::NeedsFloor,
-            abort => TxnDenial::Aborted(abort),
-        })?;
+        let position =
+            transaction.commit_where_it_lies().map_err(|error| match to_abort(error) {
+                TxnAbort::Full if !wrote => TxnDenial::NeedsFloor,
+                abort => TxnDenial::Aborted(abort),
+            })?;
         Ok(TxnEnd::Committed(Commit { position, wrote, has_used_permits: is_large }))
     }
 
     /// Keeps all that lies outside the lane's bytes in step with them.
     #[inline(always)]
-    fn follow_commit(&mut self, Commit { position, wrote, has_used_permits }: Commit) -> TxnOutcome {
+    fn follow_commit(
+        &mut self,
+        Commit { position, wrote, has_used_permits }: Commit,
+    ) -> TxnOutcome {
         let Self { data, io, buffers } = self;
         assert!(position == data.owner.position(), "a commit is its lane's latest delta");
         data.free_map.commit();

@@ -22,7 +22,8 @@ pub fn xxh3_of_words<const N: usize>(words: [u64; N]) -> u64 {
         return hash ^ (hash >> 28);
     }
     // Pairs of words are taken from both ends, and may overlap in the middle.
-    let mix = |at: usize, key_at: usize| fold(words[at] ^ key(key_at), words[at + 1] ^ key(key_at + 1));
+    let mix =
+        |at: usize, key_at: usize| fold(words[at] ^ key(key_at), words[at + 1] ^ key(key_at + 1));
     let mut hash = (8 * N as u64).wrapping_mul(PRIME_64);
     for step in 0..N.div_ceil(4) {
         hash = hash.wrapping_add(mix(2 * step, 4 * step));

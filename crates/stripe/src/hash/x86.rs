@@ -174,7 +174,9 @@ macro_rules! kernels {
 #[inline(always)]
 fn merge(pairs: [[u64; 2]; 4], length: usize) -> u64 {
     let start = (length as u64).wrapping_mul(PRIME_64);
-    avalanche(pairs.into_iter().fold(start, |hash, [one, other]| hash.wrapping_add(fold(one, other))))
+    avalanche(
+        pairs.into_iter().fold(start, |hash, [one, other]| hash.wrapping_add(fold(one, other))),
+    )
 }
 
 mod avx512 {

@@ -72,6 +72,12 @@ impl<'a> RedoCursor<'a> {
         Self { word, sides, side, page_size: geometry.page_size(), delta_id }
     }
 
+    /// The same cursor, in a form whose lengths the compiler knows.
+    #[inline(always)]
+    fn sized(self) -> Self {
+        Self { sides: &mut self.sides[..2 * block_bytes(self.page_size)], ..self }
+    }
+
     /// Whether the cursor in `file` is of this delta.
     pub fn is_of(file: &[u8], delta_id: u32) -> bool {
         let word = file.first_chunk().map(|&it| u64::from_le_bytes(it));
@@ -82,8 +88,8 @@ impl<'a> RedoCursor<'a> {
     #[inline(always)]
     fn advance(&mut self, at: usize, old: &[u8], copy: impl Fn(&mut [u8], &[u8])) {
         self.side = !self.side;
-        let (first, second) = self.sides.split_at_mut(block_bytes(self.page_size));
-        copy(&mut (if self.side { second } else { first })[..old.len()], old);
+        let start = usize::from(self.side) * block_bytes(self.page_size);
+        copy(&mut self.sides[start..start + old.len()], old);
         self.publish(at);
     }
 
@@ -113,8 +119,8 @@ fn word_of(place: u32, delta_id: u32) -> u64 {
 pub fn add(planes: Planes<'_>, factor: u8, delta: &[u8], cursor: Option<RedoCursor<'_>>) {
     // Each arm is compiled by itself, so no block asks again. An owner and a first parity only XOR.
     match (factor, cursor) {
-        (1, Some(cursor)) => add_from(0, planes, 1, delta, Some(cursor)),
-        (_, Some(cursor)) => add_from(0, planes, factor, delta, Some(cursor)),
+        (1, Some(cursor)) => add_from(0, planes, 1, delta, Some(cursor.sized())),
+        (_, Some(cursor)) => add_from(0, planes, factor, delta, Some(cursor.sized())),
         (_, None) => add_from(0, planes, factor, delta, None),
     }
 }
@@ -188,7 +194,8 @@ fn add_from(
             let (block, cursor) = (Block { at, factor, terms: block.bytes, stored }, &mut cursor);
             // Most blocks are a pointer, some counters or a few checksums, which stay in registers.
             match target.len() {
-                4..=8 => block.add_by_ends::<4>(target, cursor),
+                4 => block.add_by_ends::<4>(&mut target[..4], cursor),
+                5..=8 => block.add_by_ends::<4>(target, cursor),
                 9..=16 => block.add_by_ends::<8>(target, cursor),
                 17..=32 => block.add_by_ends::<16>(target, cursor),
                 _ => block.add(target, cursor, <[u8]>::copy_from_slice, code::mul_add),
@@ -238,7 +245,8 @@ impl Block<'_> {
                 if factor != 1 {
                     return code::mul_add(target, factor, terms);
                 }
-                let ([low, high], last) = (delta::xor_of_ends::<N>(target, terms), target.len() - N);
+                let ([low, high], last) =
+                    (delta::xor_of_ends::<N>(target, terms), target.len() - N);
                 target[..N].copy_from_slice(&low);
                 target[last..][..N].copy_from_slice(&high);
             },

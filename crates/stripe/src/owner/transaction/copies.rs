@@ -65,7 +65,8 @@ impl PageCopies {
     fn with_room(slot_count: usize, page_size: PageSize) -> Self {
         assert!(slot_count <= MAX_SLOTS, "a slot's number fits in a byte");
         // Zeroed memory is resident only once it has been used, and most transactions use a few pages.
-        let zeros = vec![0_u8; slot_count * page_size.bytes() + CACHE_LINE_BYTES].into_boxed_slice();
+        let zeros =
+            vec![0_u8; slot_count * page_size.bytes() + CACHE_LINE_BYTES].into_boxed_slice();
         // SAFETY: a `Cell<u8>` has the layout of a `u8`, and the box is not used again.
         let arena = unsafe { Box::from_raw(Box::into_raw(zeros) as *mut [Cell<u8>]) };
         Self {
@@ -241,7 +242,8 @@ impl PageCopies {
                     twins += 1;
                 }
                 None => {
-                    copied.checksum = copy(page, target).ok_or_else(|| self.give_up(first_slot..slot, count, page))?
+                    copied.checksum = copy(page, target)
+                        .ok_or_else(|| self.give_up(first_slot..slot, count, page))?
                 }
             }
             self.slots[slot % MAX_SLOTS].set(copied);

@@ -79,7 +79,10 @@ fn overwrite_chunks(copy: &mut [u8], new: &[u8], room: &mut [MaybeUninit<u8>]) -
         // SAFETY: the processor has the instructions.
         return unsafe { with_avx2(copy, new, room) };
     }
-    overwrite_chunks_by(copy, new, room, |old, new| (old != new).then(|| delta::xor_of_ends(&old, &new)[0]))
+    overwrite_chunks_by(copy, new, room, |old, new| {
+        (old != new)
+            .then(|| zerocopy::transmute!(delta::xor_of_ends::<{ CHUNK_BYTES / 2 }>(&old, &new)))
+    })
 }
 
 type Chunk = [u8; CHUNK_BYTES];
