@@ -21,7 +21,8 @@ use crate::memory::limits::{FixedCosts, NodeLimits};
 /// One byte for each so many of the lanes pays for their free maps and the room that they claim ahead.
 /// As much again is added to the allowance, so that a large node has large queues whatever its data.
 const LANE_BYTES_PER_OVERHEAD_BYTE: u64 = 100;
-/// An unsaved byte lies in three logs and two links, each of which keeps spare room.
+/// An unsaved byte lies in three logs and two links, and its owner's log has room to retract it. Each of those six may
+/// keep as much again spare.
 const LINK_BYTES_PER_UNSAVED_BYTE: usize = 12;
 /// A byte that a peer has yet to acknowledge lies in one link, and in a log at each end.
 const LINK_BYTES_PER_BACKLOG_BYTE: usize = 3;
