@@ -4,6 +4,7 @@
 //! cache misses or the kernel: `cargo xtask measure` does. Journal 120 has the reasons.
 
 mod callgrind;
+mod crowd;
 mod inventories;
 mod nodes;
 mod table;

@@ -8,6 +8,7 @@ use records::RecordShape;
 use serde::{Deserialize, Serialize};
 use stripe::Geometry;
 
+use crate::crowd::{Crowd, READ_PERCENT};
 use crate::inventories::{Inventories, InventoryRequest};
 use crate::nodes::{Nodes, PARITIES, SHORT_LANES, Tally};
 
@@ -36,6 +37,8 @@ pub enum Dataset {
     Tickets,
     /// Hashes of twenty fields, which compress.
     Inventories,
+    /// The strings again, for a crowd. Its depth is the number of connections whose requests arrive together.
+    Crowd,
 }
 
 #[derive(Clone, Copy)]
@@ -51,6 +54,8 @@ enum Request {
     Hget,
     Hset,
     Inventory(InventoryRequest),
+    /// A `GET` or a `SET`, each on another connection.
+    FromCrowd,
 }
 
 /// One kind of request at one depth of pipeline.
@@ -67,6 +72,7 @@ impl Dataset {
         match self {
             Self::Strings => (Set, &[("GET", Get), ("SET EX", Set), ("EXPIRE", Expire)]),
             Self::Compressed => (Set, &[("GET compressed", Get), ("SET EX compressed", Set)]),
+            Self::Crowd => (Set, &[("4,000 clients", FromCrowd)]),
             Self::Hashes => (Hset, &[("HGET", Hget), ("HSET", Hset)]),
             Self::Inventories => (
                 Inventory(InventoryRequest::Fill),
@@ -144,15 +150,17 @@ struct Client {
     /// The value of each key, or of each field.
     values: Vec<Vec<u8>>,
     inventories: Inventories,
+    crowd: Option<Crowd>,
     last_ticket_number: u64,
 }
 
 impl Client {
-    fn load(dataset: Dataset, nodes: Nodes, keys: usize) -> anyhow::Result<Self> {
+    fn load(dataset: Dataset, mut nodes: Nodes, keys: usize) -> anyhow::Result<Self> {
         let (random, values) = (fastrand::Rng::with_seed(1), vec![Vec::new(); keys]);
         let inventories = Inventories::default();
+        let crowd = (dataset == Dataset::Crowd).then(|| Crowd::connect(&mut nodes));
         let mut client =
-            Self { dataset, nodes, random, values, inventories, last_ticket_number: 0 };
+            Self { dataset, nodes, random, values, inventories, crowd, last_ticket_number: 0 };
         let (write, _) = dataset.requests();
         client.send(write, 16, 0..keys);
         // Dictionaries are trained meanwhile, and the rewrites leave the heap with its usual holes.
@@ -182,6 +190,10 @@ impl Client {
 
     fn send(&mut self, request: Request, depth: usize, items: impl Iterator<Item = usize>) {
         for pipeline in items.collect::<Vec<_>>().chunks(depth) {
+            if let Request::FromCrowd = request {
+                self.send_from_crowd(pipeline);
+                continue;
+            }
             let (mut requests, mut replies) = (Vec::new(), Vec::new());
             for &item in pipeline {
                 self.encode(request, item, &mut requests, &mut replies);
@@ -189,6 +201,18 @@ impl Client {
             self.nodes.advance(TIME_PER_REQUEST * depth as u32);
             self.nodes.exchange(&requests, &replies);
         }
+    }
+
+    fn send_from_crowd(&mut self, items: &[usize]) {
+        let mut calls = vec![[Vec::new(), Vec::new()]; items.len()];
+        for (&item, [requests, replies]) in items.iter().zip(&mut calls) {
+            // Two connections' requests have no order, so they may share a key only if both read it.
+            let is_shared = items.iter().filter(|&&other| other == item).count() > 1;
+            let is_read = is_shared || (self.random.u32(..100) < READ_PERCENT);
+            self.encode(if is_read { Request::Get } else { Request::Set }, item, requests, replies);
+        }
+        self.nodes.advance(TIME_PER_REQUEST * items.len() as u32);
+        self.crowd.as_mut().expect("its dataset has one").exchange(&mut self.nodes, &calls);
     }
 
     /// Appends a request for one key or field, and the reply that it must get.
@@ -224,6 +248,7 @@ impl Client {
             ),
             Request::Expire => (&[b"EXPIRE", key, b"7200"], b":1\r\n".into()),
             Request::Inventory(_) => unreachable!("it has been encoded above"),
+            Request::FromCrowd => unreachable!("it is sent as a read or a write"),
             Request::Hget => (&[b"HGET", hash, field], bulk()),
             Request::Hset => {
                 (&[b"HSET", hash, field, value], format!(":{}\r\n", u8::from(is_new)).into())
@@ -251,7 +276,7 @@ impl Client {
                 return shape.generate(0, self.random.u64(..));
             }
             // As many in each doubling of the size.
-            Dataset::Strings => self.random.u32(128..256) << self.random.u32(0..5),
+            Dataset::Strings | Dataset::Crowd => self.random.u32(128..256) << self.random.u32(0..5),
             Dataset::Tickets => 256,
             Dataset::Hashes | Dataset::Inventories => self.random.u32(20..=200),
         };

@@ -29,7 +29,7 @@ impl Nodes {
         self.replies.clear();
         self.owner().handle_bytes(sender, &encode(lines), now);
         (0..3).for_each(|_| _ = self.turn(OWNER));
-        String::from_utf8_lossy(&self.replies).replace("\r\n", " ")
+        String::from_utf8_lossy(self.replies_to(self.client)).replace("\r\n", " ")
     }
 }
 
