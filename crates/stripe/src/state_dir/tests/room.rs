@@ -180,3 +180,16 @@ fn a_directory_with_no_room_is_refused_in_the_systems_own_words() {
     assert!(error.to_string().contains("No space left"), "{error}");
     assert!(matches!(error, StateDirError::Io(it) if it.kind() == io::ErrorKind::StorageFull));
 }
+
+/// Else the next write takes the same room again, with a fault for each page (journal/2701).
+#[test]
+fn a_flush_leaves_a_log_the_room_that_its_unsaved_writes_need() {
+    let (_path, mut dir) = new_dir();
+    let mut lane = MirroredLane::long(&mut dir);
+    for write in 0..100 {
+        lane.try_write(write * 1000, &[4; 1000]).unwrap();
+        let before_bytes = lane.owner.buffer_bytes();
+        lane.owner.flush(&mut lane.io);
+        assert_eq!(lane.owner.buffer_bytes(), before_bytes, "after write {write}");
+    }
+}
