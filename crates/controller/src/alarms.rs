@@ -17,10 +17,9 @@ impl Controller {
             let (trouble, stops) = (self.detector.trouble(member.pod), self.detector.stops());
             if !trouble.is_congestion()
                 && !stops.is_stopped(accused)
-                && stops.is_worth_a_call(&member.profile.host, member.pod, self.now)
+                && stops.is_worth_a_call(member.pod, self.now)
             {
-                let usual_wait = stops.usual_wait_for(&member.profile.host, report.usual_wait);
-                let longest_hiccup = trouble.longest_hiccup;
+                let (usual_wait, longest_hiccup) = (report.usual_wait, trouble.longest_hiccup);
                 let accusation =
                     Accusation { witness, accused, silence, usual_wait, longest_hiccup };
                 self.roll_calls.handle_accusation(accusation, map, &self.nodes, self.now);

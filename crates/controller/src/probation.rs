@@ -1,7 +1,7 @@
 //! How long a node that has been unreachable or slow must behave before it is given lanes again.
 //!
-//! A plain timer would hand lanes back across a link that is still broken. So a probation is served
-//! only while the node is heard and its peers, which go on probing it, have no complaint. It doubles
+//! A plain timer would hand lanes back across a link that is still broken. So a probation ends only once the node has
+//! been heard for a while, and its peers, which go on probing it, have had no complaint. The stay doubles
 //! with each relapse, so that a node that is well only while it has no lanes causes ever rarer moves.
 
 use std::collections::BTreeMap;
@@ -20,37 +20,65 @@ pub(crate) enum ProbationCause {
     Slow(PodId),
 }
 
-impl ProbationCause {
-    /// From 1 s to 8 s for a node that protection may be waiting for, and from 4 s to 512 s for a
-    /// slow one, which is used anyway if protection needs it.
-    fn period(self, relapses: u32) -> Duration {
-        let doublings = match self {
-            Self::Unreachable(_) => relapses.min(3),
-            Self::Slow(_) => 2 + relapses.min(7),
-        };
-        PROBATION_PERIOD * (1 << doublings)
-    }
-}
+/// The stay of a node that protection may be waiting for doubles from 1 s to 8 s.
+const MAX_UNREACHABLE_DOUBLINGS: u32 = 3;
+/// A slow host must be prompt for this long.
+const PROMPT_PERIOD: Duration = PROBATION_PERIOD.saturating_mul(4);
+/// Its stay doubles from that to 512 s. It is used anyway if protection needs it.
+const MAX_SLOW_DOUBLINGS: u32 = 7;
+/// A host that is slow again this soon after its release is probably slow only under load, which no probe can show.
+const PAROLE_PERIOD: Duration = Duration::from_secs(20);
+/// Each trial costs its pod a second or two of late writes. So such a relapse counts as this many.
+const RELAPSES_ON_PAROLE: u32 = 3;
 
 #[derive(Debug, Default)]
 pub(crate) struct Probations {
     /// When each cause last began a probation, and how many it had begun shortly before that.
     relapses: BTreeMap<ProbationCause, (MonoTime, u32)>,
+    /// When each slow host was released, if that was lately.
+    released_at: BTreeMap<String, MonoTime>,
     well: Streaks<(NodeId, ProbationCause)>,
 }
 
 impl Probations {
     /// Notes that the map has put a node on probation.
     pub fn begin(&mut self, cause: ProbationCause, now: MonoTime) {
-        self.relapses.retain(|_, &mut (at, _)| now - at < RELAPSE_MEMORY);
-        let relapses = self.relapses.get(&cause).map_or(0, |&(_, count)| count + 1);
-        self.relapses.insert(cause, (now, relapses));
+        self.count_relapse(cause, 0, now);
     }
 
-    /// Notes that the node is heard and behaves, and returns whether it has done so for long enough.
+    pub fn begin_for_slow_host(&mut self, pod: PodId, host: &str, now: MonoTime) {
+        let is_on_parole = self.released_at.remove(host).is_some_and(|at| now - at < PAROLE_PERIOD);
+        let least = if is_on_parole { RELAPSES_ON_PAROLE } else { 0 };
+        self.count_relapse(ProbationCause::Slow(pod), least, now);
+    }
+
+    pub fn release_slow_host(&mut self, host: &str, now: MonoTime) {
+        self.released_at.retain(|_, &mut at| now - at < PAROLE_PERIOD);
+        self.released_at.insert(host.to_owned(), now);
+    }
+
+    /// Notes that the node is heard and behaves, and returns whether its probation is over.
     pub fn serve(&mut self, node: NodeId, cause: ProbationCause, now: MonoTime) -> bool {
-        let relapses = self.relapses.get(&cause).map_or(0, |&(_, count)| count);
-        self.well.extend((node, cause), now) >= cause.period(relapses)
+        let (well_for, latest) = (self.well.extend((node, cause), now), self.relapses.get(&cause));
+        match cause {
+            ProbationCause::Unreachable(_) => {
+                let doublings = latest.map_or(0, |it| it.1.min(MAX_UNREACHABLE_DOUBLINGS));
+                well_for >= PROBATION_PERIOD * (1 << doublings)
+            }
+            // The stay runs from its beginning. Among noisy machines no host is prompt for minutes on end.
+            ProbationCause::Slow(_) => {
+                well_for >= PROMPT_PERIOD
+                    && latest.is_none_or(|&(began, relapses)| {
+                        now - began >= PROMPT_PERIOD * (1 << relapses.min(MAX_SLOW_DOUBLINGS))
+                    })
+            }
+        }
+    }
+
+    fn count_relapse(&mut self, cause: ProbationCause, least: u32, now: MonoTime) {
+        self.relapses.retain(|_, &mut (at, _)| now - at < RELAPSE_MEMORY);
+        let relapses = self.relapses.get(&cause).map_or(0, |&(_, count)| count + 1);
+        self.relapses.insert(cause, (now, relapses.max(least)));
     }
 
     /// Discards the time that the node has served.
@@ -81,7 +109,7 @@ impl<K: Ord> Streaks<K> {
         now - *first
     }
 
-    pub fn is_running(&self, key: &K, now: MonoTime) -> bool {
+    fn is_running(&self, key: &K, now: MonoTime) -> bool {
         self.0.get(key).is_some_and(|&(_, last)| now - last < SLOWNESS_WINDOW)
     }
 }

@@ -13,6 +13,8 @@ use cluster::{MonoTime, NodeId, PodId};
 use crate::detector::FailureDetector;
 use crate::evidence::Evidence;
 use crate::plan::Liveness;
+use crate::sessions::NodeRecord;
+use crate::slowness::is_worth_a_probe;
 
 /// How many peers are asked about a node that is in doubt.
 const PROBERS_PER_NODE: usize = 3;
@@ -95,7 +97,7 @@ impl ProbeScheduler {
         }
         // A link may be in use one way only, and is not taken for slow until both its ends say so.
         for (&reporter, record) in &evidence.heard {
-            let reported = record.latency.slow_peers.iter().map(|&(peer, _)| peer);
+            let reported = late_peers(record);
             let due = reported.filter(|peer| self.probed_at.get(peer) == Some(&evidence.now));
             probes.extend(due.map(|peer| IndirectProbe { prober: peer, peer: reporter }));
         }
@@ -133,10 +135,14 @@ impl ProbeScheduler {
     }
 }
 
+fn late_peers(record: &NodeRecord) -> impl Iterator<Item = NodeId> {
+    record.latency.late_peers.iter().filter(|it| is_worth_a_probe(it)).map(|it| it.peer)
+}
+
 fn probe_reasons(evidence: &Evidence, detector: &FailureDetector) -> Vec<(NodeId, ProbeReason)> {
     let is_living = |node| detector.liveness(node) == Liveness::Living;
     let stalls = evidence.stalls.iter().map(|stall| stall.ends());
-    let slow = evidence.heard.values().flat_map(|it| &it.latency.slow_peers).map(|&(peer, _)| peer);
+    let slow = evidence.heard.values().flat_map(|record| late_peers(record));
     let stalled: BTreeSet<_> =
         stalls.filter(|&[a, b]| is_living(a) && is_living(b)).flatten().chain(slow).collect();
     let reason = |node| match detector.liveness(node) {

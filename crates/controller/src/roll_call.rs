@@ -45,15 +45,8 @@ const CALL_BURST: u32 = 16;
 /// The nodes of one host that have answered neither the controller nor a peer.
 #[derive(Debug)]
 pub(crate) struct Finding {
-    pub host: String,
     pub pod: PodId,
     pub nodes: BTreeSet<NodeId>,
-    /// Whether those are all of the host's nodes, and several.
-    pub is_whole_host: bool,
-    /// How long they have been silent, at least.
-    pub silence: Duration,
-    /// The usual wait by which the call was timed.
-    pub usual_wait: Duration,
 }
 
 #[derive(Debug)]
@@ -242,14 +235,7 @@ impl RollCalls {
         }
         let host = host.clone();
         let call = self.calls.remove(&host).expect("it has just been found");
-        is_confirmed.then(|| Finding {
-            host,
-            pod: call.pod,
-            is_whole_host: call.is_whole_host(),
-            nodes: call.unheard,
-            silence: now - call.began,
-            usual_wait: call.usual_wait,
-        })
+        is_confirmed.then_some(Finding { pod: call.pod, nodes: call.unheard })
     }
 
     /// Calls the witnesses of each host that has had long enough.

@@ -9,21 +9,18 @@
 //! - **It must have a spare host** for each that stops. A stand-in or a vacancy would refuse writes.
 //! - **In a pod whose stops have lately been brief, owners wait for the usual timeout.** The next stop is probably
 //!   brief too, and to move its keys and bring them back costs several times as much as to wait (`journal/962`).
-//! - **A host that keeps stopping is *starved*.** `slowness` puts it on probation, so that it is not given its
-//!   lanes back between two stops.
+//!
+//! `slowness` puts a host that keeps stopping on probation, so that it is not given its lanes back between two stops.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
-use cluster::timeouts::{HOST_HICCUP_MEMORY, OWNER_GRACE, REPLACEMENT_TIMEOUT, STARVATION_WINDOW};
+use cluster::timeouts::{HOST_HICCUP_MEMORY, OWNER_GRACE, REPLACEMENT_TIMEOUT};
 use cluster::{ClusterMap, MemberState, MonoTime, NodeId, PodId};
 use probes::{RarePath, reach};
 
 use crate::plan::AbsenceCause;
 use crate::roll_call::Finding;
 
-/// A host is starved if it stops this many times within [`STARVATION_WINDOW`].
-const STOPS_WHEN_STARVED: usize = 5;
 /// A pod is noisy after this many brief stops. One may be chance.
 const STOPS_WHEN_NOISY: usize = 2;
 
@@ -36,8 +33,6 @@ pub(crate) struct Stops {
     /// The pods in which every place has a whole holder that is up, and no lane is moving.
     whole_pods: BTreeSet<PodId>,
     episodes: BTreeMap<PodId, Episode>,
-    /// Each host's findings of the last [`STARVATION_WINDOW`], since one that was acted on.
-    recent: BTreeMap<String, Vec<(MonoTime, Finding)>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,31 +56,19 @@ impl Stops {
         self.whole_pods = map.whole_pods();
     }
 
-    /// Whether a finding about a node of this host could have any effect.
-    pub fn is_worth_a_call(&self, host: &str, pod: PodId, now: MonoTime) -> bool {
+    /// Whether a finding about a node of this pod could have any effect.
+    pub fn is_worth_a_call(&self, pod: PodId, now: MonoTime) -> bool {
         self.whole_pods.contains(&pod)
             || self.episodes.get(&pod).is_some_and(|it| now < it.open_until)
-            || self.recent.contains_key(host)
-    }
-
-    /// Each stop of a host lengthens the usual wait that witnesses report for it. A host that keeps stopping is
-    /// therefore timed as at its first stop, or it would soon raise its own bar and never count as starved.
-    pub fn usual_wait_for(&self, host: &str, reported: Duration) -> Duration {
-        let findings = self.recent.get(host).into_iter().flatten();
-        findings.fold(reported, |wait, (_, finding)| wait.min(finding.usual_wait))
     }
 
     /// Returns whether the finding has stopped its nodes.
     pub fn handle_finding(&mut self, finding: Finding, map: &ClusterMap, now: MonoTime) -> bool {
-        let keeps_stopping = self.recent.contains_key(&finding.host);
         let is_stopped = self.join_episode(finding.pod, map, now);
         if is_stopped {
             reach(RarePath::StopFoundByRollCall);
             let stop = Stop { pod: finding.pod, found_at: now };
             self.stopped.extend(finding.nodes.iter().map(|&node| (node, stop)));
-        }
-        if finding.is_whole_host && (is_stopped || keeps_stopping) {
-            self.recent.entry(finding.host.clone()).or_default().push((now, finding));
         }
         is_stopped
     }
@@ -99,10 +82,6 @@ impl Stops {
 
     pub fn forget_old_findings(&mut self, now: MonoTime) {
         self.brief.retain(|stop| now - stop.found_at < HOST_HICCUP_MEMORY);
-        self.recent.retain(|_, findings| {
-            findings.retain(|&(at, _)| now - at < STARVATION_WINDOW);
-            !findings.is_empty()
-        });
     }
 
     pub fn is_stopped(&self, node: NodeId) -> bool {
@@ -122,13 +101,6 @@ impl Stops {
     /// When the next grace ends, after `now`.
     pub fn next_grace_end(&self, now: MonoTime) -> Option<MonoTime> {
         self.stopped.values().map(|stop| stop.found_at + OWNER_GRACE).filter(|&due| due > now).min()
-    }
-
-    /// The nodes of starved hosts, each with how long its last stop lasted at least.
-    pub fn starved(&self) -> impl Iterator<Item = (NodeId, Duration)> {
-        let starved = self.recent.values().filter(|it| it.len() >= STOPS_WHEN_STARVED);
-        let latest = starved.filter_map(|findings| findings.last());
-        latest.flat_map(|(_, it)| it.nodes.iter().map(|&node| (node, it.silence)))
     }
 
     /// Counts one more host as stopped in the pod, if the pod can afford that.

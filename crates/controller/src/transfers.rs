@@ -6,39 +6,62 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cluster::timeouts::{HEARTBEAT_TIMEOUT, SLOWNESS_WINDOW};
-use cluster::{ClusterMap, MonoTime, PodId};
+use cluster::{ClusterMap, MonoTime, NodeId, PodId};
 
 use crate::evidence::Evidence;
 
 #[derive(Debug, Default)]
 pub(crate) struct Transfers {
-    /// The pods with a holder in a stripe that is filling a lane.
-    filling: BTreeSet<PodId>,
-    /// When each pod was last seen to have a transfer.
-    seen_at: BTreeMap<PodId, MonoTime>,
+    /// The pods with a holder in a stripe that is filling a lane, each with the former holders of such stripes.
+    filling: BTreeMap<PodId, BTreeSet<NodeId>>,
+    runs: BTreeMap<PodId, TransferRun>,
+}
+
+/// One pod's transfers, with no gap between them in which its nodes would have forgotten their delays.
+#[derive(Debug)]
+pub(crate) struct TransferRun {
+    pub began: MonoTime,
+    /// The nodes whose absence began it. There are none if that was a move or a scrub.
+    pub absentees: BTreeSet<NodeId>,
+    seen_at: MonoTime,
+}
+
+impl TransferRun {
+    /// Whether answers may still be queued behind it. A node's last report stands for as long as it counts as heard.
+    pub fn is_under_way(&self, now: MonoTime) -> bool {
+        now - self.seen_at < HEARTBEAT_TIMEOUT
+    }
 }
 
 impl Transfers {
     pub fn handle_new_map(&mut self, map: &ClusterMap) {
-        let filling = map.stripes.iter().filter(|it| it.is_repairing());
-        let holders = filling.filter(|stripe| !stripe.halted).flat_map(|stripe| stripe.holders());
-        self.filling = holders.map(|(_, holder)| map.members[&holder.node].pod).collect();
+        self.filling.clear();
+        for stripe in map.stripes.iter().filter(|it| it.is_repairing() && !it.halted) {
+            for (_, holder) in stripe.holders() {
+                let absentees = self.filling.entry(map.members[&holder.node].pod).or_default();
+                absentees.extend(stripe.layers.iter().map(|layer| layer.node));
+            }
+        }
     }
 
     pub fn update(&mut self, evidence: &Evidence) {
+        let now = evidence.now;
+        self.runs.retain(|_, run| now - run.seen_at < SLOWNESS_WINDOW + HEARTBEAT_TIMEOUT);
         // The map shows neither a scrub, nor whether a stand-in still lacks pages.
         let busy = evidence.heard.iter().filter(|(_, record)| {
             record.stats.as_ref().is_some_and(|sample| {
                 sample.stats.scrub_pending_bytes > 0 || sample.repaired_bytes > 0
             })
         });
-        let pods = busy.map(|(&node, _)| evidence.pod(node)).chain(self.filling.clone());
-        self.seen_at.extend(pods.map(|pod| (pod, evidence.now)));
+        for pod in busy.map(|(&node, _)| evidence.pod(node)).chain(self.filling.keys().copied()) {
+            let absentees = || self.filling.get(&pod).cloned().unwrap_or_default();
+            let begin = || TransferRun { began: now, absentees: absentees(), seen_at: now };
+            self.runs.entry(pod).or_insert_with(begin).seen_at = now;
+        }
     }
 
-    /// Whether a transfer could be behind the delays that the pod's nodes now report. A node remembers a
-    /// delay for a while, and its last report stands for as long as it counts as heard.
-    pub fn could_delay(&self, pod: PodId, now: MonoTime) -> bool {
-        self.seen_at.get(&pod).is_some_and(|&at| now - at < SLOWNESS_WINDOW + HEARTBEAT_TIMEOUT)
+    /// The transfers that could be behind the delays that the pod's nodes now report.
+    pub fn run(&self, pod: PodId) -> Option<&TransferRun> {
+        self.runs.get(&pod)
     }
 }

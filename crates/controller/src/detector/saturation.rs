@@ -13,9 +13,8 @@ use cluster::timeouts::LINK_HICCUP_MEMORY;
 use cluster::{MonoTime, NodeId, PodId};
 use tracing::warn;
 
+use super::long_waits::LongWaits;
 use crate::evidence::Evidence;
-use crate::packet_loss::LinkIncidents;
-use crate::slowness::MAX_PUNCTUAL_LATENESS;
 
 /// A saturated host carries this many times as much as its pod's median host, and this much more.
 const TRAFFIC_FACTOR: u64 = 2;
@@ -24,12 +23,14 @@ const TRAFFIC_MARGIN_BYTES_PER_S: u64 = 256 << 10;
 const MIN_MOMENTS: usize = 3;
 /// One slow link may be the other end's doing.
 const MIN_PARTNERS: usize = 2;
+/// Two pauses of a tenth of a second make a node's recent ticks this late, on average.
+const MAX_PUNCTUAL_LATENESS: Duration = Duration::from_millis(5);
 /// In a surge, the hosts of a large cluster take turns at being saturated.
 const WARNING_INTERVAL: Duration = Duration::from_secs(20);
 
 #[derive(Debug, Default)]
 pub(crate) struct SaturatedHosts {
-    long_waits: LinkIncidents,
+    long_waits: LongWaits,
     /// The nodes whose heartbeats have come late since the last update.
     late_nodes: BTreeMap<NodeId, PodId>,
     /// The nodes of saturated hosts, and until when each counts as that.
@@ -48,10 +49,6 @@ struct HostTraffic {
 impl SaturatedHosts {
     pub fn contains(&self, node: NodeId) -> bool {
         self.nodes.contains_key(&node)
-    }
-
-    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
-        self.nodes.keys().copied()
     }
 
     pub fn record_long_wait(&mut self, pod: PodId, ends: [NodeId; 2], now: MonoTime) {

@@ -1,5 +1,6 @@
 //! Nodes that answer late, and nodes that only look as if they did.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use cluster::*;
@@ -25,6 +26,13 @@ impl TestCluster {
         reporters.into_iter().for_each(|it| self.nodes[it].slow_peers.push((peer, wait)));
     }
 
+    /// The same, in every other tick, with prompt answers between.
+    fn report_erratic(&mut self, reporters: Range<usize>, node: usize, wait: Duration) {
+        let always = LatePeer::always_late(self.nodes[node].id, wait);
+        let report = LatePeer { ticks: 0x55_5555_5555, is_erratic: true, ..always };
+        self.nodes[reporters].iter_mut().for_each(|it| it.late_peers.push(report));
+    }
+
     fn slow_down(&mut self, node: usize) {
         self.report_slow(0..self.nodes.len(), node);
     }
@@ -38,6 +46,7 @@ impl TestCluster {
 
     fn speed_up(&mut self) {
         self.nodes.iter_mut().for_each(|node| node.slow_peers.clear());
+        self.nodes.iter_mut().for_each(|node| node.late_peers.clear());
     }
 
     fn slow_nodes(&self) -> Vec<u64> {
@@ -374,9 +383,47 @@ fn dropouts_make_a_host_lossy_only_if_its_pod_queues_for_far_less() {
         cluster.make_noisy(usual_wait_ms);
         cluster.run(ms(5000));
         let lossy = cluster.nodes[0].id;
-        cluster.nodes[1..5].iter_mut().for_each(|node| node.dropouts.push(lossy));
+        cluster.report_erratic(1..5, 0, ms(100));
         cluster.run(ms(2000));
         cluster.map().members[&lossy].slowness.is_some()
     });
     assert_eq!(is_marked, [true, false]);
+}
+
+#[test]
+fn a_host_that_is_kept_from_running_is_named_during_a_rebuild_unless_its_own_work_stops_it() {
+    for (stop_ms, cpu_percent, is_named) in [(60, 5, true), (60, 60, false), (0, 5, false)] {
+        let mut cluster = TestCluster::of(9);
+        cluster.hold_rebuilds(true);
+        cluster.set([0], Killed);
+        cluster.run(ms(3000));
+        (cluster.nodes[3].stop_length, cluster.nodes[3].cpu_percent) = (ms(stop_ms), cpu_percent);
+        cluster.run(ms(200));
+        cluster.report_erratic(4..7, 3, ms(100));
+        cluster.run(ms(3000));
+        assert_eq!(cluster.slow_nodes() == [3], is_named, "{stop_ms} ms, {cpu_percent}%");
+    }
+}
+
+#[test]
+fn two_lossy_hosts_are_named_and_not_the_peers_that_both_accuse() {
+    let mut cluster = TestCluster::of(12);
+    for lossy in [0, 1] {
+        cluster.report_erratic(8..12, lossy, ms(100));
+        (8..12).for_each(|peer| cluster.report_erratic(lossy..lossy + 1, peer, ms(200)));
+    }
+    cluster.run(ms(30_000));
+    assert_eq!(cluster.slow_nodes(), [0, 1]);
+}
+
+#[test]
+#[should_panic(expected = "it is not named")]
+fn known_bug_a_host_that_turns_lossy_during_a_rebuild_is_not_named_until_that_ends() {
+    let mut cluster = TestCluster::of(9);
+    cluster.hold_rebuilds(true);
+    cluster.set([0], Killed);
+    cluster.run(ms(3000));
+    cluster.report_erratic(4..7, 3, ms(200));
+    cluster.run(ms(5000));
+    assert_eq!(cluster.slow_nodes(), [3], "it is not named");
 }

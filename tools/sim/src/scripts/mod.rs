@@ -44,6 +44,7 @@ mod resumed_heirs;
 mod rival_controllers;
 mod rolling_updates;
 mod shared_reads;
+mod sick_hosts;
 mod slowness;
 mod splits;
 mod stream_readers;

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use cluster::timeouts::{ACK_TIMEOUT, HEARTBEAT_INTERVAL, RELAY_PERIOD};
 use cluster::{
-    CopyState, Heartbeat, LaneId, LatencyReport, Layer, MapLog, MapUpdate, MapVersion, MonoTime,
-    NodeId, NodeProfile, NodeStats, PeerFailure, Proposal, Standstill, StopStage, ToNode,
+    CopyState, Heartbeat, LaneId, LatePeer, LatencyReport, Layer, MapLog, MapUpdate, MapVersion,
+    MonoTime, NodeId, NodeProfile, NodeStats, PeerFailure, Proposal, Standstill, StopStage, ToNode,
     VersionReports, Vote, VoteAnswer,
 };
 
@@ -43,7 +43,7 @@ pub struct FakeNode {
     /// The lanes whose pages the node has, each with its origin, for as long as the map names them.
     pub pages: BTreeSet<(LaneId, MapVersion)>,
     pub slow_peers: Vec<(NodeId, Duration)>,
-    pub dropouts: Vec<NodeId>,
+    pub late_peers: Vec<LatePeer>,
     /// What the node reports as its longest wait, unless a real one has been longer.
     pub usual_wait: Option<(NodeId, Duration)>,
     /// The peers that a controller has had the node probe.
@@ -55,6 +55,7 @@ pub struct FakeNode {
     pub client_bytes_per_s: u64,
     pub peer_bytes_per_s: u64,
     pub tick_lateness: Duration,
+    pub stop_length: Duration,
     pub rejection: Option<String>,
     pub whole_maps_received: usize,
     /// How many changes the node has been sent that it already had.
@@ -86,7 +87,7 @@ impl FakeNode {
             rebuilds: true,
             pages: BTreeSet::new(),
             slow_peers: Vec::new(),
-            dropouts: Vec::new(),
+            late_peers: Vec::new(),
             usual_wait: None,
             probed: BTreeSet::new(),
             relays_for: BTreeMap::new(),
@@ -95,6 +96,7 @@ impl FakeNode {
             client_bytes_per_s: 0,
             peer_bytes_per_s: 0,
             tick_lateness: Duration::ZERO,
+            stop_length: Duration::ZERO,
             rejection: None,
             whole_maps_received: 0,
             repeated_changes: 0,
@@ -191,7 +193,9 @@ impl FakeNode {
             latency: LatencyReport {
                 slow_peers: self.slow_peers.clone(),
                 longest_wait,
-                dropouts: self.dropouts.clone(),
+                dropouts: Vec::new(),
+                late_peers: self.late_peers.clone(),
+                stop_length: self.stop_length,
                 cpu_percent: self.cpu_percent,
                 client_bytes_per_s: self.client_bytes_per_s,
                 peer_bytes_per_s: self.peer_bytes_per_s,

@@ -1,0 +1,134 @@
+//! Adds up the deadlines that each host has missed, from its peers' reports.
+//!
+//! A wait is as long at both ends of a link, so a sick host finds its healthy peers late too. The hosts are therefore
+//! taken in the order of how widely they are accused, and the word of one that is in doubt counts against no later one.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use cluster::timeouts::HEARTBEAT_INTERVAL;
+use cluster::{LatePeer, NodeId};
+
+use crate::evidence::Evidence;
+
+/// A host is late if it has missed this many deadlines, as two other hosts have each counted them. A host that keeps
+/// a twentieth of its peers' questions waiting misses about as many.
+const MIN_MISSES: u32 = 20;
+/// They must be spread over this many ticks. One stop makes two to four, since peers report it at their own ticks.
+const MIN_LATE_TICKS: u32 = 9;
+/// A host is still in doubt with this fraction of those. It then has few questions to answer.
+const DOUBT_DIVISOR: u32 = 3;
+
+/// What the other hosts have lately seen of one host.
+#[derive(Debug, Default)]
+pub(super) struct Lateness {
+    /// The deadlines that it has missed by the count of two other hosts. Or else by the count of both ends of one link,
+    /// since either's absence takes that link out of use.
+    pub misses: u32,
+    /// See [`LatePeer::ticks`].
+    ticks: u64,
+    /// The longest wait of the median witness.
+    pub wait: Duration,
+    /// See [`LatePeer::is_erratic`].
+    pub is_erratic: bool,
+    /// Its nodes that have missed at least half as many deadlines as its worst.
+    pub accused: Vec<NodeId>,
+}
+
+impl Lateness {
+    /// Whether the host is late, counting only the ticks of the last `span`.
+    pub fn is_late_within(&self, span: Duration) -> bool {
+        self.misses >= MIN_MISSES && self.late_ticks_within(span) >= MIN_LATE_TICKS
+    }
+
+    /// Whether it has shown some lateness in the last `span`.
+    pub fn is_in_doubt_within(&self, span: Duration) -> bool {
+        self.misses * DOUBT_DIVISOR >= MIN_MISSES
+            && self.late_ticks_within(span) * DOUBT_DIVISOR >= MIN_LATE_TICKS
+    }
+
+    fn late_ticks_within(&self, span: Duration) -> u32 {
+        let count = (span.div_duration_f32(HEARTBEAT_INTERVAL) as u32).min(u64::BITS - 1);
+        (self.ticks % (1 << count)).count_ones()
+    }
+
+    /// `misses_of` gives the deadlines that a witness's own host has missed, by this host's count.
+    fn of(witnesses: &[(&str, &Testimony)], misses_of: impl Fn(&str) -> u32) -> Self {
+        let mut worst = Vec::from_iter(witnesses.iter().map(|(_, it)| it.worst()));
+        worst.sort_unstable_by_key(|it| Reverse(it.misses));
+        let Some(most) = worst.first().map(|it| it.misses) else { return Self::default() };
+        let by_two = worst.get(1).map_or(0, |it| it.misses.into());
+        let by_both_ends = witnesses.iter().map(|(host, it)| it.misses().min(misses_of(host)));
+        let misses = by_both_ends.fold(by_two, u32::max);
+
+        worst.retain(|it| 2 * u32::from(it.misses) >= misses);
+        worst.sort_unstable_by_key(|it| it.longest_wait);
+        let reports = || witnesses.iter().flat_map(|(_, it)| &it.0);
+        let accused = reports().filter(|it| it.misses >= most / 2).map(|it| it.peer);
+        Self {
+            misses,
+            ticks: reports().fold(0, |all, it| all | it.ticks),
+            wait: worst[(worst.len() - 1) / 2].longest_wait,
+            is_erratic: 2 * worst.iter().filter(|it| it.is_erratic).count() > worst.len(),
+            accused: accused.collect(),
+        }
+    }
+}
+
+/// The reports of one host's nodes about another's. There is at least one.
+#[derive(Default)]
+struct Testimony(Vec<LatePeer>);
+
+impl Testimony {
+    fn worst(&self) -> &LatePeer {
+        self.0.iter().max_by_key(|it| it.misses).expect("there is at least one")
+    }
+
+    fn misses(&self) -> u32 {
+        self.worst().misses.into()
+    }
+}
+
+/// Whether a report is enough to have other peers time that node.
+pub(crate) fn is_worth_a_probe(report: &LatePeer) -> bool {
+    2 * u32::from(report.misses) >= MIN_MISSES
+}
+
+/// The lateness of each host that some other has reported. Of two that are accused as widely, the one that is greater
+/// by `preference` is taken first.
+pub(super) fn tally<'a, P: Ord>(
+    evidence: &Evidence<'a>,
+    preference: impl Fn(&str) -> P,
+) -> BTreeMap<&'a str, Lateness> {
+    let host_of = |node| Some(evidence.map.members.get(node)?.profile.host.as_str());
+    let mut testimonies = BTreeMap::<&str, BTreeMap<&str, Testimony>>::new();
+    for (reporter, record) in &evidence.heard {
+        for report in &record.latency.late_peers {
+            let ends = host_of(&report.peer).zip(host_of(reporter));
+            if let Some((host, witness)) = ends.filter(|(host, witness)| host != witness) {
+                testimonies.entry(host).or_default().entry(witness).or_default().0.push(*report);
+            }
+        }
+    }
+    let mut order = Vec::from_iter(testimonies.iter());
+    order.sort_by_cached_key(|&(&host, witnesses)| {
+        let breadth: u32 = witnesses.values().map(|it| it.misses().min(MIN_MISSES)).sum();
+        Reverse((breadth, preference(host), host))
+    });
+
+    let (mut tally, mut discredited) = (BTreeMap::new(), BTreeSet::new());
+    for (&host, witnesses) in order {
+        let credible = witnesses.iter().filter(|(witness, _)| !discredited.contains(*witness));
+        let misses_of = |witness: &str| {
+            let testimony = testimonies.get(witness).and_then(|it| it.get(host));
+            testimony.map_or(0, Testimony::misses)
+        };
+        let lateness = Lateness::of(&Vec::from_iter(credible.map(|(&it, by)| (it, by))), misses_of);
+        if lateness.misses * DOUBT_DIVISOR >= MIN_MISSES {
+            discredited.insert(host);
+        }
+        tally.insert(host, lateness);
+    }
+    tally
+}
