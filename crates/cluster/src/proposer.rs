@@ -1,7 +1,7 @@
 //! The proposer's side of [the vote](cluster::Vote): ballots, promises, and the change that has won.
 //!
 //! It knows nothing of connections, or of which nodes are a quorum. Its user brings it both. That is a controller,
-//! or else a node that stands in for one to reopen a reshape's slots.
+//! or else a node that stands in for one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

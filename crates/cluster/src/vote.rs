@@ -2,7 +2,7 @@
 //!
 //! This is single-decree Paxos, once for each version. Controllers propose, and the acceptors are the
 //! [`Voters`](crate::Voters) of that version. Only a change that has won is stored or sent to nodes.
-//! A node proposes only to reopen the slots of a reshape that no controller goes on with.
+//! A node proposes only what no controller goes on with: to reopen a reshape's slots, or to admit a restarted node.
 
 use std::sync::Arc;
 

@@ -5,6 +5,8 @@
 //! change that voters have accepted, or else proposes to cancel the closed batches, and tells every member of the
 //! result. A controller takes that version from the nodes, as it does after its store has been set back.
 //!
+//! A member that has a restarted node's petition holds the same vote, and proposes its `succession` too.
+//!
 //! That takes over half of the votes. Reads need less: they go on once the holders of a target say that they have not
 //! heard of the switch. Those questions are carried here too.
 
@@ -14,12 +16,13 @@ use std::time::Duration;
 
 use cluster::{
     Ballot, ClusterMap, MapChange, MapUpdate, MapVersion, MonoTime, NodeId, Proposal, Proposer,
-    VoteAnswer, Voters, stable_hash,
+    Stripe, VoteAnswer, Voters, stable_hash,
 };
 use itertools::Itertools;
 
 use crate::Node;
 use crate::continuity::Withheld;
+use crate::succession::Succession;
 use crate::transport::{PeerMessage, ReopeningMessage, SwitchQuestion};
 
 /// The first holder waits this much longer than a controller would, and each of the others as much again.
@@ -27,7 +30,7 @@ const STAGGER: Duration = Duration::from_millis(200);
 /// A holder's wait doubles each time that it meets a rival, so that a controller which is far away gets its turn.
 const MAX_DOUBLINGS: u32 = 6;
 
-/// One holder's part in finding the successor of a version that has closed stripes.
+/// One node's part in finding the next version, if the present one has closed stripes or places to give back.
 ///
 /// # Invariant
 ///
@@ -39,7 +42,7 @@ pub struct Reopening {
     /// They are counted only once a vote begins, since a controller nearly always comes first.
     voters: Voters,
     wait: Duration,
-    waiting_since: MonoTime,
+    due_at: MonoTime,
     rivals_met: u32,
 }
 
@@ -52,20 +55,24 @@ impl Reopening {
         Some(Self::after(job.closed_timeout() + STAGGER * (rank as u32 + 1), map, node, now))
     }
 
+    /// The first try is due now. After a defeat it waits as if it were the first holder's.
+    fn at_once(map: &ClusterMap, node: NodeId, now: MonoTime) -> Box<Self> {
+        Box::new(Self { due_at: now, ..*Self::after(STAGGER, map, node, now) })
+    }
+
     fn after(wait: Duration, map: &ClusterMap, node: NodeId, now: MonoTime) -> Box<Self> {
         Box::new(Self {
             base: map.version(),
             proposer: Proposer::new(node.0),
             voters: Voters::default(),
             wait,
-            waiting_since: now,
+            due_at: now + wait,
             rivals_met: 0,
         })
     }
 
     fn is_due(&self, now: MonoTime) -> bool {
-        let wait = self.wait * (1 << self.rivals_met.min(MAX_DOUBLINGS));
-        !self.proposer.is_busy() && now - self.waiting_since >= wait
+        !self.proposer.is_busy() && now >= self.due_at
     }
 
     fn handle_answer(
@@ -73,11 +80,12 @@ impl Reopening {
         voter: NodeId,
         answer: VoteAnswer,
         map: &ClusterMap,
+        succession: &Succession,
         now: MonoTime,
     ) {
         if self.proposer.handle_answer(voter, answer, map, now) {
             self.rivals_met += 1;
-            self.waiting_since = now;
+            self.due_at = now + self.wait * (1 << self.rivals_met.min(MAX_DOUBLINGS));
         }
         let Some(poll) = self.proposer.poll() else { return };
         let granted = poll.granted().iter().filter_map(|node| map.members.get(node));
@@ -86,18 +94,22 @@ impl Reopening {
         }
         self.proposer.handle_quorum();
         if let Some(ballot) = self.proposer.ballot() {
-            self.proposer.propose(cancellation(map, ballot), BTreeSet::new());
+            self.proposer.propose(own_change(map, succession, ballot), BTreeSet::new());
         }
     }
 }
 
-/// The change that cancels every closed batch, as a controller would after the same wait.
-fn cancellation(map: &ClusterMap, ballot: Ballot) -> MapChange {
+/// The change that cancels every closed batch, and admits the successors, as a controller would after the same wait.
+fn own_change(map: &ClusterMap, succession: &Succession, ballot: Ballot) -> MapChange {
     let version = map.version().jump(stable_hash((ballot.proposer, ballot.round)));
     let closed = map.stripes.iter().filter(|stripe| stripe.is_closed());
     let mut next = map.clone();
-    next.cancel_batches(&closed.filter_map(|stripe| stripe.stage.batch()).collect(), version);
-    next.settings.reshape.iter_mut().for_each(|job| job.setbacks = job.setbacks.saturating_add(1));
+    let batches = BTreeSet::from_iter(closed.filter_map(|stripe| stripe.stage.batch()));
+    next.cancel_batches(&batches, version);
+    if let Some(job) = next.settings.reshape.as_mut().filter(|_| !batches.is_empty()) {
+        job.setbacks = job.setbacks.saturating_add(1);
+    }
+    succession.admit(&mut next, version);
     next.history = map.history.continued(&[], version).expect("versions only rise");
     MapChange::diff(map, &next)
 }
@@ -106,13 +118,19 @@ impl Node {
     /// Begins a vote if one is due, and asks the silent voters again.
     pub(crate) fn tick_reopening(&mut self) {
         let now = self.now.instant;
+        let Some(map) = self.membership.map() else { return };
+        let has_successors = self.membership.succession.needs_vote(map);
         let Some((mut reopening, map)) = self.take_reopening().or_else(|| {
-            let reopening = Reopening::of(self.membership.map()?, self.id, now)?;
-            Some((reopening, Arc::clone(self.membership.shared_map()?)))
+            let map = self.membership.shared_map()?;
+            let reopening = match has_successors {
+                true => Reopening::at_once(map, self.id, now),
+                false => Reopening::of(map, self.id, now)?,
+            };
+            Some((reopening, Arc::clone(map)))
         }) else {
             return;
         };
-        if reopening.is_due(now) {
+        if reopening.is_due(now) && (has_successors || map.stripes.iter().any(Stripe::is_closed)) {
             reopening.voters = Voters::of(&map);
             reopening.proposer.prepare(&map, BTreeSet::new());
         }
@@ -132,7 +150,13 @@ impl Node {
             }
             ReopeningMessage::Voted(answer) => {
                 if let Some((mut reopening, map)) = self.take_reopening() {
-                    reopening.handle_answer(peer, *answer, &map, self.now.instant);
+                    reopening.handle_answer(
+                        peer,
+                        *answer,
+                        &map,
+                        &self.membership.succession,
+                        self.now.instant,
+                    );
                     self.advance_reopening(reopening, &map);
                 }
             }
@@ -193,7 +217,7 @@ impl Node {
             && self.may_vote_without_controller()
             && let Some(answer) = poll.ask(id, id.0, now).and_then(|it| self.vote(it))
         {
-            reopening.handle_answer(id, answer, map, now);
+            reopening.handle_answer(id, answer, map, &self.membership.succession, now);
         }
         if let Some(change) = reopening.proposer.winning_change() {
             return self.announce_reopening(change.clone(), map);
@@ -210,8 +234,9 @@ impl Node {
 
     fn announce_reopening(&mut self, change: MapChange, base: &ClusterMap) {
         let version = change.to;
-        tracing::warn!(%version, "no controller has switched a reshape's slots in time, so the nodes have changed the map");
+        tracing::warn!(%version, "no controller has switched a reshape's slots or admitted a restarted node in time, so the nodes have changed the map");
         self.handle_update(MapUpdate::Changes(vec![change.into()]));
+        self.answer_petitions();
         for &member in base.members.keys() {
             self.send_for_reopening(member, ReopeningMessage::Version(version));
         }

@@ -103,7 +103,7 @@ enum NetworkEvent {
 pub struct SimNetwork {
     pub now: TrueTime,
     pub scheduler: Scheduler,
-    profile: NetworkProfile,
+    pub profile: NetworkProfile,
     rng: SimRng,
     events: EventQueue<NetworkEvent>,
     ends: Vec<SocketEnd>,

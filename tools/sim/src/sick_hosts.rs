@@ -23,6 +23,8 @@ const LATE_WRITE: Duration = millis(20);
 const WATCHED_SPAN: Duration = millis(2500);
 /// Each data lane gets a write this often, which keeps its owner's lease renewed.
 const WRITE_INTERVAL: Duration = millis(23);
+/// The network of one datacenter.
+const MAX_LATENCY: Duration = Duration::from_micros(300);
 const STEP: Duration = millis(1);
 
 #[derive(Clone, Copy, Debug)]
@@ -103,6 +105,11 @@ impl World {
         info!("the audit of sick hosts begins: {sicknesses:?}");
         let span = TIME_TO_ADAPT + WATCHED_SPAN;
         self.set_load_level(LoadLevel::Trickle);
+        // On a slower network, stops of 20 ms are hardly longer than an ordinary wait.
+        let profile = &mut self.scenario.network;
+        profile.latency = profile.latency.min(MAX_LATENCY);
+        profile.reaction = profile.reaction.min(MAX_LATENCY);
+        self.network.profile = *profile;
         // The pod must have forgotten the storm's hiccups, and its transfers.
         self.run_until(self.network.now + TIME_TO_ADAPT)?;
         self.nemesis.postpone_all_clear(self.network.now + span + millis(500));

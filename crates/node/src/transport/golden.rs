@@ -1,6 +1,6 @@
 //! Pins the bytes that pass between two nodes.
 
-use cluster::{ClusterId, MapVersion, NodeId, ProtocolVersion, StripeId, wire};
+use cluster::{ClusterId, MapVersion, NodeId, ProtocolVersion, StripeId, Successor, wire};
 
 use super::frame::{HEADER_BYTES, LinkFrame, Preamble};
 use super::{Envelope, LaneAddress, PeerMessage};
@@ -8,6 +8,14 @@ use super::{Envelope, LaneAddress, PeerMessage};
 #[test]
 fn golden_peer_messages() {
     golden::check_type::<PeerMessage>("node-to-node");
+}
+
+#[test]
+fn golden_petition() {
+    golden::check_text("petition", |protocol| match protocol >= Successor::SINCE {
+        true => golden::describe::<Successor>(protocol),
+        false => "This version has none.\n".to_owned(),
+    });
 }
 
 #[test]

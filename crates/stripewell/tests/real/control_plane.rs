@@ -108,6 +108,24 @@ fn outage(cluster: &mut TestCluster, oracle: &mut KeyOracle, parts: &[ProcessId]
 }
 
 #[test]
+fn a_node_that_restarts_while_every_controller_is_down_takes_its_lanes_back() {
+    const CONTROLLER: ProcessId = ProcessId::Controller(0);
+    with_cluster(ClusterPlan { keeps_lanes: true, ..plan(StoreKind::File) }, |cluster, oracle| {
+        cluster.kill(CONTROLLER);
+        await_heard(cluster, 0)?;
+        for node in [0, 1, 0] {
+            cluster.restart(ProcessId::Node(node))?;
+            oracle.disconnect();
+            oracle.check()?;
+        }
+        oracle.during(|| {
+            cluster.restart(CONTROLLER)?;
+            cluster.wait_until("protected")
+        })
+    });
+}
+
+#[test]
 fn clients_are_served_while_every_controller_is_down() {
     with_cluster(on_etcd(2), |cluster, oracle| {
         outage(cluster, oracle, &[0, 1].map(ProcessId::Controller))

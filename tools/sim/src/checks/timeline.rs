@@ -23,13 +23,13 @@ impl Timeline {
         self.witnesses.insert((version, voter));
     }
 
-    /// The version before `map`, if that has closed stripes and `map` itself has never been stored.
-    pub fn closed_base_of_unstored(&self, map: &ClusterMap) -> Option<Arc<ClusterMap>> {
+    /// The version before `map`, if `map` is its direct successor and has never been stored.
+    pub fn base_of_unstored(&self, map: &ClusterMap) -> Option<Arc<ClusterMap>> {
         let earlier = self.stored.range(..=(map.cluster, map.version())).rev().map(|(_, it)| it);
         let base = { earlier }.find(|it| map.descends_from(it))?;
         let is_successor =
             base.version() != map.version() && map.history.between(base.version()).is_empty();
-        (is_successor && base.stripes.iter().any(|it| it.is_closed())).then(|| base.clone())
+        is_successor.then(|| base.clone())
     }
 
     /// Checks a map that a node has just received.

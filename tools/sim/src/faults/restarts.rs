@@ -72,6 +72,27 @@ impl PatternWriter<'_, '_> {
         self.script.defer(first, changes);
     }
 
+    /// Restarts the victim's host while the controllers or their store are away. They come back at about the time
+    /// that the nodes vote by themselves, or later, and some of the victim's partners may leave then too.
+    pub(super) fn restart_unattended(&mut self, span: Duration) {
+        let vote_at = millis(1000) + self.script.trips(0, 20);
+        let outage = vote_at + self.script.rng.pick(&[Duration::ZERO, span]);
+        if self.script.rng.chance(0.4) {
+            self.script.partition(self.script.controllers(), vec![ActorId::Store], outage);
+        } else {
+            for controller in self.script.controllers() {
+                self.script.now(Fault::End(controller, MachineState::Stopped));
+                self.script.at(outage, Fault::Start(controller));
+            }
+        }
+        for node in self.script.scenario.layout.nodes_of_host(self.victim) {
+            self.leave_and_return(node, Duration::ZERO, Departure::Crash, Duration::ZERO);
+        }
+        if self.script.rng.chance(0.4) {
+            self.strike_partners(vote_at);
+        }
+    }
+
     /// The controllers give up on healthy nodes, and then up to m of the first one's partners leave.
     pub(super) fn false_alarm(&mut self, span: Duration) {
         self.script.now(Fault::Suspect(self.victim, span));

@@ -49,6 +49,7 @@ mod slowness;
 mod splits;
 mod stream_readers;
 mod subscriptions;
+mod successions;
 mod sweeps;
 mod through_gateway;
 mod tickets;

@@ -1,0 +1,126 @@
+//! The change of the map by which a restarted process takes the places of the one before it (`journal/2352`).
+//!
+//! A controller's plan does the same, among much else. This is the part that needs no judgement of who lives, so
+//! that nodes can vote on it by themselves while no controller can.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ClusterId, ClusterMap, Holder, LaneId, MapVersion, Member, MemberState, NodeId, NodeProfile,
+    ProtocolVersion, stored,
+};
+
+/// What a process that was started on a state directory says of itself, if no controller admits it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Successor {
+    /// The process's id, which has never been a member's.
+    pub node: NodeId,
+    /// Its `vote_id` names the directory.
+    pub profile: NodeProfile,
+    /// The last map that the directory has had.
+    pub map: (ClusterId, MapVersion),
+    /// See [`Heartbeat::kept`](crate::Heartbeat::kept).
+    pub kept: Vec<(LaneId, MapVersion)>,
+}
+
+impl Successor {
+    /// The first protocol version in which a member listens to a successor.
+    pub const SINCE: ProtocolVersion = ProtocolVersion(4);
+
+    /// Whether the member was an earlier process on the same directory, in the same place. The directory's lock shows
+    /// that it has ended. If it had not, the new incarnations would fence it, as after any false death.
+    pub fn follows(&self, member: &Member) -> bool {
+        let (old, new) = (&member.profile, &self.profile);
+        old.keeps_lanes
+            && old.vote_id == new.vote_id
+            && (&old.host, &old.rack) == (&new.host, &new.rack)
+            && old.client_address == new.client_address
+    }
+}
+
+impl ClusterMap {
+    /// Admits the `successor` in this `version`, and resumes each place that a predecessor holds whole. Returns false,
+    /// with nothing changed, if there is no such place.
+    ///
+    /// It chooses no heir, drops no layer or member, and ends no halt.
+    pub fn admit_successor(&mut self, successor: &Successor, version: MapVersion) -> bool {
+        let members = self.members.iter().filter(|(_, member)| successor.follows(member));
+        let predecessors = BTreeSet::from_iter(members.map(|(&node, _)| node));
+        let lanes = self.resumable_lanes(successor, &predecessors);
+        if lanes.is_empty() || !self.may_admit(successor) {
+            return false;
+        }
+        let latest = self.members[&self.holder(lanes[0]).expect("it is whole").node].clone();
+        for member in
+            self.members.iter_mut().filter(|it| predecessors.contains(it.0)).map(|it| it.1)
+        {
+            (member.state, member.role) = (MemberState::Dead, None);
+        }
+        let profile = successor.profile.clone();
+        let member = Member {
+            profile,
+            state: MemberState::Up,
+            slowness: None,
+            is_due_back: false,
+            ..latest
+        };
+        self.members.insert(successor.node, member);
+
+        for &lane in &lanes {
+            let stripe = &mut self.stripes[usize::from(lane.stripe.0)];
+            let place = &mut stripe.places[usize::from(lane.place)];
+            let resume = |it| Holder {
+                node: successor.node,
+                incarnation: version,
+                has_resumed: false,
+                ..it
+            };
+            *place = place.map(resume);
+            // A change of holder ends any planned move in the stripe.
+            (stripe.epoch, stripe.incoming) = (version, None);
+        }
+        // The copy that a predecessor was being sent would keep its stripe's writes waiting.
+        for stripe in self.stripes.iter_mut().filter(|stripe| !stripe.halted) {
+            if stripe.incoming.take_if(|it| predecessors.contains(&it.holder.node)).is_some() {
+                stripe.epoch = version;
+            }
+        }
+        // The version that changes a stripe of a reshape's batch must cancel that batch.
+        let changed = self.stripes.iter().filter(|stripe| stripe.epoch == version);
+        self.cancel_batches(&changed.filter_map(|stripe| stripe.stage.batch()).collect(), version);
+        true
+    }
+
+    fn may_admit(&self, successor: &Successor) -> bool {
+        let (profile, (cluster, version)) = (&successor.profile, successor.map);
+        cluster == self.cluster
+            && self.history.includes(version)
+            && !self.members.contains_key(&successor.node)
+            && profile.keeps_lanes
+            && profile.validate().is_ok()
+            && profile.versions.contains(self.settings.cluster_version)
+            && stored::check_lane_format(self, profile.lane_format).is_ok()
+            // A restore must note each new holder, which only the planner does.
+            && self.settings.restore.is_none()
+    }
+
+    fn resumable_lanes(
+        &self,
+        successor: &Successor,
+        predecessors: &BTreeSet<NodeId>,
+    ) -> Vec<LaneId> {
+        let running = self.stripes_with_ids().filter(|(_, stripe)| !stripe.halted);
+        let places = running.flat_map(|(id, stripe)| {
+            stripe.placed().map(move |(place, holder)| (LaneId { stripe: id, place }, holder))
+        });
+        let is_resumable = |&(lane, holder): &(LaneId, Holder)| {
+            predecessors.contains(&holder.node)
+                && holder.whole
+                && !holder.stand_in
+                && successor.kept.contains(&(lane, holder.origin))
+        };
+        places.filter(is_resumable).map(|(lane, _)| lane).collect()
+    }
+}
