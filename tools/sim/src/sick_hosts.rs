@@ -106,10 +106,9 @@ impl World {
         let span = TIME_TO_ADAPT + WATCHED_SPAN;
         self.set_load_level(LoadLevel::Trickle);
         // On a slower network, stops of 20 ms are hardly longer than an ordinary wait.
-        let profile = &mut self.scenario.network;
+        let profile = &mut self.network.profile;
         profile.latency = profile.latency.min(MAX_LATENCY);
         profile.reaction = profile.reaction.min(MAX_LATENCY);
-        self.network.profile = *profile;
         // The pod must have forgotten the storm's hiccups, and its transfers.
         self.run_until(self.network.now + TIME_TO_ADAPT)?;
         self.nemesis.postpone_all_clear(self.network.now + span + millis(500));
@@ -143,8 +142,7 @@ impl World {
         sick: &mut [SickHost],
         span: Duration,
     ) -> Result<WriteTally, Violation> {
-        let late =
-            LATE_WRITE + 8 * (self.scenario.network.latency + self.scenario.network.reaction);
+        let late = LATE_WRITE + 8 * (self.network.profile.latency + self.network.profile.reaction);
         // A node whose stopwatch jumps seems to use a whole core, and a busy host is left alone.
         let stopwatches = self.processes.nodes.values_mut().flat_map(|it| &mut it.stopwatch);
         stopwatches.for_each(|it| it.stop_stalling());

@@ -14,7 +14,7 @@ use crate::evidence::Evidence;
 
 /// A host is late if it has missed this many deadlines, as two other hosts have each counted them. A host that keeps
 /// a twentieth of its peers' questions waiting misses about as many.
-const MIN_MISSES: u32 = 20;
+const MIN_MISSES: u32 = 18;
 /// They must be spread over this many ticks. One stop makes two to four, since peers report it at their own ticks.
 const MIN_LATE_TICKS: u32 = 9;
 /// A host is still in doubt with this fraction of those. It then has few questions to answer.

@@ -117,6 +117,7 @@ fn a_node_that_restarts_while_every_controller_is_down_takes_its_lanes_back() {
             cluster.restart(ProcessId::Node(node))?;
             oracle.disconnect();
             oracle.check()?;
+            oracle.rewrite()?;
         }
         oracle.during(|| {
             cluster.restart(CONTROLLER)?;

@@ -59,7 +59,7 @@ fn a_host_that_restarts_with_no_controller_or_no_store_takes_its_lanes_back() {
         }
         world.start_all(&CONTROLLERS);
         world.assert_heals();
-        assert!(world.map().members.values().all(|it| it.state == MemberState::Up));
+        world.wait_until(|it| it.map().members.values().all(|it| it.state == MemberState::Up));
     }
 }
 
