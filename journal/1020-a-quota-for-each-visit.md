@@ -1,6 +1,6 @@
 # 1020 A quota for each visit
 
-Subject: overload. State: open.
+Subject: overload. State: replaced by 2650.
 
 An overloaded node runs only a quota of each connection's input and refuses the rest, because a limit on a request's age does not bound how long its refusal takes.
 

@@ -1,6 +1,6 @@
 # 1728 A writer in batches is a bulk load
 
-Subject: overload. State: open.
+Subject: overload. State: replaced in part by 2650.
 
 Connections that only write, in batches, show on one machine the requests that queue in an overload, and no rule can refuse them without refusing loaders.
 

@@ -1,6 +1,6 @@
 # 910 How long a request may queue
 
-Subject: overload. State: current.
+Subject: overload. State: replaced in part by 2650.
 
 An overloaded node lets a connection keep one batch for 500 ms and anything more for 100 ms, and takes a full socket for a queue that it cannot see.
 

@@ -28,7 +28,7 @@ use stripe::PrefetchQueue;
 
 use self::lending::Crews;
 pub use self::lending::IoThreads;
-use crate::channel::{ConnError, ScratchBuffers, SocketEvents};
+use crate::channel::{ConnError, ScratchBuffers};
 use crate::cluster_tls::LongWrites;
 use crate::conn_errors::ConnErrorLog;
 use crate::connection::{ConnStage, DialRequest, PEER_READ_BYTES, SocketConn};
@@ -178,8 +178,9 @@ impl SocketTable {
     /// Notes that a socket is ready.
     #[inline]
     pub fn handle_event(&mut self, event: &Event) {
-        let (token, events) = (event.token(), SocketEvents::of(event));
+        let token = event.token();
         let Some(connection) = self.connections.get_mut(&token) else { return };
+        let events = connection.events_of(event);
         if let Some(id) = connection.open().filter(|_| events.has_hangup()) {
             let is_reset = event.is_write_closed();
             let is_first = !std::mem::replace(&mut connection.has_hung_up, true);

@@ -24,6 +24,8 @@ const TURNS_PER_CYCLE: u32 = 32;
 pub struct HotFinder {
     slots: Majority<HashSlot>,
     key_hashes: Majority<u64>,
+    /// Whether any request has not been hot while others were. If none has, a line would gain nothing.
+    has_bystanders: bool,
 }
 
 impl HotFinder {
@@ -31,12 +33,18 @@ impl HotFinder {
         self.slots.winner
     }
 
-    /// Counts a request, and returns whether it is hot. Beside a hot key, the other keys of its slot are not.
+    /// Counts a request, and returns whether it should wait in the line. Beside a hot key, the other keys of its slot do not.
     #[inline]
     pub fn record(&mut self, slot: HashSlot, key_hash: u64) -> bool {
         self.slots.record(slot);
         self.key_hashes.record(key_hash);
-        self.key_hashes.winner.map_or(self.slots.winner == Some(slot), |hot| hot == key_hash)
+        let is_hot = match (self.key_hashes.winner, self.slots.winner) {
+            (Some(hot), _) => hot == key_hash,
+            (None, Some(hot)) => hot == slot,
+            (None, None) => return false,
+        };
+        self.has_bystanders |= !is_hot;
+        is_hot && self.has_bystanders
     }
 }
 

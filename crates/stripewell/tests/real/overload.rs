@@ -9,6 +9,7 @@ use testkit::raw_client::RawClient;
 use testkit::{ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
 
 use crate::fixture::fetch;
+use crate::gateway::TestGateway;
 use crate::program::small_plan;
 
 /// It takes milliseconds, so that one thread can outrun the node.
@@ -53,11 +54,13 @@ fn a_crowd_that_outruns_a_node_is_refused_and_nothing_that_is_refused_is_applied
 }
 
 /// Four clients send scripts that write, faster than the node runs them, `batch` at a time.
-fn outrun_with_batches(batch: usize) -> Result<Outcome> {
+fn outrun_with_batches(batch: usize, is_through_gateway: bool) -> Result<Outcome> {
     const ROUNDS: usize = 30;
     let cluster = TestCluster::start(small_plan())?;
     let connect = |_| RawClient::connect(cluster.address(0));
-    let mut writers = (0..4).map(connect).collect::<Result<Vec<_>>>()?;
+    let gateway = is_through_gateway.then(|| TestGateway::start(&cluster, "")).transpose()?;
+    let writer = |nth| gateway.as_ref().map_or_else(|| connect(nth), TestGateway::client);
+    let mut writers = (0..4).map(writer).collect::<Result<Vec<_>>>()?;
     let key = connect(0)?.own_key()?;
     for _ in 0..ROUNDS {
         for writer in &mut writers {
@@ -79,7 +82,7 @@ fn outrun_with_batches(batch: usize) -> Result<Outcome> {
 
 #[test]
 fn connections_that_only_write_in_batches_are_refused() -> Result<()> {
-    let outcome = outrun_with_batches(25)?;
+    let outcome = outrun_with_batches(25, false)?;
     ensure!(matches!(outcome, Outcome::Held), "writes still queued after 2 s");
     Ok(())
 }
@@ -88,7 +91,13 @@ fn connections_that_only_write_in_batches_are_refused() -> Result<()> {
 #[test]
 fn known_bug_a_few_connections_that_only_write_in_large_batches_queue_and_are_not_refused()
 -> Result<()> {
-    expect_failure(|| outrun_with_batches(50))
+    expect_failure(|| outrun_with_batches(50, false))
+}
+
+/// A gateway sends a client's next requests only once the last are answered, so the node sees no queue.
+#[test]
+fn known_bug_pipelines_that_outrun_a_node_queue_in_its_gateway() -> Result<()> {
+    expect_failure(|| outrun_with_batches(25, true))
 }
 
 #[test]

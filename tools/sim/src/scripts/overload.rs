@@ -268,17 +268,17 @@ fn a_hot_key_does_not_delay_the_other_keys_of_its_slot() {
     let mut crowd = Crowd::new(Shortage::Cpu, false);
     let (sockets, tag) = (crowd.connect(FANS + 1), crowd.clients[0].prefixes[OWN_SLOT].clone());
     let mut sent = 0;
-    let mut offer = |crowd: &mut Crowd, ms, has_bystander: bool| {
+    let mut offer = |crowd: &mut Crowd, ms, counter: &str| {
         exchange(&mut crowd.world, &sockets, ms, |elapsed_ms| {
             sent += 1;
             let mut due = vec![(sent % FANS, format!("GET {tag}value\r\n"))];
-            let is_due = has_bystander && elapsed_ms.is_multiple_of(100);
-            due.extend(is_due.then(|| (FANS, format!("INCR {tag}other\r\n"))));
+            let is_due = elapsed_ms.is_multiple_of(100);
+            due.extend(is_due.then(|| (FANS, format!("INCR {tag}{counter}\r\n"))));
             due
         })
     };
-    offer(&mut crowd, 2000, false);
-    let (replies, longest) = offer(&mut crowd, 3000, true);
+    offer(&mut crowd, 3000, "early");
+    let (replies, longest) = offer(&mut crowd, 3000, "late");
     assert_eq!(replies[FANS], String::from_iter((1..=30).map(|count| format!(":{count}\r\n"))));
     assert!(longest < millis(60), "the bystander waited {longest:?}");
     let count = |start| replies.iter().map(|it| it.matches(start).count()).sum::<usize>();

@@ -67,7 +67,7 @@ impl TestGateway {
         Ok((Self::at(&addresses, dir.path(), "")?, dir))
     }
 
-    fn client(&self) -> Result<RawClient> {
+    pub fn client(&self) -> Result<RawClient> {
         RawClient::connect(self.port.address())
     }
 
