@@ -249,8 +249,8 @@ impl FakeNode {
         self.joined_in.get_or_insert(map.version());
         self.pages.retain(|&(lane, origin)| {
             let stripe = map.stripe(lane.stripe);
-            let mut copies = stripe.stack(lane.place).into_iter().flat_map(|it| it.copies());
-            stripe.born <= origin && copies.any(|it| it.origin == origin)
+            let copies = || stripe.stack(lane.place).into_iter().flat_map(|it| it.copies());
+            stripe.born <= origin && copies().any(|it| it.origin == origin)
         });
         self.unfinished.clear();
         self.copies.clear();
