@@ -13,10 +13,14 @@ use cluster::{LatePeer, NodeId};
 use crate::evidence::Evidence;
 
 /// A host is late if it has missed this many deadlines, as two other hosts have each counted them. A host that keeps
-/// a twentieth of its peers' questions waiting misses about as many.
+/// one in fifteen of its peers' questions waiting misses about as many.
 const MIN_MISSES: u32 = 18;
 /// They must be spread over this many ticks. One stop makes two to four, since peers report it at their own ticks.
 const MIN_LATE_TICKS: u32 = 9;
+/// Half as many misses will do if they are in this many of the window's 40 ticks. Short stops miss few deadlines each.
+const MOST_TICKS: u32 = 24;
+/// The last must be this recent, or the spell may be over.
+const LAST_MISS_AGE: Duration = Duration::from_millis(500);
 /// A host is still in doubt with this fraction of those. It then has few questions to answer.
 const DOUBT_DIVISOR: u32 = 3;
 
@@ -39,7 +43,10 @@ pub(super) struct Lateness {
 impl Lateness {
     /// Whether the host is late, counting only the ticks of the last `span`.
     pub fn is_late_within(&self, span: Duration) -> bool {
-        self.misses >= MIN_MISSES && self.late_ticks_within(span) >= MIN_LATE_TICKS
+        let late_ticks = self.late_ticks_within(span);
+        let has_missed_enough = (self.misses >= MIN_MISSES && late_ticks >= MIN_LATE_TICKS)
+            || (2 * self.misses >= MIN_MISSES && late_ticks >= MOST_TICKS);
+        has_missed_enough && self.late_ticks_within(LAST_MISS_AGE) > 0
     }
 
     /// Whether it has shown some lateness in the last `span`.
