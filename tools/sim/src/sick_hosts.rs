@@ -115,7 +115,7 @@ impl World {
         let mut sick = Vec::from_iter(sicknesses.iter().map(|&(it, how)| self.sick_host(it, how)));
         self.write_beside(&mut sick, TIME_TO_ADAPT)?;
         let tally = self.write_beside(&mut sick, WATCHED_SPAN)?;
-        // A host may miss a twentieth of its deadlines. In a pod of twelve that delays one write in 100, but a seed's
+        // A host may miss a twentieth of its deadlines. In a pod of twelve that delays under one write in 100, but a seed's
         // pod may have one stripe, in which every write needs that host.
         if 20 * tally.late > tally.all {
             return Err(Violation::Slowed(format!("{tally:?} beside {sicknesses:?}")));
@@ -179,11 +179,14 @@ impl World {
         let (now, owner) = (self.network.now, owner_of(&writer.key, map));
         let mut bytes = Vec::new();
         self.network.read(writer.socket, &mut bytes);
-        if owner != writer.owner {
+        // A connection that is older than its lane's arrival gets `ASK`, and a new one does not.
+        if owner != writer.owner || bytes.starts_with(b"-ASK") {
             self.network.close(writer.socket);
             writer.socket = self.network.dial(ActorId::Nemesis, owner, PortKind::Client);
-            (writer.owner, writer.is_waiting) = (owner, false);
-            writer.due.clear();
+            writer.is_waiting = false;
+            if std::mem::replace(&mut writer.owner, owner) != owner {
+                writer.due.clear();
+            }
         } else if !bytes.is_empty() {
             writer.is_waiting = false;
             // A write that is refused is sent again. One that is saved stands for any that fell due behind it.
