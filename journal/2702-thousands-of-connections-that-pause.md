@@ -25,4 +25,4 @@ No function in user space has more than 1.7% of the owner's time. To reach 1.05,
 
 A write that comes alone wakes the owner, two parities, and the owner again, where Valkey wakes once. Polling in place of those sleeps just meets the goal for the median, for twice the CPU, so it was not kept. `studies/2702-polling.patch` has it.
 
-`Dataset::Crowd` in `tools/counts` counts this shape: 4,000 connections, each of which sends one request and pauses for over a second.
+`Dataset::Crowd` in `tools/counts` counts this shape: 4,000 connections, each of which sends one request and pauses for over a second. A request takes 15,200 instructions at its owner and 2,600 at each parity, with two allocations.
