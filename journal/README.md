@@ -114,18 +114,18 @@ What was decided.
 |subject|decisions|bugs|
 |---|---|---|
 |The idea, and the stripe's protocol|[13](subjects/protocol.md)|[18](bugs/protocol.md)|
-|Nodes that fail, pause and come back|[36](subjects/failures.md)|[33](bugs/failures.md)|
+|Nodes that fail, pause and come back|[39](subjects/failures.md)|[33](bugs/failures.md)|
 |State directories|[3](subjects/files.md)|[21](bugs/files.md)|
-|Rebuilding|[20](subjects/rebuilding.md)|[12](bugs/rebuilding.md)|
+|Rebuilding|[21](subjects/rebuilding.md)|[12](bugs/rebuilding.md)|
 |The map and placement|[38](subjects/map.md)|[36](bugs/map.md)|
 |Memory|[27](subjects/memory.md)|[41](bugs/memory.md)|
-|Speed|[40](subjects/speed.md)|[1](bugs/speed.md)|
-|Overload|[12](subjects/overload.md)|[14](bugs/overload.md)|
-|Commands and clients|[66](subjects/clients.md)|[138](bugs/clients.md)|
+|Speed|[49](subjects/speed.md)|[2](bugs/speed.md)|
+|Overload|[14](subjects/overload.md)|[14](bugs/overload.md)|
+|Commands and clients|[68](subjects/clients.md)|[140](bugs/clients.md)|
 |Credentials and hostile input|[8](subjects/security.md)|[23](bugs/security.md)|
-|Backups, and moving in|[22](subjects/backups.md)|[96](bugs/backups.md)|
+|Backups, and moving in|[23](subjects/backups.md)|[96](bugs/backups.md)|
 |Stored formats and upgrades|[4](subjects/formats.md)|[10](bugs/formats.md)|
 |Operating|[8](subjects/operating.md)|[66](bugs/operating.md)|
 |Testing and measuring|[39](subjects/testing.md)|[32](bugs/testing.md)|
-|Runs on separate machines|[10](subjects/machines.md)||
+|Runs on separate machines|[11](subjects/machines.md)||
 |The code and its documents|[9](subjects/code.md)|[1](bugs/code.md)|

@@ -137,6 +137,8 @@
 - [2052 A dark sender's gap was never told](../2052-a-dark-senders-gap-was-never-told.md). A witness now tells of a gap once the sender has been out of its reach for 3 s, whatever the map says.
 - [2053 A deaf subscriber stayed open while a link was down](../2053-a-deaf-subscriber-stayed-open-while-a-link-was-down.md). A subscription that a living home could not be told of is now closed within 3 s of its answer.
 - [2062 A probe timed the gateway, and not the network](../2062-a-probe-timed-the-gateway.md). A gateway's probe now goes on while the socket has unread input, since its new core reads only a little in each turn.
-- [2063 A hidden PUBLISH loses its place in its pipeline](../2063-a-hidden-publish-loses-its-place.md). A script that is rolled back for publishing unannounced can be overtaken by a later publisher of the same pipeline, with no fault. *Open.*
-- [2064 Lettuce's package resends out of order](../2064-lettuces-package-resends-out-of-order.md). After a reset, one thread's asynchronous calls on one key can run in another order, so that an acknowledged `SET` is undone by an earlier one. *Open.*
+- [2063 A hidden PUBLISH loses its place in its pipeline](../2063-a-hidden-publish-loses-its-place.md). A script that is rolled back for publishing unannounced can be overtaken by a later publisher of the same pipeline, with no fault.
+- [2064 Lettuce's package resends out of order](../2064-lettuces-package-resends-out-of-order.md). After a reset, one thread's asynchronous calls on one key can run in another order, so that an acknowledged `SET` is undone by an earlier one.
 - [2401 A node that was short of buffers read all its input again](../2401-a-full-node-read-all-its-input-again.md). To choose which arriving requests to refuse, a node went over every word that any client had sent so far, in one turn.
+- [2801 A gateway claims the keys that a client has left](../2801-a-gateway-claims-the-keys-that-a-client-has-left.md). When a client hangs up behind a long request, every key that it has yet to write is claimed at its node, wherever the write itself still is.
+- [2802 A repeat tells of a gap](../2802-a-repeat-tells-of-a-gap.md). A receipt keeps the channels on which its request has published, and a repeat closes their subscribers before it is answered.

@@ -24,3 +24,4 @@
 - [2101 A reshape keeps the record of a restore](../2101-a-reshape-keeps-the-record-of-a-restore.md). A reshape waits for one round of the backup after a restore that no command has seen end, and its new lanes then count as restored.
 - [2102 Status counts from the last check](../2102-status-counts-from-the-last-check.md). `status` now says up to when the backup has been confirmed by a check of its store, and raises its alarms on the uploads alone.
 - [2103 Two limits, and a cancel that left a fence](../2103-two-limits-and-a-cancel-that-left-a-fence.md). `import --cancel` now refuses unless every server that may be fenced has been opened or named as gone, and two open bugs that no server can fix have become limits in the guides.
+- [2901 A restore reads a segment once for all of a node's lanes](../2901-a-restore-reads-a-segment-once.md). A read of one lane's deltas takes in the short sections that the node's later lanes need, which cuts the requests for logs to a sixth. The CPU time is unchanged, and is mostly fresh memory on the event loops.

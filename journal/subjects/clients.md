@@ -68,3 +68,5 @@
 - [2254 A gateway is a cluster of one node](../2254-a-gateway-is-a-cluster-of-one-node.md). A gateway answers `CLUSTER SLOTS` and its kin with its own address, so that a cluster client with no hook for tickets gets the gateway's.
 - [2300 The client packages own the tries](../2300-the-packages-own-the-tries.md). Each package makes one try at a time through its library and judges it by one rule, since a hook that only adds a ticket cannot know whether an earlier try has run.
 - [2400 A long script runs on a fork of its lane](../2400-a-long-script-runs-on-a-fork.md). A script or a transaction that passes a limit of one turn runs again in a coroutine, on a private copy of its lane, and commits through a journal in the lane's own bytes.
+- [2703 What a ticket costs](../2703-what-a-ticket-costs.md). A ticket adds a fifth to a pipelined write's CPU time, and more to its instructions. *Open.*
+- [2803 A flush needs no ticket](../2803-a-flush-needs-no-ticket.md). A gateway repeats a flush whose link has failed, once that link can run nothing more.

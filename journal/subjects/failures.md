@@ -23,7 +23,7 @@
 - [720 k must be greater than m](../720-k-must-be-greater-than-m.md). The codes 2+2, 2+3 and 3+3 are refused, with advice on what to use for the hosts at hand.
 - [722 Lanes that nothing can vouch for](../722-lanes-that-nothing-can-vouch-for.md). If the nodes that have lost their memory could have gone on without the survivors, the survivors' lanes are served only on an operator's word.
 - [781 An heir goes on with its lane](../781-an-heir-goes-on-with-its-lane.md). An heir that comes back opens its own layer again, so a restart costs neither the rebuild's progress nor a second lane's room.
-- [834 A lost zone](../834-a-lost-zone.md). With `lost-rack rebuild`, the living zones take a lost zone's lanes after 10 s, which brings writes back and gives up the lost zone's copies, so it is off by default.
+- [834 A lost zone](../834-a-lost-zone.md). With `lost-rack rebuild`, the living zones take a lost zone's lanes after 10 s, which brings writes back and gives up the lost zone's copies, so it is off by default. *Replaced in part by [2550](../2550-recorders-for-a-lost-zone.md).*
 - [871 A failover dials nobody](../871-a-failover-dials-nobody.md). The driver keeps an authenticated, unused connection to each node of the pod, and gives it to the next dial.
 - [880 Roll calls](../880-roll-calls.md). A peer's overdue lease answer prompts the controller to call the accused host's roll, so a silent host loses its parities in about 45 ms and its data lanes 80 ms later.
 - [882 Starved and lossy hosts](../882-starved-and-lossy-hosts.md). A host that keeps stopping, or that loses packets, goes on probation as a whole within about a second, and its data lanes are taken over and not moved.
@@ -38,3 +38,6 @@
 - [2350 Blame halts no stripe](../2350-blame-halts-no-stripe.md). A holder that the controller still hears never counts towards a halt, so a stripe with more blamed holders than it can replace goes on serving what it can.
 - [2351 A detour through a third node](../2351-a-detour-through-a-third-node.md). A link that falls silent opens one more connection through a node that reaches its peer, so a partial cut is mended in 0.16 s below every protocol, with no verdict.
 - [2352 A restart with no controller](../2352-a-restart-with-no-controller.md). This is a design, and is not built: a restarted node would take its lanes back by a version of the map that its peers vote on, as they already do to reopen a reshape's slots. *Open.*
+- [2550 Recorders for a lost zone](../2550-recorders-for-a-lost-zone.md). Each place of a lost zone gets a follower in each living zone that holds only its changes, so writes go on and a second zone's loss still costs nothing once the first is back.
+- [2600 One rule for slow hosts](../2600-one-rule-for-slow-hosts.md). Peers count the deadlines that each host misses, and a host that keeps missing far more than its pod is put aside.
+- [2704 Edits, surveys and restores against Valkey](../2704-edits-surveys-and-restores-against-valkey.md). Five million answers of real clusters matched Valkey's, through kills, expiry, a full memory and restores.

@@ -42,3 +42,12 @@
 - [1094 The speed of imports and gateways](../1094-the-speed-of-imports-and-gateways.md). An index of a transaction's copies makes an import of small values 11 to 16% faster, which still leaves it at 0.17 to 0.45 of a Valkey replica's rate, and a gateway's time is mostly the kernel's. *Open.*
 - [1177 What the fixes since 0.2.0 cost a request](../1177-what-the-fixes-since-0-2-0-cost-a-request.md). The fixes add 3% to 5% to a read's instructions, and about 2% to a pipelined write's.
 - [1688 What the fixes since 0.2.0 cost a gateway](../1688-what-the-fixes-since-0-2-0-cost-a-gateway.md). A pipelined script takes 29% more of a gateway's CPU time, and the cost to plain requests is within the noise.
+- [2700 A flatter write](../2700-a-flatter-write.md). The one write path was rebuilt, and a pipelined `SET` gained a tenth where a sixth was expected. *Open.*
+- [2702 Thousands of connections that pause](../2702-thousands-of-connections-that-pause.md). With 4,900 connections that do not pipeline, a node has 0.93 of Valkey's requests a CPU second, and the kernel has three quarters of the owner's time. *Open.*
+- [2750 Fewer, larger lanes](../2750-fewer-larger-lanes.md). A cluster forms with about 24 data lanes a node, not 80, and `status` says when it needs more.
+- [2751 Editing a compressed value](../2751-editing-a-compressed-value.md). A write to one field edits the compressed bytes of its hash, and a counter is overwritten where it lies. No value is kept expanded, and the stored format is the same.
+- [2752 The heap stays in small pages](../2752-the-heap-stays-in-small-pages.md). Huge pages for the heap gained nothing that could be measured, so the ledger was not asked to pay for them.
+- [2753 Every family of commands](../2753-every-family-of-commands.md). `cargo xtask measure commands` times 82 operations beside Valkey. Most reads are near Valkey's cost, and most writes take three to six times as much.
+- [2804 A gateway's short way](../2804-a-gateways-short-way.md). A lone, plain request and its reply pass through a gateway without waking their session.
+- [2805 Reads between writes get receipts](../2805-reads-between-writes-get-receipts.md). Where a pipeline reads and writes one slot by turns, its reads get tickets too, so that it stays a pipeline.
+- [2806 Clients of a gateway share a read](../2806-clients-of-a-gateway-share-a-read.md). A read of a hot key shares a request that is sent after it has arrived, so a gateway's thread asks for that key once in a round trip.
