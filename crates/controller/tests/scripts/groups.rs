@@ -27,6 +27,9 @@ struct LayoutFigures {
     rebuild_sources: f64,
     /// The share of a lost host's lanes for which the busiest of them is needed, on average.
     busiest_source: f64,
+    /// The share of a lost host's lanes that the busiest sends if each lane is read from the k least busy of its
+    /// holders, for the host whose loss is worst.
+    busiest_sender: f64,
     /// The share of all sets of m+1 = 3 hosts that hold three lanes of some stripe.
     fatal_triples: f64,
     /// The slots of the host that has the most, over the mean.
@@ -68,11 +71,37 @@ impl LayoutFigures {
             peers_per_turn: mean(peers_per_turn),
             rebuild_sources: mean(shared.values().map(|it| (it.len() - 1) as f64)),
             busiest_source: mean(busiest_source),
+            busiest_sender: shared.keys().map(|lost| busiest_sender(map, lost)).fold(0.0, f64::max),
             fatal_triples: (6 * triples.len()) as f64 / (hosts * (hosts - 1) * (hosts - 2)) as f64,
             busiest_host: (slots.into_values().max().unwrap() * hosts) as f64
                 / f64::from(HashSlot::COUNT),
         }
     }
+}
+
+fn busiest_sender(map: &ClusterMap, lost: &str) -> f64 {
+    let host = |(_, holder): (u8, Holder)| map.members[&holder.node].profile.host.as_str();
+    let stripes = map.stripes.iter().filter(|it| it.placed().map(host).any(|it| it == lost));
+    let sources = Vec::from_iter(
+        stripes.map(|it| Vec::from_iter(it.placed().map(host).filter(|&it| it != lost))),
+    );
+    let mut sent = BTreeMap::<&str, usize>::new();
+    sources.iter().flatten().for_each(|source| *sent.entry(source).or_default() += 1);
+    // A group's stripes follow each other, and the groups must take turns to spare the hosts that they share.
+    let mut turns = BTreeMap::<_, usize>::new();
+    let mut next_turn = |hosts: &Vec<&'_ str>| {
+        let turn =
+            turns.entry(BTreeSet::from_iter(hosts.iter().map(|it| it.to_string()))).or_default();
+        *turn += 1;
+        *turn
+    };
+    let mut in_turn = Vec::from_iter(sources.iter().map(|hosts| (next_turn(hosts), hosts)));
+    in_turn.sort();
+    for (_, hosts) in in_turn {
+        let spared = hosts.iter().max_by_key(|&it| sent[it]).unwrap();
+        sent.entry(spared).and_modify(|count| *count -= 1);
+    }
+    *sent.values().max().unwrap() as f64 / sources.len() as f64
 }
 
 fn mean(values: impl ExactSizeIterator<Item = f64>) -> f64 {
@@ -161,12 +190,31 @@ fn each_server_of_a_new_pod_has_one_parity_node_and_shares_few_groups_with_any_o
         let pod = Pod::with_id(draw, 24, 4, racks);
         let figures = assert_few_peers(&format!("{racks:?} racks"), &pod.cluster, PEERS_AT_HOME);
         assert!(figures.rebuild_sources >= 19.0 && figures.busiest_source <= 0.56, "{figures:?}");
+        assert!(figures.busiest_sender <= 0.41, "{figures:?}");
         assert!(figures.fatal_triples <= 0.33 && figures.busiest_host <= 1.05, "{figures:?}");
 
         let nodes = pod.cluster.status().nodes;
         assert!(nodes.iter().all(|node| node.data_lanes == 0 || node.parity_lanes == 0));
         let hosts = nodes.iter().filter(|node| node.parity_lanes > 0).map(|node| &node.host);
         assert_eq!(hosts.collect::<BTreeSet<_>>().len(), 24);
+    }
+}
+
+#[test]
+#[ignore = "prints the figures of journal/2551"]
+fn wider_pods() {
+    for (hosts, racks, draw) in [24, 32, 40, 48]
+        .into_iter()
+        .flat_map(|it| [(it, None, 0), (it, None, 1), (it, Some(8), 0), (it, Some(4), 0)])
+    {
+        let (nodes, stripes) = (4 * hosts, Some(23 * hosts as u16 / 2));
+        let config =
+            BootstrapConfig { stripes, pod_hosts: hosts, ..bootstrap_config(SIX_TWO, nodes) };
+        let mut pod = Pod { cluster: TestCluster::new(config).with_id(draw), per_host: 4, racks };
+        pod.start(0..hosts);
+        println!("{hosts} hosts, {racks:?} racks: {:.3?}", LayoutFigures::of(&pod.cluster.map()));
+        pod.kill(0..1);
+        println!("    one dead: {:.3?}", LayoutFigures::of(&pod.cluster.map()));
     }
 }
 
