@@ -50,7 +50,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page }
             exp_annotations:
-              summary: "Some lanes cannot be repaired, and their stripes refuse writes. Add a node."
+              summary: "Some lanes cannot be repaired, and their stripes may refuse writes. Add a node."
 
   - interval: 1m
     input_series:

@@ -35,7 +35,7 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "Some lanes cannot be repaired, and their stripes refuse writes. Add a node."
+          summary: "Some lanes cannot be repaired, and their stripes may refuse writes. Add a node."
 
       - alert: StripewellRepairIsSlow
         expr: max by (cluster) (stripewell_health{health="repairing"}) == 1

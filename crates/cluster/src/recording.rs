@@ -16,7 +16,7 @@ pub enum RecordingLimit {
     #[default]
     Promise,
     /// As much as the nodes have room for. Writes then go on for several times as long, and for good in a cluster that
-    /// is under two fifths full. It is not the default, because memory may reach 2.5 times the data. Choose it if the
+    /// is under a third full. It is not the default, because memory may reach 2.5 times the data. Choose it if the
     /// nodes' memory has no other use (`journal/2550`).
     Room,
     /// No place gets recorders.

@@ -15,9 +15,8 @@ use crate::network::MachineState;
 use crate::time::millis;
 use crate::world::World;
 
-/// A pod that has had hiccups in its storms waits 3 s for a silent node, by a clock that may be slow. The votes come
-/// after that.
-const TIME_AFTER_STORMS: Duration = millis(3500);
+/// What docs/promises.md allows the loss of a zone, in a pod that has been calm.
+const TIME_TO_ADAPT: Duration = millis(3000);
 const TIME_TO_RETURN: Duration = millis(3000);
 const REQUEST_TIMEOUT: Duration = millis(1000);
 
@@ -42,8 +41,9 @@ impl World {
 
         self.start_nodes(1.0);
         self.await_recovery()?;
+        self.run_until(self.network.now + cluster::timeouts::HOST_HICCUP_MEMORY)?;
         let loss = self.rng.pick(&[Nothing, TheZone, Hosts, SecondZone, SecondZoneInTheReturn]);
-        self.lose_a_zone_and(loss, TIME_AFTER_STORMS)
+        self.lose_a_zone_and(loss, TIME_TO_ADAPT)
     }
 
     /// The same with this `loss`. Every request must be served after `time_to_adapt`.

@@ -31,6 +31,65 @@ fn no_zone_is_crowded_by_default_or_for_a_zone_that_is_soon_back() {
     }
 }
 
+/// Checks from the map alone that any m hosts, or any rack, could be lost beside the absent holders.
+fn assert_recorders_are_half_places(map: &ClusterMap) {
+    let profile = |node: NodeId| &map.members[&node].profile;
+    for stripe in &map.stripes {
+        let whole = Vec::from_iter(
+            stripe.placed().filter(|it| it.1.whole).map(|it| &profile(it.1.node).host),
+        );
+        let halves = Vec::from_iter(stripe.recorders().map(|(_, it)| &profile(it.node).host));
+        let count = |host| halves.iter().filter(|&it| it == host).count();
+        assert!(halves.iter().all(|host| !whole.contains(host) && count(host) <= 2), "{stripe:?}");
+        for [one, other] in stripe.recordings.iter().filter_map(Recording::pair) {
+            assert_ne!(profile(one.node).rack, profile(other.node).rack);
+        }
+    }
+}
+
+#[test]
+fn a_lost_zone_is_recorded_evenly_by_default_and_its_first_host_back_takes_only_its_own_lanes() {
+    for (hosts, per_host) in [(9, 1), (9, 2), (24, 4)] {
+        let nodes = 0..hosts * per_host;
+        let keeping = |n| NodeProfile { keeps_lanes: true, ..profile(n, per_host, Some(3)) };
+        let mut cluster = TestCluster::formed(FOUR_TWO, nodes.clone().map(keeping));
+        let zone = Vec::from_iter(nodes.filter(|n| (n / per_host).is_multiple_of(3)));
+        cluster.set(zone.iter().copied(), Paused);
+        let took = cluster.until("every place has its recorders", |it| {
+            it.map().stripes.iter().all(|stripe| stripe.recorders().count() == 4)
+        });
+        let map = cluster.map();
+        assert!(took < ms(1500) && takes_all_writes(&map), "{took:?}");
+        assert_recorders_are_half_places(&map);
+        let mut loads = std::collections::BTreeMap::<NodeId, usize>::new();
+        for (place, recorder) in map.stripes.iter().flat_map(Stripe::recorders) {
+            *loads.entry(recorder.node).or_default() += if place < 4 { 1 } else { 2 };
+        }
+        let mean = loads.values().sum::<usize>() as f64 / (2 * zone.len()) as f64;
+        // With three hosts in a zone, a stripe has only one that is free.
+        assert!(hosts == 9 || loads.values().all(|&it| it as f64 <= 1.15 * mean), "{loads:?}");
+
+        cluster.hold_rebuilds(true);
+        cluster.set(zone[..per_host].iter().copied(), Running);
+        cluster.run(ms(2000));
+        let is_heir = |it: Holder| !it.whole && !it.stand_in && !it.has_returned();
+        assert_eq!(holders_where(&cluster.map(), is_heir), 0);
+        cluster.hold_rebuilds(false);
+        cluster.set(zone, Running);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn zones_with_no_free_host_are_only_waited_for() {
+    let mut cluster = TestCluster::formed(FOUR_TWO, (0..6).map(|n| profile(n, 1, Some(3))));
+    cluster.set([0, 3], Paused);
+    cluster.run(ms(5000));
+    assert!(cluster.map().stripes.iter().all(|it| it.recordings.is_empty() && !it.halted));
+    cluster.set([0, 3], Running);
+    cluster.settle();
+}
+
 #[test]
 fn the_living_zones_take_a_lost_zones_lanes_if_asked_and_give_them_back() {
     for hosts in [15, 24] {

@@ -87,6 +87,22 @@ impl PlacePlanner<'_> {
         }
     }
 
+    /// Whether a recorded place should not go to `heir` yet, because that node is taking its own places back.
+    ///
+    /// A zone's hosts come back one after another, and the first would be given the others' lanes to rebuild. Its own
+    /// bring protection back sooner, and by then the other hosts are probably there.
+    pub(super) fn is_needless_heir(&mut self, heir: NodeId, lane: LaneId) -> bool {
+        let (map, finder) = (&self.builder.map, &self.finder);
+        let find_returning = || {
+            let layers = map.stripes_with_ids().flat_map(|(stripe, it)| {
+                it.layers.iter().map(move |layer| LaneId { stripe, place: layer.place })
+            });
+            layers.filter_map(|lane| Some(finder.way_back(lane, map)?[0].node)).collect()
+        };
+        map.stripe(lane.stripe).recording(lane.place).is_some()
+            && self.returning.get_or_insert_with(find_returning).contains(&heir)
+    }
+
     /// Whether a place's stand-in can lose it without making any client's write uncertain. Its recorders stop when it
     /// does, so it must have no write in flight by then. If it may have some, this plan has it hold the next ones.
     pub(super) fn has_stand_in_closed(&mut self, lane: LaneId) -> bool {
