@@ -105,8 +105,10 @@ impl Transport {
             return;
         }
         match signal {
-            DetourSignal::Seek => self.answer_search(from, sender, outbox),
-            DetourSignal::Found => self.handle_found_relay(from, sender, outbox),
+            DetourSignal::Seek { asked_at } => self.answer_search(from, sender, asked_at, outbox),
+            DetourSignal::Found { asked_at } => {
+                self.handle_found_relay(from, sender, asked_at, map, outbox)
+            }
             DetourSignal::Data { id, offset, bytes } => {
                 if offset == 0 && id.opener == from && !self.detours.open.contains_key(&id) {
                     let conn = actions.next_detour_id();
@@ -272,7 +274,7 @@ impl Transport {
         let share_bytes = outbox.budget.backlog_bytes.max(2 * widest_window);
         let has_room = match &mut message.signal {
             // A relay that is full leaves new detours to others.
-            DetourSignal::Seek => outbox.relayed_bytes() <= share_bytes,
+            DetourSignal::Seek { .. } => outbox.relayed_bytes() <= share_bytes,
             // To end a detour has all its bytes sent again, so that is left for when the windows have not sufficed.
             DetourSignal::Data { .. } => outbox.relayed_bytes() <= MAX_SHARES * share_bytes,
             DetourSignal::Credit { window_bytes, .. } => {
@@ -280,14 +282,14 @@ impl Transport {
                 *window_bytes = (free_bytes / 2).clamp(least_window, widest_window) as u32;
                 true
             }
-            DetourSignal::Found | DetourSignal::Close(_) => true,
+            DetourSignal::Found { .. } | DetourSignal::Close(_) => true,
         };
         if has_room && self.has_direct_path(to, outbox) {
             return outbox.send_relayed(to, &PeerMessage::Detour(message));
         }
         match signal {
             // The seeker will ask again.
-            DetourSignal::Seek => self.connect_in_pod(to, map, outbox, actions),
+            DetourSignal::Seek { .. } => self.connect_in_pod(to, map, outbox, actions),
             // A sender whose credit is lost would wait for ever, so that ends the detour too.
             DetourSignal::Data { id, .. } | DetourSignal::Credit { id, .. } => {
                 reach(RarePath::RelayRefused);
@@ -297,7 +299,7 @@ impl Transport {
                     outbox.send(from, &PeerMessage::Detour(refusal));
                 }
             }
-            DetourSignal::Found | DetourSignal::Close(_) => {}
+            DetourSignal::Found { .. } | DetourSignal::Close(_) => {}
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The messages that pass between two nodes through a third. See `detour`.
 
-use cluster::{NodeId, ProtocolVersion};
+use cluster::{MonoTime, NodeId, ProtocolVersion};
 use serde::{Deserialize, Serialize};
 
 /// The relay gets this from the node `from`, and sends the same to the node `to`.
@@ -18,10 +18,10 @@ impl DetourMessage<'_> {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum DetourSignal<'a> {
-    /// Asks whether this relay joins the two ends.
-    Seek,
+    /// Asks whether this relay joins the two ends. The time is the seeker's own, and nobody else reads it.
+    Seek { asked_at: MonoTime },
     /// It does.
-    Found,
+    Found { asked_at: MonoTime },
     /// The next bytes of a connection. The opener's first bytes open it.
     Data {
         id: DetourId,

@@ -1,8 +1,11 @@
 //! Finds a relay for a link that has fallen silent (`journal/2351`).
 //!
-//! A node cannot tell a broken path from a peer that is dead, paused or behind a long queue, and does not try to.
+//! From its own link, a node cannot tell a broken path from a peer that is dead, paused or behind a long queue.
 //! It asks a few other nodes of the peer's pod to pass a question on. The peer answers both ways: through the relay,
 //! and directly. If only the first answer comes, the node opens a `detour` through that relay. [take-detour]
+//!
+//! The answer's round trip tells a cut from a queue. An answer counts only if it took a small part of the silence, and
+//! the node's `search_budget` makes searches later and fewer while there are signs of a queue. [time-relays]
 //!
 //! ```text
 //!    0 ms  The peer owes an acknowledgement.
@@ -30,12 +33,17 @@ const RELAYS_PER_ROUND: usize = 8;
 /// The time after the first round. It doubles with each, so that a dead peer costs little.
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(1600);
+/// A path counts as broken once it has been silent for this many round trips through a relay. A queue that both
+/// paths share delays the relay's answer as much as the direct one, or more.
+const ROUND_TRIPS_OF_SILENCE: u32 = 4;
 /// A node with fewer possible relays than this, such as a spare, connects to more at once.
 const FEW_RELAYS: usize = 3;
 
 /// The search during one silence.
 pub struct RelaySearch {
     silent_since: MonoTime,
+    /// Whether the silence has lasted long enough for a search, even if the budget has allowed none.
+    is_long: bool,
     rounds: usize,
     next_round_at: MonoTime,
     /// The first relay that has brought an answer. The next round opens a detour through it.
@@ -71,21 +79,32 @@ impl Transport {
             // A firewall that refuses looks like a closed port, and a stripe's link is kept connected even while idle.
             let is_cut = queue.is_gone || (link.is_stripe_peer && link.has_lost_detour());
             let cut_since = is_cut.then(|| link.search.as_ref().map_or(now, |it| it.silent_since));
-            let Some(silent_since) = queue.stream.waiting_since().or(cut_since) else {
-                link.search = None;
-                continue;
-            };
-            link.search.take_if(|search| search.silent_since != silent_since);
-            link.search.get_or_insert(RelaySearch {
+            let silent_since = queue.stream.waiting_since().or(cut_since);
+            let ended = link.search.take_if(|search| Some(search.silent_since) != silent_since);
+            let is_direct = link.conn.is_some() && !link.is_on_detour();
+            if let Some(search) = ended.filter(|search| search.is_long && is_direct) {
+                self.search_budget.handle_sign_of_queue(
+                    host_of(peer, map),
+                    search.silent_since,
+                    now,
+                );
+            }
+            let Some(silent_since) = silent_since else { continue };
+            let search = link.search.get_or_insert(RelaySearch {
                 silent_since,
+                is_long: false,
                 rounds: 0,
                 next_round_at: now,
                 found: None,
             });
-            searching.push(peer);
+            search.is_long |=
+                now - silent_since >= patience(peer, outbox) + self.search_budget.caution();
+            searching.push((!link.is_stripe_peer, search.rounds, peer));
         }
+        // The budget goes to the links that lanes need, and to those whose peers are least likely to be dead.
+        searching.sort_unstable();
         let mut relays = None;
-        let due_times = searching.into_iter().filter_map(|peer| {
+        let due_times = searching.into_iter().filter_map(|(_, _, peer)| {
             if self.round_due_at(peer, outbox)? <= now {
                 if let Some(relay) = self.search_mut(peer).found.take() {
                     self.search_mut(peer).next_round_at = now + patience(peer, outbox);
@@ -104,17 +123,42 @@ impl Transport {
     }
 
     /// `peer` misses this node, and has reached it through `relay`.
-    pub(super) fn answer_search(&mut self, peer: NodeId, relay: NodeId, outbox: &mut Outbox) {
+    pub(super) fn answer_search(
+        &mut self,
+        peer: NodeId,
+        relay: NodeId,
+        asked_at: MonoTime,
+        outbox: &mut Outbox,
+    ) {
         if self.links.get(&peer).is_some_and(|link| link.conn.is_some()) {
             self.acknowledge(peer, outbox);
         }
-        self.send_through(relay, peer, DetourSignal::Found, outbox);
+        self.send_through(relay, peer, DetourSignal::Found { asked_at }, outbox);
     }
 
     /// A peer that has only been paused has sent both its answers at once, so the direct one gets a moment to come.
-    pub(super) fn handle_found_relay(&mut self, peer: NodeId, relay: NodeId, outbox: &Outbox) {
+    pub(super) fn handle_found_relay(
+        &mut self,
+        peer: NodeId,
+        relay: NodeId,
+        asked_at: MonoTime,
+        map: &ClusterMap,
+        outbox: &Outbox,
+    ) {
+        let now = self.now;
+        if self.search_budget.next_round_at() > now {
+            // Other links may be waiting for what this answer gives back.
+            self.review_at = now;
+        }
+        self.search_budget.handle_answer(peer, host_of(peer, map), asked_at, now);
+        let is_evidence = |search: &RelaySearch| {
+            let is_quick = (now - asked_at) * ROUND_TRIPS_OF_SILENCE <= now - search.silent_since;
+            is_quick || !follows_rule(Rule::TimeRelays)
+        };
         let search = self.links.get_mut(&peer).and_then(|link| link.search.as_mut());
-        if let Some(search) = search.filter(|it| it.rounds > 0 && it.found.is_none()) {
+        if let Some(search) =
+            search.filter(|it| it.rounds > 0 && it.found.is_none() && is_evidence(it))
+        {
             search.found = Some(relay);
             search.next_round_at = self.now + MIN_OVERDUE_WAIT + outbox.usual_wait(peer);
             self.review_at = self.now;
@@ -158,7 +202,11 @@ impl Transport {
         let link = &self.links[&peer];
         let search = link.search.as_ref()?;
         let wait = if link.has_lost_detour() { Duration::ZERO } else { patience(peer, outbox) };
-        Some((search.silent_since.max(link.tried_since()?) + wait).max(search.next_round_at))
+        let due = (search.silent_since.max(link.tried_since()?) + wait).max(search.next_round_at);
+        let allowed_at = (search.silent_since + wait + self.search_budget.caution())
+            .max(self.search_budget.next_round_at());
+        let is_free = search.found.is_some() || !follows_rule(Rule::TimeRelays);
+        Some(if is_free { due } else { due.max(allowed_at) })
     }
 
     /// The members of each pod to which this node has a direct path.
@@ -181,6 +229,7 @@ impl Transport {
         actions: &mut ActionQueue,
     ) {
         let (now, local) = (self.now, self.local);
+        self.search_budget.handle_round(peer, now);
         let search = self.search_mut(peer);
         let (round, silence) = (search.rounds, now - search.silent_since);
         search.rounds += 1;
@@ -200,7 +249,7 @@ impl Transport {
         relays.sort_by_cached_key(rank);
         let first = (round * RELAYS_PER_ROUND) % relays.len().max(1);
         for &relay in relays.iter().cycle().skip(first).take(RELAYS_PER_ROUND.min(relays.len())) {
-            self.send_through(relay, peer, DetourSignal::Seek, outbox);
+            self.send_through(relay, peer, DetourSignal::Seek { asked_at: now }, outbox);
         }
 
         // Most silences are short, and a peer that is dead is soon called away. Neither makes the whole pod connect.
@@ -215,6 +264,10 @@ impl Transport {
             }
         }
     }
+}
+
+fn host_of(node: NodeId, map: &ClusterMap) -> &str {
+    map.members.get(&node).map_or("", |member| &member.profile.host)
 }
 
 /// How long `peer` may owe an acknowledgement before its link counts as silent.

@@ -234,3 +234,34 @@ fn a_node_that_only_pauses_causes_no_detour() {
     }
     assert_eq!(world.count_of(RarePath::DetourTaken), 0);
 }
+
+/// Fills every node's link for two seconds. Returns the share of good writes from ten seconds after that, and the
+/// nodes' writes to each other in a second then, over those in calm.
+fn recovery_from_a_full_network(planted_bug: Option<Rule>) -> (f64, f64) {
+    let mut world = busy_pod("6+2", 20, None);
+    probes::plant_bug(planted_bug);
+    let nodes = world.nodes_on(0..20);
+    // This tells the check of `status` that the network is faulty.
+    let everyone = [nodes.clone(), CONTROLLERS.to_vec()].concat();
+    world.inject(Fault::Delay(nodes.clone(), everyone, millis(1), millis(30_000)));
+    let mut peer_writes_at = |bytes_per_s, ms| {
+        nodes.iter().for_each(|&node| world.network.limit_uplink(node, bytes_per_s));
+        let before = world.network.peer_writes;
+        world.wait(ms);
+        (world.network.peer_writes - before) as f64 / ms as f64
+    };
+    let [calm, _, _, later] = [(100_000, 2000), (8000, 2000), (100_000, 9000), (100_000, 1000)]
+        .map(|(bytes_per_s, ms)| peer_writes_at(bytes_per_s, ms));
+    let good_share = world.share_of_good_writes(4000);
+    world.assert_linearizable();
+    probes::plant_bug(None);
+    (good_share, later / calm)
+}
+
+#[test]
+fn searches_for_relays_do_not_keep_a_network_full() {
+    let (good_share, traffic) = recovery_from_a_full_network(None);
+    assert!(good_share == 1.0 && traffic < 1.5, "{good_share}, {traffic}");
+    let (good_share, traffic) = recovery_from_a_full_network(Some(Rule::TimeRelays));
+    assert!(good_share < 0.5 && traffic > 4.0, "{good_share}, {traffic}");
+}
