@@ -182,3 +182,23 @@ fn an_operator_can_stop_the_recording_or_have_the_zone_rebuilt() {
     assert_all_lanes_have(&mut world, "again");
     world.assert_heals();
 }
+
+/// The first host is free for the others' places, but would only rebuild what they are about to bring.
+#[test]
+fn a_zone_whose_hosts_rejoin_in_different_versions_has_nothing_rebuilt() {
+    for first in 0..3 {
+        let mut world = in_three_zones(|_| ());
+        let zone = stop_a_zone(&mut world);
+        let version = world.map().version();
+        world.start_all(&zone[first..=first]);
+        world.wait_until(|it| it.map().version() != version);
+        world.start_all(&zone);
+        let is_heir = |it: cluster::Holder| !it.whole && !it.stand_in && !it.has_returned();
+        world.wait_until(|it| {
+            let map = it.map();
+            assert!(!map.stripes.iter().flat_map(|it| it.placed()).any(|it| is_heir(it.1)));
+            map.stripes.iter().all(|it| it.layers.is_empty())
+        });
+        world.assert_heals();
+    }
+}
