@@ -17,6 +17,8 @@ The gateway handles such a *kept* read just as a write, so doubt, settling and o
 
 **A long reply.** The lane answers `UNKEPT`, which has the rest of the slot skipped. That refusal must itself be the receipt. Otherwise an earlier try that is still on its way could find the value short, go on to the write, and let the plain read see it. Since every try gets it, it also proves that no later write of the slot has run, and ends their doubt. A wave that follows a long reply keeps no reads, so a pipeline of long values costs what it did.
 
+**Gain.** 2,000 pairs on one key ran at 127,000 requests a second (worst of three 123,000), up from 8,000. With no tickets, 0.3.0 ran them at 307,000. A wave still ends at 128 receipts in one slot.
+
 **Cost.** A kept read takes a write's CPU at its node and its parities. A kept read whose receipt is out of reach or forgotten gets `TRYAGAIN`, where the write behind it gets `UNCERTAIN`.
 
 **Tests.** `scripts/kept_reads.rs` of the simulator, with the planted bug `keep-reads`, and `reads_and_writes_by_turns_are_answered_as_by_a_single_redis`.

@@ -17,6 +17,8 @@ The node runs the shared request after each rider has arrived and before any is 
 
 It is part of [the short way](2804-a-gateways-short-way.md), and has no switch. A read that shares nothing pays one hash and one entry in a table.
 
+**Gain.** With 3,000 clients on one key and 1% writes, the nodes took 1.2 µs for a request at the peak, down from 2.4. At 20,000 a second they took 19.5 in place of 23.2, and the median read rose from 0.20 to 0.32 ms. Those are medians of three runs on loopback, where a round trip is short and few reads meet. The longer it is, or the busier the node, the more reads share.
+
 **Not shared:** pipelined reads, scripts, and random samples, of which each client must get its own.
 
 **Tests.** `scripts/shared_reads.rs` of the simulator, with the planted bug `ride-only-unsent`, and `clients_share_the_reads_of_a_hot_key_and_each_gets_all_of_a_long_value`.
