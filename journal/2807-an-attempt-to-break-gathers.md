@@ -10,7 +10,7 @@ The tester (a model) had not written them. Nine nodes at 4+2 or ten at 6+2 held 
 |---|---|
 |A second death, the node's return and second death, a restart, a drain, or pauses of a source|Repaired.|
 |Resets of peers' connections, every 0.1 s|Repaired.|
-|Half of the new connections dropped in silence; or every new connection refused; or only long packets dropped|Repaired, 2 to 4 s later than with no fault.|
+|Half of the new connections dropped in silence; or every new connection refused; or only long packets dropped|Repaired, in 4 to 7 s.|
 |0.5% loss, or a link of 80 Mbit/s|Repaired. At 80 Mbit/s in 9.5 to 10.0 s, and in 9.3 to 14.2 s with no gathers.|
 |A further secret, loaded three times|Repaired.|
 |Bytes changed in a source's state directory|Found and mended.|

@@ -394,7 +394,7 @@ impl Caller {
         keeps_order: bool,
     ) {
         let mut body_bytes = 0;
-        let shipments = self.plan_shipments(parts, indexes);
+        let shipments = self.plan_shipments(parts, indexes, via);
         let mut sent = Vec::with_capacity(shipments.len());
         for shipment in &shipments {
             let link = self.link_for(shipment, via);
@@ -510,7 +510,7 @@ impl Caller {
         self.await_replies(pending, std::iter::empty(), patience).await
     }
 
-    fn plan_shipments(&mut self, parts: &[Part], indexes: Vec<usize>) -> Vec<Shipment> {
+    fn plan_shipments(&mut self, parts: &[Part], indexes: Vec<usize>, via: Via) -> Vec<Shipment> {
         // The parts of a slot must go over one link, even if they were not all sent to the same place.
         let (mut detours, mut unshared_slots) = (FxHashMap::default(), FxHashSet::default());
         for part in parts.iter().filter(|part| part.is_open()) {
@@ -526,7 +526,9 @@ impl Caller {
                 .or_else(|| self.publishing_node.clone().filter(|_| part.is_message))
                 .unwrap_or_else(|| self.home());
             // A shared link would be refused for the client's own claims.
-            let needs_own_link = unshared_slots.contains(&part.slot) || self.status.has_claims();
+            let needs_own_link = unshared_slots.contains(&part.slot)
+                || self.status.has_claims()
+                || (via == Via::Blocking);
             match shipments
                 .iter_mut()
                 .find(|it| it.node == node && it.needs_own_link == needs_own_link)
@@ -544,12 +546,18 @@ impl Caller {
         match via {
             Via::Shared if *needs_own_link => self.nodes.unshared_link(node, &self.pool),
             Via::Shared => self.nodes.shared_link(node, &self.pool),
-            Via::Own | Via::Blocking => {
-                let own =
-                    if via == Via::Own { &mut self.own_link } else { &mut self.blocking_link };
-                own.take_if(|(other, link)| other != node || !link.is_usable());
+            Via::Own => {
+                self.own_link.take_if(|(other, link)| other != node || !link.is_usable());
                 let open = || (node.clone(), self.nodes.open_link(node, &self.pool, LinkUse::Own));
-                own.get_or_insert_with(open).1.clone()
+                self.own_link.get_or_insert_with(open).1.clone()
+            }
+            // A worker whose queues are at several nodes must not open a connection for each job.
+            Via::Blocking => {
+                let former =
+                    self.blocking_link.take_if(|(other, link)| other != node || !link.is_usable());
+                former.into_iter().for_each(|(other, link)| self.pool.keep_spare(&other, link));
+                let take = || (node.clone(), self.nodes.unshared_link(node, &self.pool));
+                self.blocking_link.get_or_insert_with(take).1.clone()
             }
         }
     }
