@@ -12,17 +12,12 @@ use node::{BulkEvent, BulkTask, ConnId};
 use rustc_hash::FxHashMap;
 
 use crate::channel::{ConnError, ScratchBuffers, SocketChannel, SocketEvents};
-use crate::exit_helpers;
+use crate::{exit_helpers, priority};
 
 /// No connection has this id.
 const WAKER_TOKEN: Token = Token(0);
 /// The most that is read or encrypted at once. It stays in a core's own cache through all its copies.
 pub const STEP_BYTES: usize = 128 << 10;
-
-/// With this, a thread still gets a quarter of a core that the node's own thread would fill.
-const NICENESS: i32 = 5;
-/// Linux lets a waking thread with a shorter slice preempt this one at once.
-const SLICE: Duration = Duration::from_millis(20);
 
 pub enum Order {
     Take(ConnId, SocketChannel),
@@ -114,7 +109,7 @@ struct Worker<W> {
 impl<W: BulkWork> Worker<W> {
     /// Each pass takes one step on every connection that is ready, so they share the thread evenly.
     fn run(mut self) {
-        give_way();
+        priority::give_way();
         let (mut events, mut scratch) =
             (Events::with_capacity(256), ScratchBuffers::new(STEP_BYTES));
         let mut ready = Vec::new();
@@ -176,22 +171,4 @@ impl<W: BulkWork> Worker<W> {
     fn close(&mut self, conn: ConnId) -> bool {
         self.channels.remove(&conn).inspect(SocketChannel::abandon_output).is_some()
     }
-}
-
-/// Has the calling thread give way to the node's own. `SCHED_IDLE` would do that too, but clients could then take
-/// all of a repair's time, and the thread could hold one of the kernel's locks for as long.
-#[allow(unsafe_code)]
-fn give_way() {
-    let attributes = libc::sched_attr {
-        size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: libc::SCHED_BATCH as u32,
-        sched_flags: 0,
-        sched_nice: (rustix::process::getpriority_process(None).unwrap_or(0) + NICENESS).min(19),
-        sched_priority: 0,
-        sched_runtime: SLICE.as_nanos() as u64,
-        sched_deadline: 0,
-        sched_period: 0,
-    };
-    // SAFETY: the kernel only reads the attributes, which outlive the call. If it refuses, clients wait longer.
-    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
 }

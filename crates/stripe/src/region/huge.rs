@@ -4,7 +4,7 @@
 //! collapses any aligned range of a file on request. That copies the range, and may wait for the kernel to compact
 //! its memory, so it is left to another thread (`journal/853`).
 //!
-//! To collapse a hole would give it memory that no ledger counts. So a request must not outlive the bytes that it
+//! To collapse a hole gives it memory that no ledger counts, which is right only just ahead of a rebuild. So a request must not outlive the bytes that it
 //! is for: the lane may shrink, or end, and a sparse lane may then be mapped at the same addresses.
 
 use std::ops::Range;
@@ -17,9 +17,15 @@ pub struct HugePageRequest {
     base: usize,
     offsets: Range<usize>,
     dense_bytes: Arc<Mutex<usize>>,
+    is_fresh: bool,
 }
 
 impl HugePageRequest {
+    /// Whether a rebuild is about to write this memory for the first time.
+    pub fn is_fresh(&self) -> bool {
+        self.is_fresh
+    }
+
     /// Passes the addresses of each huge page to `collapse`, unless the lane has given them up since the request.
     /// It cannot do that during the call.
     pub fn serve(self, mut collapse: impl FnMut(Range<usize>)) {
@@ -45,7 +51,16 @@ impl HugePrefix {
     /// A request for whatever has become fit for huge pages, in a mapping at `base` whose first `dense_bytes`
     /// all have their room in the file.
     pub fn extend(&mut self, base: usize, dense_bytes: usize) -> Option<HugePageRequest> {
-        let offsets = self.offered_bytes..huge_prefix_bytes(dense_bytes);
+        self.offer(base, huge_prefix_bytes(dense_bytes), false)
+    }
+
+    /// A request for the memory up to `end`, which a rebuild is about to fill.
+    pub fn extend_ahead(&mut self, base: usize, end: usize) -> Option<HugePageRequest> {
+        self.offer(base, end, true)
+    }
+
+    fn offer(&mut self, base: usize, end: usize, is_fresh: bool) -> Option<HugePageRequest> {
+        let offsets = self.offered_bytes..end;
         if offsets.is_empty() || !base.is_multiple_of(HUGE_PAGE_BYTES) {
             return None;
         }
@@ -53,7 +68,7 @@ impl HugePrefix {
         // The last request is still being served. Growth can wait for the next tick, and the node must not.
         *shared.try_lock().ok()? = offsets.end;
         self.offered_bytes = offsets.end;
-        Some(HugePageRequest { base, offsets, dense_bytes: shared.clone() })
+        Some(HugePageRequest { base, offsets, dense_bytes: shared.clone(), is_fresh })
     }
 
     /// Call this before the file's room from `offset` on is freed, or unmapped. It waits for at most one collapse.

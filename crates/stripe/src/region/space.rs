@@ -77,6 +77,10 @@ impl DirSpace {
         assert!(self.0.collapser.set(Box::new(send)).is_ok(), "a directory has one collapser");
     }
 
+    pub(super) fn has_collapser(&self) -> bool {
+        self.0.collapser.get().is_some()
+    }
+
     pub(super) fn request_huge_pages(&self, request: impl FnOnce() -> Option<HugePageRequest>) {
         if let Some(send) = self.0.collapser.get() {
             request().into_iter().for_each(send);
