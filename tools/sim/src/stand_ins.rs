@@ -322,10 +322,12 @@ fn a_new_parity_leaves_the_bandwidth_to_the_stand_in_that_it_waits_for() {
     }
 }
 
-/// The first stripe's stand-in is only a cache, so its new parity waits for good (journal/592).
-#[test]
-fn a_new_parity_that_waits_for_a_stand_in_holds_up_no_other_stripe() {
+/// Two stripes with a new parity each, after 20 s of repair. The first stripe's stand-in is only a cache.
+fn repair_beside_a_cache(has_bulk_connections: bool) -> World {
     let mut world = cluster_without_a_spare(ErasureCode { k: 4, m: 2 }, 2);
+    for process in world.processes.nodes.values_mut() {
+        process.bulk.refuses_connections = !has_bulk_connections;
+    }
     world.kill(&[0]);
     for address in 0..6 {
         world.inject(Fault::FillTmpfs(NodeAddress(address), Some(Filler::Leaving(32 << 10))));
@@ -335,6 +337,21 @@ fn a_new_parity_that_waits_for_a_stand_in_holds_up_no_other_stripe() {
     assert!(is_repairing(&world, 0) && is_repairing(&world, 1));
     set_repair_rate(&mut world, 10_000);
     world.wait(20_000);
+    world
+}
+
+/// On the links a parity is filled only from the owners, so the first stripe's waits for good (journal/592).
+#[test]
+fn a_new_parity_that_waits_for_a_stand_in_holds_up_no_other_stripe() {
+    let world = repair_beside_a_cache(false);
     assert!(!is_repairing(&world, 1), "the other stripe is unfinished");
     assert!(is_repairing(&world, 0), "the stand-in has found room");
+}
+
+#[test]
+fn a_new_parity_is_filled_from_the_other_in_place_of_a_stand_in() {
+    let mut world = repair_beside_a_cache(true);
+    assert!(!is_repairing(&world, 0) && !is_repairing(&world, 1));
+    world.scrub().unwrap();
+    assert!(world.processes.nodes.values_mut().all(|it| it.node.stats().damaged_parity_pages == 0));
 }

@@ -280,10 +280,11 @@ impl Job for Repairs {
     fn step(&mut self, table: &mut JobTable<'_>, budget: TurnBudget) {
         // To a repair, a wait for its node's clients is like a wait for a core.
         let core_wait = budget.load.core_wait.max(budget.load.request_turn);
+        self.scrub.hurry(table);
         self.rebuilds.run(table, &mut self.scrub, core_wait);
     }
 
     fn deadline(&self, table: &LaneTable, _: NodeLoad, now: MonoTime) -> Option<MonoTime> {
-        self.rebuilds.deadline(table, now)
+        self.rebuilds.deadline(table, now).into_iter().chain(self.scrub.deadline()).min()
     }
 }

@@ -4,15 +4,21 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use cluster::{ClusterMap, LaneId, MonoTime, NodeId};
+use cluster::timeouts::HEARTBEAT_INTERVAL;
+use cluster::{ClusterMap, LaneId, MonoTime, NodeId, Stripe};
 use stripe::SpanAllowance;
 
 use crate::holding::Holding;
 use crate::jobs::JobTable;
-use crate::lanes::held::{HeldLane, LaneRole};
+use crate::lanes::held::LaneRole;
 
-/// The slow scrub checks one span in this many ticks, at most.
+/// The slow scrub checks one span in this many ticks, unless a pass would then be too short or too long.
 const TICKS_PER_SPAN: u32 = 2;
+/// This leaves room within an hour for pauses, and for the spans that have to be checked again.
+const LONGEST_PASS: Duration = Duration::from_secs(45 * 60);
+/// A scrub that has to hurry gathers so many spans at a time. That is the fewest that a gather takes, since each is a
+/// burst of k times its size.
+const HURRIED_SPANS: u32 = 2;
 /// The slow scrub pauses for this long after a link has stalled, in case the network is congested.
 const SCRUB_BACKOFF: Duration = Duration::from_secs(5);
 /// While its pod rebuilds, the slow scrub checks only this share of a span at a time. A full one is a burst of
@@ -31,10 +37,14 @@ pub struct ScrubScheduler {
     suspects: BTreeSet<LaneId>,
     is_marked_due: bool,
     is_pod_rebuilding: bool,
+    /// Whether a stripe of this node's has a stand-in, whose cache a hurried scrub would keep emptying.
+    has_stand_in: bool,
     ticks: u32,
-    /// How many spans the slow scrub has begun, and when it began the last.
-    slow_spans: usize,
-    slow_span_at: MonoTime,
+    /// The time between two steps of the slow scrub, while it has to hurry.
+    hurried_interval: Option<Duration>,
+    /// How many steps it has taken, and when the last was due.
+    slow_steps: usize,
+    slow_step_at: MonoTime,
 }
 
 impl ScrubScheduler {
@@ -54,6 +64,9 @@ impl ScrubScheduler {
         let pod = map.members.get(&node).map(|member| member.pod);
         let mut stripes = map.stripes.iter().filter(|stripe| Some(stripe.pod) == pod);
         self.is_pod_rebuilding = stripes.any(|stripe| stripe.is_repairing() && !stripe.halted);
+        let own =
+            map.stripes.iter().filter(|stripe| stripe.placed().any(|(_, it)| it.node == node));
+        self.has_stand_in = own.flat_map(Stripe::placed).any(|(_, it)| it.stand_in);
     }
 
     /// Starts to scrub every parity lane at full speed, if `round` is a new request.
@@ -113,15 +126,23 @@ impl ScrubScheduler {
         }
     }
 
-    /// Advances the round that an operator asked for, with one span in each of the first lanes. Returns how
-    /// many pages it has asked for.
-    pub fn run(&mut self, table: &mut JobTable<'_>, allowance: SpanAllowance) -> u32 {
+    /// How many pages the round has asked for, and can expect soon.
+    pub fn pages_in_flight(&self, table: &mut JobTable<'_>) -> u32 {
+        let pages =
+            |&id| table.parity_mut(id).map(|(parity, io)| parity.scrub_pages_in_flight(&io));
+        self.pending.iter().filter_map(pages).sum()
+    }
+
+    /// Advances the round that an operator asked for, with one `batch` in each of the first lanes, and so many
+    /// new `batches` at most. Returns how many pages it has asked for.
+    pub fn run(&mut self, table: &mut JobTable<'_>, mut batches: u32, batch: SpanAllowance) -> u32 {
         let (mut index, mut pages) = (0, 0);
-        while index < allowance.spans().min(self.pending.len()) {
+        while (index < self.pending.len()) && (batches > 0) {
             match table.parity_mut(self.pending[index]) {
                 Some((parity, mut io)) if parity.unscrubbed_bytes() > 0 => {
-                    pages += parity
-                        .scrub(SpanAllowance { pages: allowance.span_pages, ..allowance }, &mut io);
+                    let started = parity.scrub(batch, &mut io);
+                    pages += started;
+                    batches -= u32::from(started > 0);
                     index += 1;
                 }
                 Some(_) => {
@@ -141,40 +162,93 @@ impl ScrubScheduler {
     pub fn tick(&mut self, table: &mut JobTable<'_>) {
         self.ticks = self.ticks.wrapping_add(1);
         self.review_suspects(table);
+        self.hurried_interval = None;
         // A lane whose stripe is in trouble must not keep the others from their turn.
         if let Some(lane) = self.pending.pop_front() {
             return self.pending.push_back(lane);
         }
-        if !self.ticks.is_multiple_of(TICKS_PER_SPAN)
-            || table.outbox().time_since_congestion() < SCRUB_BACKOFF
-        {
+        if table.outbox().time_since_congestion() < SCRUB_BACKOFF {
             return;
         }
         let divisor = if self.is_pod_rebuilding { SPAN_DIVISOR_IN_A_REBUILD } else { 1 };
         let span_pages = table.limits().geometry.background_span_pages.div_ceil(divisor);
-        let length = |lane: &HeldLane| match lane.role() {
-            LaneRole::Parity(parity) => u64::from(parity.length()),
-            LaneRole::Data(_) => 0,
-        };
-        let with_pages = || table.iter().filter(|(_, lane)| length(lane) > 0);
-        let Some(longest) = with_pages().map(|(_, lane)| length(lane)).max() else { return };
+        // The lanes take turns, so the longest sets the length of a pass.
+        let Some(longest) = parity_lengths(table).map(|(_, length)| length).max() else { return };
+        let span_bytes = span_pages << table.limits().geometry.page_shift;
+        let spans = parity_lengths(table).count() as u64 * u64::from(longest.div_ceil(span_bytes));
+        if !self.is_pod_rebuilding && !self.has_stand_in {
+            self.hurried_interval = hurried_interval(spans);
+        }
         // A node with little data would otherwise check all of it every few seconds. Its parities
         // need no more checks than the data pages get (`journal/1070`).
-        let count = with_pages().count();
-        let span_bytes = u64::from(span_pages) << table.limits().geometry.page_shift;
-        let spans = count as u64 * longest.div_ceil(span_bytes);
         let now = table.clocks.instant;
-        if now - self.slow_span_at < table.limits().page_check_pass.div_f64(spans as f64) {
-            return;
+        let is_due = self.ticks.is_multiple_of(TICKS_PER_SPAN)
+            && (now - self.slow_step_at >= table.limits().page_check_pass.div_f64(spans as f64));
+        if is_due && self.hurried_interval.is_none() {
+            self.slow_step_at = now;
+            self.take_slow_step(table, SpanAllowance { pages: span_pages, span_pages });
         }
-        self.slow_span_at = now;
-        self.slow_spans += 1;
-        let lane = with_pages().nth(self.slow_spans % count).map(|(id, _)| id);
-        if let Some((parity, mut io)) = lane.and_then(|id| table.parity_mut(id)) {
+    }
+
+    /// When the slow scrub's next step is due, if it has to hurry.
+    #[inline]
+    pub fn deadline(&self) -> Option<MonoTime> {
+        self.hurried_interval.map(|interval| self.slow_step_at + interval)
+    }
+
+    /// Takes that step, if it is due.
+    #[inline]
+    pub fn hurry(&mut self, table: &mut JobTable<'_>) {
+        let now = table.clocks.instant;
+        if let Some(due) = self.deadline().filter(|&due| due <= now) {
+            // A late timer is made up for, and a pause is not.
+            self.slow_step_at = if now - due < HEARTBEAT_INTERVAL { due } else { now };
+            let step = SpanAllowance::full_spans(HURRIED_SPANS, &table.limits().geometry);
+            self.take_slow_step(table, step);
+        }
+    }
+
+    #[cold]
+    fn take_slow_step(&mut self, table: &mut JobTable<'_>, step: SpanAllowance) {
+        self.slow_steps += 1;
+        let turn = self.slow_steps.checked_rem(parity_lengths(table).count());
+        let lane = turn.and_then(|turn| parity_lengths(table).nth(turn));
+        if let Some((parity, mut io)) = lane.and_then(|(id, _)| table.parity_mut(id)) {
             if parity.unscrubbed_bytes() == 0 {
                 parity.restart_scrub();
             }
-            parity.scrub(SpanAllowance { pages: span_pages, span_pages }, &mut io);
+            parity.scrub(step, &mut io);
+        }
+    }
+}
+
+/// The time between two steps of a pass over so many `spans`, if that would take too long at the usual pace.
+fn hurried_interval(spans: u64) -> Option<Duration> {
+    let span_interval = LONGEST_PASS.div_f64(spans as f64);
+    (span_interval < TICKS_PER_SPAN * HEARTBEAT_INTERVAL).then(|| span_interval * HURRIED_SPANS)
+}
+
+/// The parities that have any pages.
+fn parity_lengths<'a>(table: &'a JobTable<'_>) -> impl Iterator<Item = (LaneId, u32)> + 'a {
+    table.iter().filter_map(|(id, lane)| match lane.role() {
+        LaneRole::Parity(parity) if parity.length() > 0 => Some((id, parity.length())),
+        _ => None,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_pass_takes_under_an_hour_at_any_size() {
+        for megabytes in [1, 800, 900, 8750, 64_000] {
+            let spans: u32 = 16 * megabytes;
+            let pass = match hurried_interval(spans.into()) {
+                Some(interval) => interval * spans.div_ceil(HURRIED_SPANS),
+                None => TICKS_PER_SPAN * HEARTBEAT_INTERVAL * spans,
+            };
+            assert!(pass < Duration::from_secs(46 * 60), "{megabytes} MiB take {pass:?}");
         }
     }
 }

@@ -49,16 +49,16 @@ pub(crate) enum Route {
 }
 
 impl Route {
-    /// The route for pages that take `needed` of the `candidates`. One span is not worth a connection.
+    /// The route for a job of so many `spans`, which take `needed` of the `candidates`. One span is not worth a connection.
     pub fn choose(
         candidates: impl Iterator<Item = HolderId>,
         needed: usize,
-        spans_left: u32,
+        spans: u32,
         io: &mut dyn LaneIo,
     ) -> Self {
         let candidates = Vec::from_iter(candidates);
         let is_worthwhile =
-            (spans_left > 1) && (candidates.len() >= needed) && probes::takes_shortcuts();
+            (spans > 1) && (candidates.len() >= needed) && probes::takes_shortcuts();
         let Some(bulk) = io.bulk().filter(|_| is_worthwhile) else { return Self::Links };
         let (mut open, mut opening_count) = (Vec::new(), 0);
         for source in candidates {

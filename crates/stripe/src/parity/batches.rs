@@ -23,17 +23,12 @@ impl Parity {
 
     /// The fill of a parity can read from any k whole holders. A scrub asks only the owners, since it is to compare
     /// the parity with them, and so does the copy of a data lane.
-    pub(super) fn route(
-        &self,
-        purpose: BatchPurpose,
-        pages_left: u32,
-        io: &mut dyn LaneIo,
-    ) -> Route {
+    pub(super) fn route(&self, purpose: BatchPurpose, pages: u32, io: &mut dyn LaneIo) -> Route {
         let takes_parities = (purpose == BatchPurpose::Fill) && !self.log.is_data(self.place);
         let owners = self.sources().filter(|it| it.is_whole()).map(|it| it.id);
         let parities = self.config.whole_parities().filter(|_| takes_parities);
-        let spans_left = pages_left.div_ceil(self.pages.geometry().background_span_pages);
-        Route::choose(owners.chain(parities), self.sources().count(), spans_left, io)
+        let spans = pages.div_ceil(self.pages.geometry().background_span_pages);
+        Route::choose(owners.chain(parities), self.sources().count(), spans, io)
     }
 
     /// Starts to find the errors of some spans, from some of the `open` holders.

@@ -15,7 +15,9 @@ use crate::time::{TrueTime, millis};
 pub struct SimBulkThreads {
     rng: SimRng,
     /// The longest that the threads wait for a core.
-    pub most_lag: Duration,
+    most_lag: Duration,
+    /// Whether each connection is closed as soon as it is taken, so that all pages travel on the links.
+    pub refuses_connections: bool,
     /// When they next run, if they have anything to do.
     runs_at: Option<TrueTime>,
     tasks: VecDeque<BulkTask>,
@@ -42,6 +44,7 @@ impl SimBulkThreads {
                 millis(10),
             ]),
             rng,
+            refuses_connections: false,
             runs_at: None,
             tasks: VecDeque::new(),
             events: Vec::new(),
@@ -65,6 +68,8 @@ impl SimBulkThreads {
             match task {
                 BulkTask::SendOn(conn) | BulkTask::ReceiveOn(conn) => match take_socket(conn) {
                     Some(socket) => {
+                        self.tasks
+                            .extend(self.refuses_connections.then_some(BulkTask::Close(conn)));
                         let (batches, reader) = Default::default();
                         self.conns
                             .insert(conn, BulkConn { socket, batches, written_bytes: 0, reader });

@@ -15,12 +15,9 @@
 //! rate limit (`rate_limiter.rs`). Both yield to clients, down to a floor (`floor.rs`).
 
 mod floor;
-mod floor_window;
 mod hurry;
 mod index_first;
-mod pacer;
 mod postponed;
-mod rest_audit;
 mod window;
 
 use std::time::Duration;
@@ -33,19 +30,24 @@ use self::floor::RepairFloor;
 use self::hurry::RebuildHurrier;
 use self::index_first::decode_indexes;
 use self::postponed::PostponedRepairs;
-use self::window::{BackgroundWindow, LANES_AT_ONCE};
+use self::window::{BackgroundWindow, Conditions, LANES_AT_ONCE};
 use super::scrub::ScrubScheduler;
 use crate::jobs::JobTable;
 use crate::lanes::held::LaneRole;
 use crate::lanes::io::NodeLaneIo;
 use crate::lanes::table::LaneTable;
 use crate::lanes::txn::TxnOptions;
+use crate::transport::PathDelay;
 
 /// A turn may send this many times `window_bytes` of pages.
 const WINDOWS_PER_TURN: usize = 4;
 /// Other repairs wait this long after the last pages for a stripe with no slack. The wait is short
 /// so that an urgent repair that is stuck holds up nothing.
 const URGENT_REPAIR_PRIORITY_WINDOW: Duration = Duration::from_millis(20);
+/// The largest window, in full spans, if the ledger has room for it.
+const MAX_WINDOW_SPANS: u32 = 128;
+/// An answer waits for a core at both ends.
+const CORE_WAITS_PER_ANSWER: u32 = 2;
 
 pub struct RepairScheduler {
     /// The lanes with pages to decode, fill or send, as (slack, lane): the most urgent first.
@@ -53,6 +55,8 @@ pub struct RepairScheduler {
     /// Until this time, only stripes with no slack are repaired.
     urgent_until: MonoTime,
     window: BackgroundWindow,
+    /// As of the last tick.
+    conditions: Conditions,
     floor: RepairFloor,
     hurrier: RebuildHurrier,
     postponed: PostponedRepairs,
@@ -66,6 +70,7 @@ impl RepairScheduler {
             lanes: Vec::new(),
             urgent_until: MonoTime(0),
             window: BackgroundWindow::new(geometry),
+            conditions: Conditions::default(),
             floor: RepairFloor::default(),
             hurrier: RebuildHurrier::default(),
             postponed: PostponedRepairs::default(),
@@ -81,9 +86,16 @@ impl RepairScheduler {
         self.floor.tick(|id| table.get(id).map_or(0, |lane| lane.reserved_bytes()));
         let least_sent = self.floor.sources.least_bytes_per_s(is_urgent);
         table.rate_limiter_mut().tick(clients_need_room && !is_urgent, least_sent);
-        let least_asked = self.floor.heirs.least_bytes_per_s(is_urgent);
-        self.window.set_floor(least_asked >> table.limits().geometry.page_shift);
-        self.window.tick(table.outbox().round_trip(), !self.is_idle(scrub));
+        let Geometry { page_shift, background_span_pages, .. } = table.limits().geometry;
+        // A fill may take two buffers for each span.
+        let memory_pages = (table.budget().backlog_bytes / 2) >> page_shift;
+        self.conditions = Conditions {
+            floor_pages_per_s: self.floor.heirs.least_bytes_per_s(is_urgent) >> page_shift,
+            most_pages: (MAX_WINDOW_SPANS * background_span_pages).min(memory_pages as u32),
+            is_urgent,
+            clients_need_room,
+        };
+        self.window.tick(!self.is_idle(scrub));
         self.hurrier.tick();
         let cold_lanes = table.data_lanes().filter(|(_, data)| data.lacks_pages()).count();
         table.outbox_mut().set_cold_lanes(cold_lanes);
@@ -137,11 +149,10 @@ impl RepairScheduler {
         table.rate_limiter_mut().begin_turn(turn_bytes, now);
 
         self.hurrier.run(table, options);
-        let in_flight = self.answer_rebuilds(table, now);
-        self.window.begin_turn(in_flight, core_wait, now);
-        let allowance = self.window.allowance(in_flight);
-        let mut requested = self.request_repairs(table, allowance, options);
-        requested += scrub.run(table, self.window.allowance(in_flight + requested));
+        let in_flight = self.answer_rebuilds(table, now) + scrub.pages_in_flight(table);
+        let (mut batches, batch) = (self.window.begin_turn(in_flight, now), self.window.batch());
+        let mut requested = self.request_repairs(table, &mut batches, options);
+        requested += scrub.run(table, batches, batch);
         self.for_each_lane(table, |role, _, io| {
             if let LaneRole::Data(data) = role {
                 data.owner_mut().answer_scrub_requests(io);
@@ -160,9 +171,12 @@ impl RepairScheduler {
             // Clients' decodes pass over a source that is late, so it must be timed while the rebuild rests.
             outbox.ping_untimed_urgent_frames();
         }
-        if self.window.record_turn(allowance, requested, now) {
-            let delays = outbox.take_delays(self.window.is_starved(now));
-            self.window.end_round(delays, now < self.urgent_until, now);
+        if (requested > 0) && self.window.record_request(requested, now) {
+            let core_waits = CORE_WAITS_PER_ANSWER * core_wait;
+            let delays =
+                outbox.take_delays().map(|it| PathDelay { target: it.target + core_waits, ..it });
+            let is_urgent = self.conditions.is_urgent || (now < self.urgent_until);
+            self.window.end_round(delays, Conditions { is_urgent, ..self.conditions }, now);
         }
     }
 
@@ -183,29 +197,29 @@ impl RepairScheduler {
         in_flight
     }
 
-    /// Starts decodes and fills, and returns how many pages they ask for.
+    /// Starts decodes and fills, in at most so many `batches`. Returns how many pages they ask for.
     fn request_repairs(
         &mut self,
         table: &mut JobTable<'_>,
-        allowance: SpanAllowance,
+        batches: &mut u32,
         options: TxnOptions,
     ) -> u32 {
-        let (window, mut left) = (self.window.pages(), allowance);
-        // Starts spans until the node's window is full, or the lane has its `share` of that.
+        if *batches == 0 {
+            return 0;
+        }
+        let (window, batch) = (self.window.pages(), self.window.batch());
+        let (room_pages, mut requested) = (*batches * batch.pages, 0);
+        // Starts batches until the node's window is full, or the lane has its `share` of that.
         let mut advance = |role: &mut LaneRole, scope, share: u32, io: &mut NodeLaneIo<'_>| {
-            if left.spans() == 0 {
-                return false;
+            let before = requested;
+            while (*batches > 0)
+                && (pages_in_flight(role, io) + batch.pages <= share)
+                && let pages @ 1.. = start_batch(role, scope, batch, io)
+            {
+                requested += pages;
+                *batches -= 1;
             }
-            let pages = left.pages.min(share.saturating_sub(pages_in_flight(role, io)));
-            let allowance = SpanAllowance { pages, ..left };
-            let pages = match role {
-                LaneRole::Data(data) => {
-                    data.owner_mut().start_rebuild_decodes(scope, allowance, io)
-                }
-                LaneRole::Parity(parity) => parity.start_fills(scope, allowance, io),
-            };
-            left.pages -= pages;
-            pages > 0
+            requested > before
         };
         let mut is_urgent = false;
         self.for_each_repair(table, options.now, |role, slack, io| {
@@ -215,17 +229,18 @@ impl RepairScheduler {
             self.urgent_until = options.now + URGENT_REPAIR_PRIORITY_WINDOW;
         } else if self.urgent_until <= options.now {
             let lanes = self.repairs(options.now).map(|(_, id)| id);
-            if let Some(pages) = decode_indexes(table, lanes, allowance.pages, options) {
+            if let Some(pages) = decode_indexes(table, lanes, room_pages, options) {
+                *batches = batches.saturating_sub(pages.div_ceil(batch.pages));
                 return pages;
             }
             // If there are too few lanes, the first takes what is left.
-            for share in [allowance.span_pages.max(window / LANES_AT_ONCE), window] {
+            for share in [batch.pages.max(window / LANES_AT_ONCE), window] {
                 self.for_each_repair(table, options.now, |role, _, io| {
                     advance(role, RepairScope::All, share, io);
                 });
             }
         }
-        allowance.pages - left.pages
+        requested
     }
 
     fn is_idle(&self, scrub: &ScrubScheduler) -> bool {
@@ -273,6 +288,19 @@ fn visit_lanes(
         if let Some((role, mut io)) = table.role_mut(id) {
             visit(role, slack, &mut io);
         }
+    }
+}
+
+/// Returns how many pages the lane has asked for.
+fn start_batch(
+    role: &mut LaneRole,
+    scope: RepairScope,
+    batch: SpanAllowance,
+    io: &mut NodeLaneIo<'_>,
+) -> u32 {
+    match role {
+        LaneRole::Data(data) => data.owner_mut().start_rebuild_decodes(scope, batch, io),
+        LaneRole::Parity(parity) => parity.start_fills(scope, batch, io),
     }
 }
 

@@ -1,4 +1,4 @@
-//! Windows and pacers on a model of one link.
+//! Windows on a model of one link.
 
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -11,6 +11,13 @@ use crate::transport::RttEstimator;
 const MS: Duration = Duration::from_millis(1);
 
 const STEP: Duration = Duration::from_micros(50);
+
+const ROOMY: Conditions = Conditions {
+    floor_pages_per_s: 0,
+    most_pages: 128 * 64,
+    is_urgent: false,
+    clients_need_room: false,
+};
 
 /// A link that some nodes share, and that sends their pages in the order in which they were asked for.
 struct SharedLink {
@@ -44,6 +51,7 @@ struct SharedLink {
 struct Heir {
     window: BackgroundWindow,
     rtt: RttEstimator,
+    floor_pages_per_s: u64,
     /// When each request's pages arrive, and how many they are.
     requests: VecDeque<(MonoTime, u32)>,
     /// When the ping's answer arrives, and how long it has then taken.
@@ -77,7 +85,13 @@ impl SharedLink {
         let mut rtt = RttEstimator::default();
         rtt.record(self.delay);
         let window = BackgroundWindow::new(&Geometry::REAL);
-        self.nodes.push(Heir { window, rtt, requests: VecDeque::new(), ping: None });
+        self.nodes.push(Heir {
+            window,
+            rtt,
+            floor_pages_per_s: 0,
+            requests: VecDeque::new(),
+            ping: None,
+        });
     }
 
     /// Returns the share of the link that was used, and the longest round trip.
@@ -98,10 +112,7 @@ impl SharedLink {
             if self.now.0.is_multiple_of(HEARTBEAT_INTERVAL.as_micros() as u64) {
                 for Heir { window, rtt, .. } in &mut self.nodes {
                     rtt.tick(false);
-                    window.tick(rtt.round_trip().unwrap(), true);
-                    if self.clients_need_room {
-                        rtt.cancel_rise();
-                    }
+                    window.tick(true);
                 }
             }
         }
@@ -118,16 +129,16 @@ impl SharedLink {
 
     /// Returns how long the link takes for the pages that the node asks for.
     fn take_turn(&mut self, node: usize, round_trip: Duration) -> Duration {
-        let (Heir { window, rtt, requests, ping }, now) = (&mut self.nodes[node], self.now);
+        let (Heir { window, rtt, floor_pages_per_s, requests, ping }, now) =
+            (&mut self.nodes[node], self.now);
         if let Some((_, wait)) = ping.take_if(|(answered_at, _)| *answered_at <= now) {
             rtt.record(wait);
             rtt.handle_long_turns(self.long_turn);
         }
         requests.retain(|&(arrives_at, _)| now < arrives_at);
         let in_flight = requests.iter().map(|&(_, pages)| pages).sum();
-        window.begin_turn(in_flight, self.core_wait, now);
-        let allowance = window.allowance(in_flight);
-        let pages = allowance.spans() as u32 * allowance.span_pages;
+        let (batches, batch) = (window.begin_turn(in_flight, now), window.batch());
+        let pages = batches * batch.pages;
         let sending = MS.mul_f32(pages as f32 / self.pages_per_ms);
         let lot = |source: u8| {
             BuildHasherDefault::<DefaultHasher>::new().hash_one((now.0, node, source)) % 200
@@ -136,13 +147,12 @@ impl SharedLink {
         let source_wait = |source: u8| {
             turn_wait + self.source_wait * (lot(source) as u32).saturating_sub(100) / 100
         };
-        for _ in 0..allowance.spans() {
+        for _ in 0..batches {
             let saved_since = MonoTime(now.0.saturating_sub(self.burst.as_micros() as u64));
-            self.free_at = self.free_at.max(saved_since) + sending / allowance.spans() as u32;
+            self.free_at = self.free_at.max(saved_since) + sending / batches;
             let busy_turn = self.busy_turn * u32::from(lot(6) < 60);
             let slowest = (0..6).map(source_wait).max().unwrap().max(busy_turn);
-            requests
-                .push_back((self.free_at.max(now) + self.delay + slowest, allowance.span_pages));
+            requests.push_back((self.free_at.max(now) + self.delay + slowest, batch.pages));
             // With several spans in flight, a ping meets the queue at its usual length.
             let is_behind_own = (in_flight > 0) && (round_trip > self.delay);
             let wait = if is_behind_own { round_trip + sending } else { round_trip };
@@ -150,9 +160,16 @@ impl SharedLink {
             let wait = if is_lull { self.delay } else { wait + source_wait(0) };
             ping.get_or_insert((now + wait, wait));
         }
-        if window.record_turn(allowance, pages, now) {
-            let delay = rtt.take_delay(Duration::ZERO, window.is_starved(now));
-            window.end_round(delay.into_iter(), self.is_urgent, now);
+        if (pages > 0) && window.record_request(pages, now) {
+            let delay = rtt.take_delay(Duration::ZERO);
+            let delay = delay.map(|it| PathDelay { target: it.target + 2 * self.core_wait, ..it });
+            let conditions = Conditions {
+                floor_pages_per_s: *floor_pages_per_s,
+                is_urgent: self.is_urgent,
+                clients_need_room: self.clients_need_room,
+                ..ROOMY
+            };
+            window.end_round(delay.into_iter(), conditions, now);
         }
         sending
     }
@@ -246,7 +263,7 @@ fn a_repair_keeps_its_floor_while_clients_are_refused() {
     for pages_per_s in [1000, 5000, 20_000] {
         let mut link = SharedLink { clients_need_room: true, ..SharedLink::new(100.0, MS, 1) };
         link.delay = 30 * MS;
-        link.nodes[0].window.set_floor(pages_per_s);
+        link.nodes[0].floor_pages_per_s = pages_per_s;
         link.run(5000 * MS);
         let (used, _) = link.run(20_000 * MS);
         let share_of_floor = used * 100_000.0 / pages_per_s as f32;
@@ -257,7 +274,7 @@ fn a_repair_keeps_its_floor_while_clients_are_refused() {
 #[test]
 fn a_floor_that_the_link_cannot_carry_builds_no_long_queue() {
     let mut link = SharedLink::new(3.5, MS / 3, 2);
-    link.nodes.iter_mut().for_each(|heir| heir.window.set_floor(50_000));
+    link.nodes.iter_mut().for_each(|heir| heir.floor_pages_per_s = 50_000);
     let (used, longest) = link.run(60_000 * MS);
     assert!(used > 0.99 && longest < 150 * MS, "{used}, {longest:?}");
 }
@@ -267,7 +284,7 @@ fn heirs_that_start_one_by_one_do_not_take_each_others_floors_for_clients() {
     let mut link = SharedLink::new(3.5, MS / 3, 0);
     for _ in 0..4 {
         link.add_node();
-        link.nodes.last_mut().unwrap().window.set_floor(50_000);
+        link.nodes.last_mut().unwrap().floor_pages_per_s = 50_000;
         link.run(5000 * MS);
     }
     let (used, longest) = link.run(120_000 * MS);
@@ -280,7 +297,7 @@ fn a_repair_keeps_its_floor_however_long_clients_make_the_links_queue() {
         let mut link = SharedLink::new(20.0, MS, heirs);
         link.clients_need_room = true;
         link.client_pages = 20 * queue_ms;
-        link.nodes.iter_mut().for_each(|heir| heir.window.set_floor(1000));
+        link.nodes.iter_mut().for_each(|heir| heir.floor_pages_per_s = 1000);
         link.run(15_000 * MS);
         let (used, longest) = link.run(60_000 * MS);
         let share_of_floor = used * 20.0 / heirs as f32;
@@ -326,7 +343,7 @@ fn a_repair_yields_to_a_delay_of_others_making_but_not_for_long() {
         link.delay = MS;
         for Heir { window, rtt, .. } in &mut link.nodes {
             (0..600).for_each(|_| rtt.tick(true));
-            window.tick(MS, false);
+            window.tick(false);
         }
         link.run(1000 * MS);
         let (_, longest) = link.run(1000 * MS);
@@ -357,10 +374,9 @@ fn a_stripe_with_no_slack_does_not_yield_to_such_a_delay() {
     }
 }
 
-/// An earlier window kept 97% here (`journal/1763`).
+/// See `journal/1763`.
 #[test]
-#[should_panic(expected = "of its link in second")]
-fn known_bug_a_stripe_with_no_slack_yields_briefly_to_a_delay_of_8_ms() {
+fn a_stripe_with_no_slack_does_not_yield_even_briefly_to_a_delay_of_8_ms() {
     let mut link = SharedLink { is_urgent: true, ..SharedLink::new(100.0, MS, 2) };
     link.run(1000 * MS);
     link.delay = 8 * MS;
@@ -373,10 +389,14 @@ fn known_bug_a_stripe_with_no_slack_yields_briefly_to_a_delay_of_8_ms() {
 #[test]
 fn a_window_stays_modest_while_its_requests_wait_for_the_rate_limit() {
     let mut window = BackgroundWindow::new(&Geometry::REAL);
-    window.pacer = SpanPacer::at_full_speed(window.min_span_pages());
     for round in 1..100 {
-        let delay = PathDelay { standing: MS / 5, target: MS };
-        window.end_round([delay].into_iter(), false, MonoTime(0) + round * 100 * MS);
+        let (delay, now) = (MS / 5, MonoTime(0) + round * 100 * MS);
+        window.record_request(window.pages(), now);
+        window.end_round(
+            [PathDelay { standing: delay, latest: delay, target: MS }].into_iter(),
+            ROOMY,
+            now,
+        );
     }
     assert_eq!(window.pages(), 16 * 64);
 }
