@@ -33,8 +33,13 @@ pub struct GatherPlan {
     wanted: Factors,
     /// A bit for each source whose pages are to be verified.
     verified_sources: u32,
-    /// The data lanes that are decoded only to be verified.
+    /// The data lanes that are decoded besides, and verified.
     verified_lanes: Vec<(u8, Factors)>,
+    /// The heir that is to get the one such lane. Otherwise they are dropped.
+    pub(super) shared_with: Option<HolderId>,
+    /// A lane whose versions need not agree. An owner's deltas go ahead of its request, and it cannot write to a
+    /// page that it lacks.
+    pub(super) ignored_lane: Option<u8>,
 }
 
 impl GatherPlan {
@@ -46,7 +51,21 @@ impl GatherPlan {
         geometry: Geometry,
     ) -> Self {
         let wanted = code::decoding_factors(sources.len(), places_of(sources), place.into());
-        Self { wanted, ..Self::empty(sources, spans, geometry) }
+        Self { wanted, ignored_lane: Some(place), ..Self::empty(sources, spans, geometry) }
+    }
+
+    /// Decodes the lane of `heir` too. That needs the pages that this lane does have.
+    pub(crate) fn shared_with(self, heir: HolderId, sources: &[HolderId]) -> Self {
+        let factors = code::decoding_factors(sources.len(), places_of(sources), heir.place.into());
+        let verified_lanes = vec![(heir.place, factors)];
+        Self { verified_lanes, shared_with: Some(heir), ignored_lane: None, ..self }
+    }
+
+    /// Takes pages that `source` has decoded already.
+    pub(crate) fn of_offer(source: HolderId, spans: &[PageSpan], geometry: Geometry) -> Self {
+        let mut plan = Self::empty(&[source], spans, geometry);
+        plan.wanted[usize::from(source.place)] = 1;
+        plan
     }
 
     /// Makes the sum of the data lanes times `lane_factors`. A parity's page has no checksum of its own to fail, so
@@ -84,6 +103,8 @@ impl GatherPlan {
             wanted: Factors::default(),
             verified_sources: 0,
             verified_lanes: Vec::new(),
+            shared_with: None,
+            ignored_lane: None,
         }
     }
 
@@ -104,7 +125,11 @@ fn places_of(sources: &[HolderId]) -> impl Iterator<Item = usize> + Clone {
 
 /// The sum of each span of a gather, unless a page in it has failed its checksum.
 #[derive(Default)]
-pub struct GatherSums(pub(super) Vec<Option<PageBuf>>);
+pub struct GatherSums {
+    pub(super) wanted: Vec<Option<PageBuf>>,
+    /// The same for another heir's lane.
+    pub(super) shared: Vec<Option<PageBuf>>,
+}
 
 /// A connection has brought bytes that no holder would have sent.
 #[derive(Debug)]
@@ -128,7 +153,7 @@ struct SpanSum {
     /// A bit for each source whose record has yet to begin, and for each whose record has yet to end.
     unbegun: u32,
     unfinished: u32,
-    /// The wanted sum, and then one for each lane that is only verified. They are made with the first record.
+    /// The wanted sum, and then one for each lane that is decoded besides. They are made with the first record.
     sums: Vec<PageBuf>,
     is_damaged: bool,
 }
@@ -311,13 +336,19 @@ impl PageAdder {
         if sum.unfinished != 0 {
             return;
         }
-        for (lane, &(place, _)) in sum.sums.drain(1..).zip(&plan.verified_lanes) {
+        for (lane, &(place, _)) in sum.sums[1..].iter().zip(&plan.verified_lanes) {
             let pages = lane.slice(sum.span);
             sum.is_damaged |= !is_valid(place, pages, &self.geometry, self.hash_of_zeros);
         }
+        sum.sums.truncate(if sum.is_damaged {
+            0
+        } else {
+            1 + usize::from(plan.shared_with.is_some())
+        });
         if spans.iter().all(|it| it.unfinished == 0) {
-            let sums = spans.drain(..).map(|mut it| it.sums.pop().filter(|_| !it.is_damaged));
-            self.finished.push((record.gather, GatherSums(sums.collect())));
+            let sums = spans.drain(..).map(|it| it.sums.into_iter());
+            let (wanted, shared) = sums.map(|mut it| (it.next(), it.next())).unzip();
+            self.finished.push((record.gather, GatherSums { wanted, shared }));
             self.open.remove(&record.gather);
         }
     }

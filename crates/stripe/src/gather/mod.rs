@@ -89,6 +89,10 @@ pub(crate) struct Gathers {
 pub(crate) struct Gather {
     id: GatherId,
     pub purpose: BatchPurpose,
+    /// See [`GatherPlan::ignored_lane`].
+    ignored_lane: Option<u8>,
+    /// The heir whose lane is decoded too.
+    shared_with: Option<HolderId>,
     /// The sources whose versions have yet to come.
     awaited: Vec<HolderId>,
     spans: Vec<GatheredSpan>,
@@ -101,6 +105,12 @@ pub(crate) struct GatheredSpan {
     versions: Option<CommonVersions>,
     /// A parity's copy of its own pages, unless those are zeros.
     own_pages: Option<PageBuf>,
+}
+
+/// A span of another heir's lane, with the versions that it was decoded from.
+pub(crate) struct SharedSpan {
+    pub pages: PageBuf,
+    versions: Vec<PageVersion>,
 }
 
 impl Gathers {
@@ -132,6 +142,7 @@ impl Gathers {
         io: &mut dyn LaneIo,
     ) -> GatherId {
         let spans = plan.spans().to_vec();
+        let (ignored_lane, shared_with) = (plan.ignored_lane, plan.shared_with);
         let id = io.bulk().expect("the route was a bulk one").start_gather(&sources, plan);
         let request = BatchRequest { gather: id, epoch, purpose, spans: spans.clone() };
         let request = LaneMessage::Batch(BatchMessage::Request(request));
@@ -147,29 +158,35 @@ impl Gathers {
             own_pages: None,
         };
         let spans = spans.into_iter().map(gathered).collect();
-        self.open.push(Gather { id, purpose, awaited: sources, spans, sums: None });
+        self.open.push(Gather {
+            id,
+            purpose,
+            ignored_lane,
+            shared_with,
+            awaited: sources,
+            spans,
+            sums: None,
+        });
         id
     }
 
-    /// Takes a source's versions of each span, apart from those of the data lane `ignored`. If it was the last
-    /// source to answer, this returns the spans.
+    /// Takes a source's versions of each span. If it was the last source to answer, this returns the spans.
     pub fn handle_versions(
         &mut self,
         from: HolderId,
         id: GatherId,
         versions: Vec<Vec<PageVersion>>,
-        ignored: Option<u8>,
-    ) -> Option<&mut [GatheredSpan]> {
+    ) -> Option<(BatchPurpose, &mut [GatheredSpan])> {
         let gather = self.open.iter_mut().find(|it| it.id == id)?;
         gather.awaited.swap_remove(gather.awaited.iter().position(|&it| it == from)?);
         let mut versions = versions.into_iter();
         for span in &mut gather.spans {
             let mut versions = versions.next().unwrap_or_default();
             let has_pages = !versions.is_empty();
-            versions.retain(|version| Some(version.lane) != ignored);
+            versions.retain(|version| Some(version.lane) != gather.ignored_lane);
             span.versions.take_if(|common| !(has_pages && common.add(&versions)));
         }
-        gather.awaited.is_empty().then_some(&mut gather.spans[..])
+        gather.awaited.is_empty().then_some((gather.purpose, &mut gather.spans[..]))
     }
 
     /// Takes what the adder has made, or with no `sums`, gives the gather up.
@@ -213,7 +230,7 @@ impl Gathers {
 }
 
 impl GatheredSpan {
-    /// Counts a parity's own pages as one more snapshot, so that the sum is what they lack. [fill-agrees]
+    /// Counts the holder's own pages as one more snapshot, so that the sum is what they lack. [fill-agrees]
     pub fn add_own(&mut self, versions: &[PageVersion], copy: impl FnOnce() -> Option<PageBuf>) {
         self.versions.take_if(|common| follows_rule(Rule::FillAgrees) && !common.add(versions));
         self.own_pages = self.versions.is_some().then(copy).flatten();
@@ -221,9 +238,20 @@ impl GatheredSpan {
 }
 
 impl Gather {
+    /// The other heir's spans that may be used, if there are any.
+    pub fn take_shared(&mut self) -> Option<(HolderId, Vec<SharedSpan>)> {
+        let (heir, sums) = self.shared_with.zip(self.sums.as_mut())?;
+        let usable = |(span, pages): (&GatheredSpan, Option<PageBuf>)| {
+            Some(SharedSpan { pages: pages?, versions: span.versions.as_ref()?.to_vec() })
+        };
+        let shared =
+            Vec::from_iter(self.spans.iter().zip(sums.shared.drain(..)).filter_map(usable));
+        (!shared.is_empty()).then_some((heir, shared))
+    }
+
     /// Each span, with its sum if that may be used.
     pub fn into_sums(self) -> impl Iterator<Item = (PageSpan, Option<PageBuf>)> {
-        let mut sums = self.sums.unwrap_or_default().0.into_iter();
+        let mut sums = self.sums.unwrap_or_default().wanted.into_iter();
         self.spans.into_iter().map(move |GatheredSpan { span, versions, own_pages }| {
             let mut sum = sums.next().flatten().filter(|_| versions.is_some());
             match (&mut sum, own_pages) {

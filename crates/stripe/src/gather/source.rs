@@ -2,10 +2,11 @@
 
 use std::collections::VecDeque;
 
+use super::SharedSpan;
 use super::adder::write_record;
 use crate::geometry::PageSpan;
 use crate::message::{BatchMessage, BatchPurpose, BatchRequest, PageVersion};
-use crate::pages::LanePages;
+use crate::pages::{LanePages, PageSlice};
 use crate::{Epoch, HolderId, LaneIo, LaneMessage};
 
 /// The requests that wait for bandwidth.
@@ -58,6 +59,34 @@ impl BatchRequest {
             }
         };
         io.bulk().into_iter().for_each(|bulk| bulk.send_records(to, &mut write));
+        self.send_versions(to, versions, io);
+    }
+
+    /// The same for spans of the asking lane that this one has decoded.
+    pub(crate) fn answer_with_shared(
+        self,
+        (place, to): (u8, HolderId),
+        shared: &[SharedSpan],
+        io: &mut dyn LaneIo,
+    ) {
+        let find = |span: &PageSpan| shared.iter().find(|it| it.pages.span() == *span);
+        let mut write = |out: &mut Vec<u8>| {
+            for span in &self.spans {
+                let none = PageSlice { first: span.first, bytes: &[], checksums: &[] };
+                write_record(
+                    out,
+                    self.gather,
+                    place,
+                    find(span).map_or(none, |it| it.pages.slice(*span)),
+                );
+            }
+        };
+        io.bulk().into_iter().for_each(|bulk| bulk.send_records(to, &mut write));
+        let versions_of = |span| find(span).map(|it| it.versions.clone()).unwrap_or_default();
+        self.send_versions(to, self.spans.iter().map(versions_of).collect(), io);
+    }
+
+    fn send_versions(&self, to: HolderId, versions: Vec<Vec<PageVersion>>, io: &mut dyn LaneIo) {
         io.send(to, &LaneMessage::Batch(BatchMessage::Versions { gather: self.gather, versions }));
     }
 }

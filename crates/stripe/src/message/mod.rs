@@ -231,6 +231,12 @@ pub enum BatchMessage {
         gather: GatherId,
         versions: Vec<Vec<PageVersion>>,
     },
+    /// To another heir: I have decoded these spans of your lane, and keep them for a moment.
+    Offer {
+        offer: GatherId,
+        epoch: Epoch,
+        spans: Vec<PageSpan>,
+    },
 }
 
 /// Asks any holder to send a snapshot of each span on the bulk connection.
@@ -248,6 +254,8 @@ pub enum BatchPurpose {
     Decode,
     Fill,
     Scrub,
+    /// It takes the pages of this offer, in place of the receiver's own.
+    Offer(GatherId),
 }
 
 /// Some pages of one data lane were the same at every position from `since` to `until`.

@@ -27,9 +27,23 @@ impl Owner {
     pub(super) fn gather(&mut self, open: &[HolderId], spans: &[PageSpan], io: &mut dyn LaneIo) {
         let sources = self.gathers.choose_sources(open, self.config.k(), io);
         let plan = GatherPlan::of_data(self.place, &sources, spans, *self.pages.geometry());
-        let request = (self.config.epoch, BatchPurpose::Decode);
-        let id = self.gathers.start(sources.clone(), plan, request, io);
-        spans.iter().for_each(|&span| self.await_gather(span, id, sources.clone()));
+        let plan = match self.waiting_heir(io) {
+            Some(heir) => plan.shared_with(heir, &sources),
+            None => plan,
+        };
+        self.start_gather(sources, plan, BatchPurpose::Decode, io);
+    }
+
+    pub(super) fn start_gather(
+        &mut self,
+        sources: Vec<HolderId>,
+        plan: GatherPlan,
+        purpose: BatchPurpose,
+        io: &mut dyn LaneIo,
+    ) {
+        let spans = plan.spans().to_vec();
+        let id = self.gathers.start(sources.clone(), plan, (self.config.epoch, purpose), io);
+        spans.into_iter().for_each(|span| self.await_gather(span, id, sources.clone()));
     }
 
     pub(super) fn handle_batch_message(
@@ -43,10 +57,21 @@ impl Owner {
                 self.snapshots.batches.push(from, request, self.config.epoch);
             }
             BatchMessage::Versions { gather, versions } => {
-                // This lane's deltas went ahead of the request, and it cannot write to a page that it lacks.
-                self.gathers.handle_versions(from, gather, versions, Some(self.place));
+                let mut gathers = std::mem::take(&mut self.gathers);
+                if let Some((BatchPurpose::Offer(_), spans)) =
+                    gathers.handle_versions(from, gather, versions)
+                {
+                    spans
+                        .iter_mut()
+                        .for_each(|it| it.add_own(&[self.own_version(it.span)], || None));
+                }
+                self.gathers = gathers;
                 self.finish_gather(gather, io);
             }
+            BatchMessage::Offer { offer, epoch, spans } if epoch == self.config.epoch => {
+                self.take_offer(from, offer, spans, io);
+            }
+            BatchMessage::Offer { .. } => {}
         }
     }
 
@@ -55,19 +80,26 @@ impl Owner {
     pub(super) fn send_batches(&mut self, of_scrubs: bool, io: &mut dyn LaneIo) -> bool {
         let mut has_sent = false;
         while let Some((to, request)) = self.snapshots.batches.pop(of_scrubs, io) {
+            has_sent = true;
+            if let BatchPurpose::Offer(offer) = request.purpose {
+                self.send_offered(to, offer, request, io);
+                continue;
+            }
             let versions = request.spans.iter().map(|&span| self.versions_of(span)).collect();
             // The parity verifies the pages, but never sees the file's copy of their checksums.
             if of_scrubs {
                 request.spans.iter().for_each(|span| self.pages.mend_checksums(span.pages()));
             }
             request.answer((self.place, to), versions, &self.pages, io);
-            has_sent = true;
         }
         has_sent
     }
 
     fn finish_gather(&mut self, id: GatherId, io: &mut dyn LaneIo) {
-        if let Some(gather) = self.gathers.take_if_finished(id) {
+        if let Some(mut gather) = self.gathers.take_if_finished(id) {
+            if let Some((heir, shared)) = gather.take_shared() {
+                self.offer(heir, id, shared, io);
+            }
             self.install_gathered(id, gather.into_sums(), io);
         }
     }

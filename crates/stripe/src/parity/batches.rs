@@ -55,6 +55,7 @@ impl Parity {
     ) {
         let (id, versions) = match message {
             BatchMessage::Versions { gather, versions } => (gather, versions),
+            BatchMessage::Offer { .. } => return,
             BatchMessage::Request(request) => {
                 return self.snapshots.batches.push(from, request, self.config.epoch);
             }
@@ -62,7 +63,8 @@ impl Parity {
         self.apply_pending(io);
         // An owner's versions come behind its deltas, so this is the first moment at which all can agree.
         let mut gathers = std::mem::take(&mut self.gathers);
-        for gathered in gathers.handle_versions(from, id, versions, None).unwrap_or_default() {
+        for gathered in gathers.handle_versions(from, id, versions).into_iter().flat_map(|it| it.1)
+        {
             let span = gathered.span;
             let versions = self.versions_of(span);
             gathered

@@ -182,3 +182,51 @@ fn a_gathered_scrub_finds_a_flipped_bit_in_any_page() {
         stripe.assert_coded();
     }
 }
+
+/// Has the first of two heirs gather its first spans, and offer the second heir those of its lane.
+fn offer_first_spans(stripe: &mut TestStripe) {
+    stripe.gather_next_spans(stripe.at(0));
+    stripe.answer_rebuild_requests();
+    stripe.deliver_bulk();
+}
+
+#[test]
+fn two_lost_lanes_are_rebuilt_from_one_read() {
+    let mut stripe = TestStripe::new();
+    stripe.enable_bulk();
+    stripe.replace(&[0, 1]);
+    for _ in 0..2 {
+        offer_first_spans(&mut stripe);
+        stripe.answer_rebuild_requests();
+        stripe.deliver_bulk();
+    }
+    assert!([0, 1].into_iter().all(|place| stripe.owner(stripe.at(place)).is_whole()));
+    stripe.assert_coded();
+}
+
+#[test]
+fn an_offer_does_not_bring_back_a_page_that_has_been_written_and_then_damaged() {
+    assert_needs(Rule::FillAgrees, || {
+        let mut stripe = TestStripe::new();
+        stripe.enable_bulk();
+        stripe.replace(&[0, 1]);
+        let (giver, taker) = (stripe.at(0), stripe.at(1));
+        stripe.stall(giver, taker);
+        offer_first_spans(&mut stripe);
+        stripe.request(taker, &[(0, LENGTH)]);
+        stripe.deliver();
+        stripe.write(taker, 10, &[9]).unwrap();
+        stripe.deliver();
+
+        // The page's own decode is held up, so the offer comes first.
+        assert!(stripe.owner(taker).flip_bit(80));
+        stripe.heal();
+        stripe.stall(taker, NODE_P);
+        assert!(stripe.try_read(taker, 10).is_err());
+        stripe.answer_rebuild_requests();
+        stripe.deliver_bulk();
+        assert!(visits(RarePath::OfferTaken) > 0);
+        stripe.heal();
+        assert_eq!(stripe.read(1, 10), 9);
+    });
+}
