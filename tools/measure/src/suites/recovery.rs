@@ -10,7 +10,7 @@ use testkit::{ClusterPlan, LinkMode, ProcessId, TEST_TIMEOUT, TestCluster, wait_
 
 use super::returning_run::LoadedCluster;
 use crate::environment::Trial;
-use crate::experiment::{Contender, CorePinning, Experiment, Goal, Suite};
+use crate::experiment::{Contender, CorePinning, Experiment, Goal, GoalBound, Suite};
 use crate::figure::Figure;
 use crate::rebuild_floor;
 use crate::results::RunResult;
@@ -27,6 +27,14 @@ const MGET_KEYS: usize = 5000;
 /// The keys of the `MGET` are one in this many, so that they share no page.
 const MGET_KEY_SPACING: usize = 8;
 
+/// Kestrel's load, for each of a server's four nodes.
+const REAL_NODE_RATE: usize = 5400;
+/// When one of Kestrel's servers dies, its busiest source sends 8.75 GB. This is that in 15 s.
+const WANTED_SOURCE_MB_PER_S: f64 = 580.0;
+/// The failover would decide the tail of a short rebuild, and the longest wait shows it already.
+const FAILOVER_MS: u64 = 1000;
+
+const REAL: &str = "ten at 6+2 as deployed, 5,400 requests a second each";
 const IDLE: &str = "ten at 6+2 as deployed, no other load";
 const DELAYED: &str = "2 ms between nodes";
 const POD: &str = "a pod of 24 at 6+2";
@@ -40,6 +48,20 @@ pub fn suite() -> Suite {
         .row(Figure::CpuOverFloor, IDLE, &[Goal::under(1.5)])
         .row(Figure::ProtectionSeconds, IDLE, &[])
         .row(Figure::NodeGib, IDLE, &[]);
+    let real = Experiment::new("real", Contender::OURS, real)
+        .row(Figure::OutageSeconds, REAL, &[Goal::under(0.5)])
+        .row(Figure::RebuildP50OverCalm, REAL, &[Goal::under(2.0)])
+        .row(Figure::RebuildP99OverCalm, REAL, &[Goal::under(5.0)])
+        .row(
+            Figure::BusiestSourceMbPerS,
+            REAL,
+            &[Goal::AtLeast(GoalBound::Fixed(WANTED_SOURCE_MB_PER_S))],
+        )
+        .row(Figure::CpuSecondsPerGib, REAL, &[Goal::under(12.0)])
+        .row(Figure::EventLoopShare, REAL, &[Goal::under(0.5)])
+        .row(Figure::ProtectionSeconds, REAL, &[])
+        .row(Figure::NodeGib, REAL, &[])
+        .row(Figure::WrongAnswers, REAL, &[Goal::under(0.0)]);
     let loaded = |name, case, procedure: fn(&Trial) -> _| {
         Experiment::new(name, Contender::OURS, procedure)
             .row(Figure::ReadP99Us, case, &[])
@@ -61,21 +83,61 @@ pub fn suite() -> Suite {
                2 ms is added to both sides of each ratio of latencies. The keys of the `MGET` have \
                1 KB each, nodes are 2 ms apart, and the background rebuild is stopped.",
         pinning: CorePinning::WholeMachine,
-        experiments: vec![cpu, loaded("delayed", DELAYED, delayed), pod, mget],
+        experiments: vec![real, cpu, loaded("delayed", DELAYED, delayed), pod, mget],
     }
 }
 
-/// The nodes have state directories, and the secret has their links encrypted.
-fn cpu(trial: &Trial) -> anyhow::Result<RunResult> {
-    let (k, env) = (6, vec![("STRIPEWELL_SECRET".to_owned(), "5e".repeat(32))]);
-    let floor = rebuild_floor::cpu_seconds_per_gib(k)?;
-    let plan = ClusterPlan {
+/// Ten nodes at 6+2. They have state directories, and the secret has their links encrypted.
+fn deployed_plan(trial: &Trial) -> ClusterPlan {
+    let env = vec![("STRIPEWELL_SECRET".to_owned(), "5e".repeat(32))];
+    ClusterPlan {
         nodes: 10,
-        k,
+        k: 6,
         keeps_lanes: true,
         env,
         ..ClusterPlan::with_default_stripes(trial.stripewell)
-    };
+    }
+}
+
+/// What the load itself takes of the CPU is measured in the calm before, and left out.
+fn real(trial: &Trial) -> anyhow::Result<RunResult> {
+    let mut cluster = LoadedCluster::fill(trial, deployed_plan(trial), trial.node_gib)?;
+    let (gib, processes) =
+        (cluster.lane_bytes(VICTIM)? as f64 / GIB, cluster.processes_but(VICTIM)?);
+    let load = cluster.start_traffic_at(REAL_NODE_RATE)?;
+    let sample = || (unix_ms(), [processes.cpu_seconds(), processes.main_thread_cpu_seconds()]);
+    let (calm_from, at_first) = sample();
+    thread::sleep(until(calm_from + CALM_MS));
+    let (struck, at_death) = sample();
+    let death = cluster.kill_for_good(VICTIM)?;
+    let (ended, at_end) = sample();
+    let report = load.stop()?;
+
+    let calm_spells = (ended - struck) as f64 / (struck - calm_from) as f64;
+    let [all_seconds, loop_seconds] =
+        [0, 1].map(|it| at_end[it] - at_death[it] - calm_spells * (at_death[it] - at_first[it]));
+    let reads = |from, to| report.phases[0].between(from, to).reads.percentiles();
+    let protected = struck + death.until_protected.as_millis() as u64;
+    let (calm, rebuild) = (
+        reads(calm_from, struck),
+        reads(struck + FAILOVER_MS, protected.max(struck + 2 * FAILOVER_MS)),
+    );
+    let seconds = death.until_protected.as_secs_f64();
+    Ok(RunResult::default()
+        .with(Figure::OutageSeconds, death.outage_ms(&report) / 1e3)
+        .with(Figure::RebuildP50OverCalm, rebuild.p50_us / calm.p50_us)
+        .with(Figure::RebuildP99OverCalm, rebuild.p99_us / calm.p99_us)
+        .with(Figure::BusiestSourceMbPerS, death.busiest_repair_bytes as f64 / 1e6 / seconds)
+        .with(Figure::CpuSecondsPerGib, all_seconds / gib)
+        .with(Figure::EventLoopShare, loop_seconds / all_seconds)
+        .with(Figure::ProtectionSeconds, seconds)
+        .with(Figure::NodeGib, gib)
+        .with(Figure::WrongAnswers, report.total().wrong as f64))
+}
+
+fn cpu(trial: &Trial) -> anyhow::Result<RunResult> {
+    let plan = deployed_plan(trial);
+    let floor = rebuild_floor::cpu_seconds_per_gib(plan.k)?;
     let mut cluster = LoadedCluster::fill(trial, plan, trial.node_gib)?;
     let (gib, processes) =
         (cluster.lane_bytes(VICTIM)? as f64 / GIB, cluster.processes_but(VICTIM)?);

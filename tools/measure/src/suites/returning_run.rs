@@ -34,6 +34,8 @@ pub struct Event {
     pub until_protected: Duration,
     pub until_lanes_back: Duration,
     pub repair_bytes: u64,
+    /// The most of those that one node has sent.
+    pub busiest_repair_bytes: u64,
     pub catch_up_bytes: u64,
     began_unix_ms: u64,
     ended_unix_ms: u64,
@@ -70,7 +72,12 @@ impl<'a> LoadedCluster<'a> {
 
     /// Starts a load that goes on until it is stopped, and then reads every key back.
     pub fn start_traffic(&self) -> anyhow::Result<RunningBench> {
-        let rate = NODE_RATE * self.cluster.nodes().len();
+        self.start_traffic_at(NODE_RATE)
+    }
+
+    /// The same, with so many requests a second for each node.
+    pub fn start_traffic_at(&self, node_rate: usize) -> anyhow::Result<RunningBench> {
+        let rate = node_rate * self.cluster.nodes().len();
         let load = self.bench(&format!(
             "--phases run,verify --loaded --rate {rate} --interval 100ms --duration 1h \
              --give-up-after 60s"
@@ -156,6 +163,7 @@ impl<'a> LoadedCluster<'a> {
             let [repair_before, caught_up_before] =
                 sent_before.remove(&address).unwrap_or_default();
             event.repair_bytes += repair - repair_before;
+            event.busiest_repair_bytes = event.busiest_repair_bytes.max(repair - repair_before);
             event.catch_up_bytes += caught_up - caught_up_before;
         }
         eprintln!("  {name}: {event:.2?}");
