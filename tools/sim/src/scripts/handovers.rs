@@ -200,9 +200,8 @@ fn the_waits_of_a_pipeline_add_up_to_less_than_a_clients_timeout() {
     assert_eq!(client.take_replies(&mut world).lines().count(), 2);
 }
 
-/// The node would end with the watch open, and ioredis would run its transaction elsewhere without it (`journal/932`).
-#[test]
-fn a_stopping_node_that_is_given_its_lane_back_begins_no_watch() {
+/// What a stopping node answers to a `WATCH`, once it has been given its lane back. Other clients go on at `load`.
+fn reply_to_a_watch_at_a_stopping_node(load: LoadLevel) -> String {
     let mut world = loaded_cluster(7);
     let (node, key) = (world.holder(0), world.key_at(0));
     let client = DirectClient::connect(&mut world, &key);
@@ -212,15 +211,25 @@ fn a_stopping_node_that_is_given_its_lane_back_begins_no_watch() {
     let others = vec![world.holder(1), world.holder(2)];
     world.inject(Fault::Pause(others, millis(700)));
     world.wait_until(|it| it.holder(0) == node);
-    // Each other client that the node turns away lengthens its stop, and the watch is held only for 1.5 s.
-    world.set_load_level(LoadLevel::Idle);
+    world.set_load_level(load);
     world.wait(750);
     assert_eq!(client.ask_briefly(&mut world, &["EXISTS", &key], millis(100)), ":0\r\n");
     client.send_and_forget(&mut world, &["WATCH", &key]);
     world.leave_cluster(node);
     world.wait(100);
-    let reply = client.take_replies(&mut world);
+    client.take_replies(&mut world)
+}
+
+/// The node would end with the watch open, and ioredis would run its transaction elsewhere without it (`journal/932`).
+#[test]
+fn a_stopping_node_that_is_given_its_lane_back_begins_no_watch() {
+    let reply = reply_to_a_watch_at_a_stopping_node(LoadLevel::Idle);
     assert!(reply.starts_with("-MOVED"), "{reply}");
+
+    // Each other client that the node turns away lengthens its stop, and the watch is held only for 1.5 s.
+    let reply = reply_to_a_watch_at_a_stopping_node(LoadLevel::Steady);
+    let is_refused = reply.starts_with("-CLUSTERDOWN this node is stopping");
+    assert!(reply.starts_with("-MOVED") || is_refused, "{reply}");
 }
 
 /// A controller that is held up learns at one moment that the move can end, and that the parity is quiet.
