@@ -50,8 +50,8 @@ pub fn suite() -> Suite {
         .row(Figure::NodeGib, IDLE, &[]);
     let real = Experiment::new("real", Contender::OURS, real)
         .row(Figure::OutageSeconds, REAL, &[Goal::under(0.5)])
-        .row(Figure::RebuildP50OverCalm, REAL, &[Goal::under(2.0)])
-        .row(Figure::RebuildP99OverCalm, REAL, &[Goal::under(5.0)])
+        .row(Figure::RebuildReadP50OverCalm, REAL, &[Goal::under(2.0)])
+        .row(Figure::RebuildReadP99OverCalm, REAL, &[Goal::under(5.0)])
         .row(
             Figure::BusiestSourceMbPerS,
             REAL,
@@ -125,8 +125,8 @@ fn real(trial: &Trial) -> anyhow::Result<RunResult> {
     let seconds = death.until_protected.as_secs_f64();
     Ok(RunResult::default()
         .with(Figure::OutageSeconds, death.outage_ms(&report) / 1e3)
-        .with(Figure::RebuildP50OverCalm, rebuild.p50_us / calm.p50_us)
-        .with(Figure::RebuildP99OverCalm, rebuild.p99_us / calm.p99_us)
+        .with(Figure::RebuildReadP50OverCalm, rebuild.p50_us / calm.p50_us)
+        .with(Figure::RebuildReadP99OverCalm, rebuild.p99_us / calm.p99_us)
         .with(Figure::BusiestSourceMbPerS, death.busiest_repair_bytes as f64 / 1e6 / seconds)
         .with(Figure::CpuSecondsPerGib, all_seconds / gib)
         .with(Figure::EventLoopShare, loop_seconds / all_seconds)
