@@ -63,7 +63,10 @@ fn play(world: &mut World, key: &str, readers: &mut [Reader], seed: u64, has_fau
         }
         for reader in &mut *readers {
             let reply = reader.client.take_replies(world);
-            if let Some(floor) = reader.floor.take_if(|_| !reply.is_empty()) {
+            // A simulated node stalls now and then, and rolls back the request that it was running.
+            if reply.starts_with("-ERR the request needed over 25 ms") {
+                reader.client.send_and_forget(world, &["GET", key]);
+            } else if let Some(floor) = reader.floor.take_if(|_| !reply.is_empty()) {
                 let count = reply.lines().nth(1).and_then(|it| it.parse().ok()).expect(&reply);
                 assert!(count >= floor, "a stale read: {count} after {floor}");
                 highest = highest.max(count);
