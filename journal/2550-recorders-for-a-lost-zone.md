@@ -49,11 +49,13 @@ A recorder is the follower that a planned move already has, with its fill left o
 ## Details that were not obvious
 
 - Pages are named by the version that began them, so the stand-in and the two recorders need three versions. The first already lists an empty recording. Owners then hold their writes through the next two, where they would have refused them and retracted those in flight.
-- A stand-in has no handover, and its recorders freeze when it loses the place. So one version first has it hold new writes, and the next gives the place back. No write is uncertain in a return.
+- A stand-in has no handover, and its recorders freeze when it loses the place. So one version first has it hold new writes, and the next gives the place back. Nothing waits for those writes, but a vote takes longer than they do.
 - A stand-in may send a parity a delta that no recorder gets. A returning owner took that for proof that its own pages were old. So a tail that has been through a recording no longer counts as the owner's. This was found by reading.
 - A stand-in overlaps its recordings in time, so it can never be promoted to an heir above them.
 - With one node on a host, a stand-in used to take the free host, which its recorder needs.
 - A recorded place waits for its turn to return, as a place with an heir does. Otherwise all of a node's lanes would be out at once.
+- A zone's hosts rejoin in different versions. The first was made the heir of the others' places, 76 lanes of 220 in one run, which then had to move home. Now a node that has places of its own to take back gets no recorded place. A host that is minutes behind the first still finds its lanes being rebuilt.
+- Every plan of an outage searched all nodes for an heir of each absent place. It now looks first whether any living rack has room. With 960 nodes, the three plans take up to 165 ms each in a build with assertions, and later ones 94 ms.
 
 ## Memory
 
@@ -67,9 +69,29 @@ A recorder takes a whole page of 4 KiB for a changed byte, and a parity's record
 |Leave stand-ins as caches.|The budget would be 2.3 times as large.|A lane that is not whole has no free map, and grows with every write.|
 |Let only writes to new pages be refused.|Hot keys would go on.|The owner would have to know each recorder's pages.|
 
+## On real processes
+
+Nine hosts of two nodes ran 4+2 in three zones that were 1.5 ms apart. Each zone had a controller and a member of etcd 3.4. Clients sent 2,000 requests a second, and every answer was checked. The servers shared two cores of a busy machine, so these are upper bounds, and each is one run.
+
+|the lost zone|seconds until every place had its recorders|
+|---|---|
+|lost power, and did not have etcd's leader|0.7|
+|lost power, with the leader|1.5, 2.1|
+|had its processes killed, with the leader|1.8, 1.9|
+|was cut off, with the leader|1.4, 2.5|
+
+Every write succeeded from the third second on, and the p99 of writes was about that of calm. **The election is most of the time**, and a vote of etcd that splits would pass 3 s.
+
+A zone that came back with its memory had its lanes again within 1 to 4 s. No request failed, and the longest waited 0.3 to 1 s. One that came back empty was rebuilt in 1.5 to 4 s. In one of those three runs a write was uncertain. In another, on a machine that was then far busier, the nodes were overloaded for 5 s after the rebuild. Neither was traced.
+
+Without `--pre-vote`, the member of etcd that had been cut off deposed the leader when it came back, and the return stood still for 2 s. With it, that did not happen.
+
+**The budget is soon spent.** With 1.1 GB of values of 100 B to 4 KB, and writes spread evenly, the first were refused after about 50,000: a twentieth of the keys, at 7.5 KB of recordings for each. Recordings stopped at 431 MB, where the budgets add up to about 420. The living nodes then took 1.94 times the data, of which about 0.3 is what so small a node takes whatever its data.
+With Zipf keys, a write took 3.3 KB by the 30,000th, and falling. Scaled to Kestrel's 1.2 million writes a second, the default would last for two to five minutes. An outage of hours needs `record-all` and spare memory, or `rebuild`.
+
 ## Tests
 
-The simulator puts one seed in ten into three zones. Zones are cut off, paused and stopped in its storms. At the end it takes a zone away once more, and every key must be read and written with no excuse. It then destroys that zone, a second one or m hosts, before the return or during it, and no key may be lost.
+The simulator puts about one seed in ten into three zones. Zones are cut off, paused and stopped in its storms. At the end it takes a zone away once more, and every key must be read and written with no excuse. It then destroys that zone, a second one or m hosts, before the return or during it, and no key may be lost.
 
 |planted bug|caught by|
 |---|---|
