@@ -2,7 +2,7 @@
 
 Subject: machines. State: open.
 
-263d1270 loads 240 servers within 1.3 times the links' limit, and then serves nothing at all: at a quarter of Kestrel's load, its nodes fill the network with searches for detours, and never stop.
+263d1270 loads 452 GB into 240 servers in a minute, and then serves nothing at all: at a quarter of Kestrel's load, its nodes fill the network with searches for detours, and never stop.
 
 ## The questions
 
@@ -73,7 +73,7 @@ The twelve were spared their second and third deaths, since the first had not be
 
 **The limits** are those of links as fast as the median server's under plain TCP.
 
-- A loaded byte enters three servers. Two seconds of one stream measure a link poorly, which is how the twelve beat their limit.
+- A loaded byte enters three servers. Two seconds of one stream measure a link poorly, which is how the twelve beat their limit. [A later run](2852-twelve-servers-again.md) beat it twice over, so the limits that rest on bytes may be twice too kind.
 - A request makes servers send 1.35 KB: a read's value once, and a write's twice. Packets run out long before that. With each request in a packet of its own, 1x takes 29,000 a second, so **these tunnels allow about 1.4x** until queues make requests share packets.
 - A rebuilt byte needs six others, over what the clients leave of the pod's links.
 - An *echo* is a round trip of one byte from a loader to a server's kernel and a sleeping thread, beside the load. No request could have been quicker. It counts as 2 s at most.
@@ -85,9 +85,9 @@ A write stays *in the node* until its parities have answered. Those times are ro
 ## What it shows
 
 1. **Searches for detours feed themselves.** The first messages made 195 homes link to all 960 nodes, which delayed some answers. Within three seconds every tunnel was full of packets between nodes, before any client had dialled again. Nodes went on to open 125,000 detours a second, 24 million in all.
-   Leases lapsed, the controllers heard too little to replace even the dead servers, and the clients' redialling did the rest. A lower load did not stop it. Thirty hosts on three cores do the same with no load at all, while 0.3.0, which has no detours, serves there. So questions 1 and 3 are still open for serving at this size.
+   Leases lapsed, the controllers heard too little to replace even the dead servers, and the clients' redialling did the rest. A lower load did not stop it. Twenty hosts on one machine do the same after a surge. That is [mended](2851-a-storm-of-detours.md), but questions 1 and 3 are still open for serving at this size.
 2. **One sick host brought a pod down for good, once the pod held data.** It lost 60% of its time. Its nodes were put on probation and called cut off nine times, and were back within seconds, and each takeover of gigabytes meant degraded reads. Servers then sent twice the bytes for half the answers.
-   The same machines with 0.1 GB each and a twentieth of the connections answered 99.2% within 2 s. Which of the two differences matters was not tried.
+   The same machines with 0.1 GB each and a twentieth of the connections answered 99.2% within 2 s. [Other machines](2852-twelve-servers-again.md), none of them so sick, held 1x with all the data and connections.
 3. **A rebuild under that load is 50 times slower than the limit.** It ran at 0.5 MB/s a server. For three minutes, the controller began to rebuild 85 or 89 lanes anew, about every 0.6 s.
 4. **In calm, the machines wait, and for the network.** At 1x a node's loop runs for 22% of the time. A read stays 0.13 ms in its node, and takes 9.6 ms where an echo takes 9.2. A write takes four echoes where it needs two, since it waits for the slower of two parities. The disk is never waited for.
 5. **The tail is the robbed machines.** Servers that lost under 5% of their time had loaded 92% of their keys, and those that lost over 30% had loaded 47%. No verdict moved work away from them for long.

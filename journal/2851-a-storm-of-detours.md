@@ -27,6 +27,15 @@ The simulator's uplinks reproduce it. Forty nodes under load had 100 KB/s each, 
 With 50 KB/s, the third row still had no good write ten seconds later, and the last had 100%. Under uneven queues some answers are always quick, and each paid for the next round. So an answer's speed alone cannot tell a queue from a cut.
 What does is that silences end by themselves. That sign costs no message, and does not dry up when searches are rationed.
 
+The last row's figures are from before the second change under "What went wrong".
+
+On real processes, twenty hosts of four nodes had links of 4 Mbit/s, and a surge of 5 s. 263d1270 opened 40,883 detours, and gave no good answer again. With the fix, and the day's other changes, there were 18. The links drained about 17 s after the surge, and every key was read back.
+
+```sh
+measure drill-here --hosts 20 --loaders 2 --controller-cores 0 --link-mbit 4 --records DIR -- --memory 1GiB --keys 300 --rate 20 --zipf 0 \
+    --channels 200 --connections 2 --read-back-for 3s --steps 1x6s,40x5s,1x6s,1x6s,1x6s
+```
+
 Two others were not built. A plain limit on searches at once would delay the cut between two zones, which silences a third of a node's links together. To want silence in both directions would leave a one-way cut unmended.
 
 ## What went wrong on the way
