@@ -36,7 +36,7 @@ These are µs of one gateway thread's CPU for a request: the median of three run
 
 The floor was 9.2 (9.4). The last two columns differ by less than the noise. So the gateway takes about two thirds of what it did, and 1.6 to 1.9 times the floor. **The goal of a half is missed.** At 20,000 a second it gains a tenth: few requests then share a write to a node, so each takes four system calls and two wakings.
 
-**Tried, and not kept:** reading at most 256 clients in a turn, so that their sockets stay warm. That gave 17.3 (17.4), and cost the nodes a third more for the smaller batches.
+**Tried, and not kept:** [reading at most 256 clients in a turn](studies/2804-clients-per-turn.patch), so that their sockets stay warm. That gave 17.3 (17.4), and cost the nodes a third more for the smaller batches.
 
 **What stands in the way.** In a profile on the busy machine, the kernel now has 69% of the thread's time. The rest is mostly misses on two tables of connections, Tokio's readiness and two buffers for each client. A driver on plain `epoll` with one record for each connection would take some of that.
 
@@ -57,7 +57,7 @@ With 48 clients and pipelines of 16, in the same runs, as medians. Direct client
 |`GET` and `SET` of 64 KB, no pipeline|111, 132|109, 219|37, 292|29, 31|
 |`BLPOP` that finds an element|117|274|15|3.9|
 
-The worst ratio is that of `BLPOP`: a client's own link was closed, and another opened, whenever its next key was at another node. It now becomes a spare, and the client takes one. Long values lost half of their time to the allocator, which gave each freed page back at once, as a node needs it to. A gateway now leaves it its usual delay, with which they took 53 and 61.
+The worst ratio is that of `BLPOP`: a client's own link was closed, and another opened, whenever its next key was at another node. It now becomes a spare, and the client takes one. What that gains has not been measured. Long values lost half of their time to the allocator, which gave each freed page back at once, as a node needs it to. A gateway now leaves it its usual delay, with which they took 53 and 61.
 Transactions come next. Each ends its wave, so a pipeline of them takes a round trip for each.
 
 **Tests.** Every test of a gateway that sends lone requests now takes this way, on real processes and in the simulator.
