@@ -1,6 +1,6 @@
 # 082 Slow nodes: who is slow, and when to leave it alone
 
-Subject: failures. State: replaced in part by 100.
+Subject: failures. State: replaced in part by 2600.
 
 Peers time each other, and a slow host is put on probation.
 

@@ -1,6 +1,6 @@
 # 1360 A starved host raised its own bar
 
-Subject: failures. Kind: bug. State: current.
+Subject: failures. Kind: bug. State: replaced by 2600.
 
 The roll calls of a host that keeps stopping are timed by the usual wait of its first stop, since each stop lengthens that wait.
 

@@ -1,8 +1,8 @@
 # 2352 A restart with no controller
 
-Subject: failures. State: open.
+Subject: failures. State: current.
 
-This is a design, and is not built: a restarted node would take its lanes back by a version of the map that its peers vote on, as they already do to reopen a reshape's slots.
+A restarted node that no controller admits takes its lanes back by a version of the map that its peers vote on, as they already do to reopen a reshape's slots.
 
 ## The problem
 
@@ -42,3 +42,20 @@ The steps are these:
 The simulator needs restarts while all controllers are down, in a split, and beside a controller that comes back in mid-vote. Its planted bugs should be a succession that skips the origin, and one that counts restarted voters.
 
 It needs protocol version 4 on every voter, and no new stored format.
+
+## As built
+
+The design held, with these differences:
+
+- **A member does not ask whether controllers are at work.** It cannot know that of their store. It holds a vote only if a succession would resume some place. Under a working controller, a dead holder's places have heirs after 0.25 s, so nothing is left to resume. The wait could therefore be 1 s, which is within the time that a node holds a request.
+- **A move in the stripe ends, and its batch of a reshape is cancelled,** as in the planner. To leave such stripes alone would have kept their writes out. During a restore there is no succession at all, since a restore must note each new holder.
+- **The planner does not call the same function.** Its resumption is the case of one layer in `give_back`, and to split that off would have given the planner two ways to do one thing.
+- **Neither of the two planted bugs was built.** A restarted voter has no link, so there is no line of code that could count it: a script shows that five restarts of eight change nothing. A holder that lacks the pages of its origin is already caught by its own node. The two bugs that are planted are those of the vote: a proposer that does not finish an accepted change, and one that needs no majority. Each forks the map in a script of a succession.
+- The petition goes on a connection whose preamble names no node. Release 0.3.0 takes that for a misdirected dial, so only the member that is asked needs version 4.
+
+With two of etcd's three members stopped and one host of nine restarted, 86% of requests were good from 8 s on before this change, and all of them after it, in one run each.
+In the simulator the host has its places back within 1.4 s. Of the first 1,000 seeds, 180 had a member answer a petition, and none broke a promise of safety.
+
+**It takes up to 5 s just after the controllers have fallen silent.** A node notices that after 3 s, and then gives no vote for a second, in case its own memory has been set back. The first script met exactly that second.
+
+**Not mended:** a place that already had an heir or a stand-in when the controllers went, an unfinished heir or a recorder that restarts, and a real death. Those need the planner, which is the second option above.

@@ -1,6 +1,6 @@
 # 882 Starved and lossy hosts
 
-Subject: failures. State: current.
+Subject: failures. State: replaced by 2600.
 
 A host that keeps stopping, or that loses packets, goes on probation as a whole within about a second, and its data lanes are taken over and not moved.
 
