@@ -20,7 +20,7 @@ When it was named all the same, only the first and last could keep it there, so 
 ## The rule
 
 A node times the answers to its lease requests and pings. The deadline is 15 ms and three times its median peer's wait. It reports, for the last 4 s, in which ticks each peer was late and by how many deadlines.
-A host is late with 18 misses in 9 ticks, as two other hosts count them, or with half as many in 24 ticks. It is named if that is three times the misses of the worst host that the pod could not spare, and the store's own work does not explain it.
+A host is late with 18 misses in 9 ticks, as two other hosts count them, or with half as many in 24 ticks, or with 24 in seven ticks of one second between prompt answers. It is named if that is three times the misses of the worst host that the pod could not spare, and the store's own work does not explain it.
 While it is on probation every peer pings it in each tick, and a third of that evidence keeps it there.
 
 Whether prompt answers come between the late ones, and whether the host's own timers are late, now only choose the words of the warning, and between a move and a takeover.
@@ -36,7 +36,26 @@ Whether prompt answers come between the late ones, and whether the host's own ti
 
 Roll calls, silence and blame are unchanged. They answer another question, in 20 ms and not in seconds, and one deadline for both would have slowed every failover.
 
-RESULTS
+## The results
+
+Twelve hosts of two nodes ran as real processes on three cores of a very busy machine, with 2,000 requests a second, for 12 to 14 s after the fault began. Calm p99 was 4 to 8 ms. No answer was wrong.
+A second is bad if the p99 of its reads or writes is over 20 ms. Those of the sick host's own keys count too. Each figure is one run. The new rule's are from three builds during its making.
+
+|fault|before: named after|bad seconds after the fifth|now: named after|bad seconds|
+|---|---|---|---|---|
+|stopped 40% of the time, 50 ms on average|10.8 s|7 of 7|2.5 s|0|
+|the same, 200 ms|never|7 of 7|4.0 and 2.1 s|0 and 2|
+|the same, 10 ms|never|3 of 7|4.2 s|0|
+|two such hosts, 50 ms|never|7 of 7|1.4 and 1.5 s|0|
+|a quota of 60% of the CPU that it was using|never|7 of 7|1.3 s|0|
+|20% of its packets lost|5.1 s|1 of 7|6.9, 1.7 and 1.8 s|3, 0 and 0|
+|5% of its packets lost|||never|7 of 7|
+|stops of exactly 2 ms, or 20 ms|||never|0|
+|every host stopped 7% of the time, 8 ms on average|||nobody|7 of 7|
+
+The cause of the run of 6.9 s was not found, since its log was not kept. A lossy host's word against its peers has since been discounted sooner.
+**A host that loses 5% is not named.** Peers resend after 8 ms, and so miss few deadlines. Its own clients wait for TCP's 200 ms, which probably made those seconds bad. No node times that.
+What a silent host costs was not measured again on a quiet machine. The simulator's bounds on it, 50 ms for parities and 80 ms more for data, hold as before.
 
 ## What each part gained
 
@@ -57,6 +76,7 @@ These are from the simulator, in a pod of twelve, with each part added in turn.
 - **That the longest wait of a tick would do.** It let a host with many short stops delay one write in fifteen.
 - **That a peer's old round trip is a fair yardstick.** One that was learnt on a slower network tripled the deadline for good.
 - **That the deadline should be the greater of 15 ms and three waits.** With a round trip of 9 ms, a host that stopped for 80 ms twice a second was then named, which an older test forbids. It is their sum.
+- **That one threshold would do.** There are three pairs of misses and ticks. The last was added because a host that runs a fifth of the time must be named within a second, and with nine ticks that failed in 5 of 12 schedules. A smooth curve through the three would be neater.
 - **That enough old misses should do.** Peers' ticks drift apart, so a spell of half a second grew to nine ticks after it had ended. The last miss must be recent.
 
 ## What is left

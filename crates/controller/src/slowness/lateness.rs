@@ -19,7 +19,11 @@ const MIN_MISSES: u32 = 18;
 const MIN_LATE_TICKS: u32 = 9;
 /// Half as many misses will do if they are in this many of the window's 40 ticks. Short stops miss few deadlines each.
 const MOST_TICKS: u32 = 24;
-/// The last must be this recent, or the spell may be over.
+/// A host that hardly runs is late sooner: with this many misses, in this many ticks of the last second.
+const BURST_MISSES: u32 = 24;
+const BURST_TICKS: u32 = 7;
+const BURST_SPAN: Duration = Duration::from_secs(1);
+/// The last miss must be this recent, or the spell may be over.
 const LAST_MISS_AGE: Duration = Duration::from_millis(500);
 /// A host is still in doubt with this fraction of those. It then has few questions to answer.
 const DOUBT_DIVISOR: u32 = 3;
@@ -45,7 +49,10 @@ impl Lateness {
     pub fn is_late_within(&self, span: Duration) -> bool {
         let late_ticks = self.late_ticks_within(span);
         let has_missed_enough = (self.misses >= MIN_MISSES && late_ticks >= MIN_LATE_TICKS)
-            || (2 * self.misses >= MIN_MISSES && late_ticks >= MOST_TICKS);
+            || (2 * self.misses >= MIN_MISSES && late_ticks >= MOST_TICKS)
+            || (self.is_erratic
+                && self.misses >= BURST_MISSES
+                && self.late_ticks_within(span.min(BURST_SPAN)) >= BURST_TICKS);
         has_missed_enough && self.late_ticks_within(LAST_MISS_AGE) > 0
     }
 

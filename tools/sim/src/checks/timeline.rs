@@ -32,6 +32,14 @@ impl Timeline {
         is_successor.then(|| base.clone())
     }
 
+    /// Checks a version that a controller has just sent. Only nodes may go on without the store.
+    pub fn check_announced(&self, version: (ClusterId, MapVersion)) -> Result<(), Violation> {
+        match self.stored.contains_key(&version) {
+            true => Ok(()),
+            false => Err(Violation::Forked(version.1, "was sent by a controller, but not stored")),
+        }
+    }
+
     /// Checks a map that a node has just received.
     pub fn check_received(&mut self, node: NodeId, map: &ClusterMap) -> Result<(), Violation> {
         self.witnesses.insert((map.version(), node));

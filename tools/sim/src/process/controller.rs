@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cluster::{
-    Ballot, ClockReading, FromNode, MapVersion, NodeId, Standstill, ToNode, VoteOutcome, wire,
+    Ballot, ClockReading, ClusterId, FromNode, MapUpdate, MapVersion, NodeId, Standstill, ToNode,
+    VoteOutcome, wire,
 };
 use controller::{AdminReply, AdminRequest, Controller, ControllerOutput, SessionId};
 
@@ -35,6 +36,8 @@ pub struct ControllerProcess {
     pub asked_voters: Vec<NodeId>,
     /// The votes for a version that it has received in its last turn.
     pub votes: Vec<(NodeId, MapVersion)>,
+    /// The versions that it has sent to nodes in its last turn.
+    pub announced: Vec<(ClusterId, MapVersion)>,
 }
 
 impl ControllerProcess {
@@ -64,6 +67,7 @@ impl ControllerProcess {
             greeters: BTreeMap::new(),
             asked_voters: Vec::new(),
             votes: Vec::new(),
+            announced: Vec::new(),
             standstill: None,
         }
     }
@@ -84,6 +88,7 @@ impl ControllerProcess {
         let now = self.clock.read(network.now);
         self.asked_voters.clear();
         self.votes.clear();
+        self.announced.clear();
         for readiness in network.poll(self.actor) {
             let (Readiness::Accepted(socket, _) | Readiness::Ready(socket)) = readiness;
             if matches!(readiness, Readiness::Accepted(..)) {
@@ -103,6 +108,12 @@ impl ControllerProcess {
         }
         self.controller.handle_turn(now);
         while let Some(output) = self.controller.poll_output() {
+            if let ControllerOutput::Send(_, ToNode::Update(update)) = &output {
+                self.announced.extend(match update {
+                    MapUpdate::Snapshot(map) => Some((map.cluster, map.version())),
+                    MapUpdate::Changes(changes) => changes.last().map(|it| (it.cluster, it.to)),
+                });
+            }
             self.act(output, network, store);
         }
         self.streams.values_mut().for_each(|stream| stream.flush(network));
