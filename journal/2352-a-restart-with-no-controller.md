@@ -56,6 +56,9 @@ The design held, with these differences:
 With two of etcd's three members stopped and one host of nine restarted, 86% of requests were good from 8 s on before this change, and all of them after it, in one run each.
 In the simulator the host has its places back within 1.4 s. Of the first 1,000 seeds, 180 had a member answer a petition, and none broke a promise of safety.
 
+**The design had a hole, which a seed found.** A petition can outlive its process. If a later process on the same directory had been admitted meanwhile, the member took that one for the predecessor, called it dead, and gave its places to the process that had ended. The directory's lock says only that two processes did not run at once, and not which came first.
+A place is now resumed only if its incarnation is in the petitioner's own map. A member that can do nothing for a petitioner sends it the map, so that it can ask again.
+
 **It takes up to 5 s just after the controllers have fallen silent.** A node notices that after 3 s, and then gives no vote for a second, in case its own memory has been set back. The first script met exactly that second.
 
 **Not mended:** a place that already had an heir or a stand-in when the controllers went, an unfinished heir or a recorder that restarts, and a real death. Those need the planner, which is the second option above.

@@ -29,8 +29,8 @@ impl Successor {
     /// The first protocol version in which a member listens to a successor.
     pub const SINCE: ProtocolVersion = ProtocolVersion(4);
 
-    /// Whether the member was an earlier process on the same directory, in the same place. The directory's lock shows
-    /// that it has ended. If it had not, the new incarnations would fence it, as after any false death.
+    /// Whether the member is another process on the same directory, in the same place. If the successor has seen it in
+    /// a map, the directory's lock shows that it has ended.
     pub fn follows(&self, member: &Member) -> bool {
         let (old, new) = (&member.profile, &self.profile);
         old.keeps_lanes
@@ -46,13 +46,19 @@ impl ClusterMap {
     ///
     /// It chooses no heir, drops no layer or member, and ends no halt.
     pub fn admit_successor(&mut self, successor: &Successor, version: MapVersion) -> bool {
-        let members = self.members.iter().filter(|(_, member)| successor.follows(member));
-        let predecessors = BTreeSet::from_iter(members.map(|(&node, _)| node));
-        let lanes = self.resumable_lanes(successor, &predecessors);
-        if lanes.is_empty() || !self.may_admit(successor) {
+        let lanes = self.resumable_lanes(successor);
+        let holder_of = |&lane| self.holder(lane).expect("it is whole").node;
+        let predecessors = BTreeSet::from_iter(lanes.iter().map(holder_of));
+        // Any other member on that directory that is not known to be dead may be a later process than the successor.
+        let may_be_later = |(node, member): (_, &Member)| {
+            successor.follows(member)
+                && member.state != MemberState::Dead
+                && !predecessors.contains(node)
+        };
+        if lanes.is_empty() || !self.may_admit(successor) || self.members.iter().any(may_be_later) {
             return false;
         }
-        let latest = self.members[&self.holder(lanes[0]).expect("it is whole").node].clone();
+        let latest = self.members[&holder_of(&lanes[0])].clone();
         for member in
             self.members.iter_mut().filter(|it| predecessors.contains(it.0)).map(|it| it.1)
         {
@@ -106,17 +112,16 @@ impl ClusterMap {
             && self.settings.restore.is_none()
     }
 
-    fn resumable_lanes(
-        &self,
-        successor: &Successor,
-        predecessors: &BTreeSet<NodeId>,
-    ) -> Vec<LaneId> {
+    /// The successor may have ended since it spoke, and another process may hold its places by now. That one's
+    /// incarnations are later than any map that the successor has had.
+    fn resumable_lanes(&self, successor: &Successor) -> Vec<LaneId> {
         let running = self.stripes_with_ids().filter(|(_, stripe)| !stripe.halted);
         let places = running.flat_map(|(id, stripe)| {
             stripe.placed().map(move |(place, holder)| (LaneId { stripe: id, place }, holder))
         });
         let is_resumable = |&(lane, holder): &(LaneId, Holder)| {
-            predecessors.contains(&holder.node)
+            successor.follows(&self.members[&holder.node])
+                && holder.incarnation <= successor.map.1
                 && holder.whole
                 && !holder.stand_in
                 && successor.kept.contains(&(lane, holder.origin))

@@ -111,12 +111,14 @@ impl Node {
         Ok(Some(length))
     }
 
-    /// Sends the map to the successors that it has admitted, and forgets those that have gone.
+    /// Sends the map to the successors for which no vote is needed, and forgets those that have gone. One that the map
+    /// has not admitted may find more of its predecessors there, and ask again.
     pub(crate) fn answer_petitions(&mut self) {
         let mut petitions = std::mem::take(&mut self.membership.succession.petitions);
         petitions.retain(|&conn, (successor, protocol)| {
-            let is_admitted = |map: &ClusterMap| map.members.contains_key(&successor.node);
-            if !self.membership.map().is_some_and(is_admitted) {
+            let needs_vote =
+                |map: &ClusterMap| map.clone().admit_successor(successor, map.version().jump(0));
+            if self.membership.map().is_some_and(needs_vote) {
                 return self.transport.is_open(conn);
             }
             let mut answer = Vec::new();

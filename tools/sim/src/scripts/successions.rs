@@ -103,6 +103,29 @@ fn a_node_that_has_lost_its_directory_is_given_no_place_by_its_peers() {
     world.assert_heals();
 }
 
+/// The first process sends its petition and ends. A second is admitted before that petition arrives, or after it.
+#[test]
+fn the_petition_of_a_process_that_has_ended_takes_no_place_from_a_later_one() {
+    for has_controller in [true, false] {
+        let mut world = busy_cluster(1);
+        let (node, others) = (host_at(&world, 0), world.nodes_except(&host_at(&world, 0)));
+        world.end_all(&CONTROLLERS, MachineState::Stopped);
+        world.restart_all(&node);
+        world.wait(900);
+        world.inject(Fault::Pause(others, millis(190)));
+        world.wait(150);
+        world.end_all(&node, MachineState::Stopped);
+        world.start_all(&node);
+        if has_controller {
+            world.start_all(&CONTROLLERS);
+        }
+        world.wait(4000);
+        assert!(has_every_place(&world) && world.saves_a_write(), "{has_controller}");
+        world.start_all(&CONTROLLERS);
+        world.assert_heals();
+    }
+}
+
 /// Plays a history whose vote would fork the map, if the nodes did not follow this rule.
 fn assert_needs(rule: Rule, history: fn(&mut World)) {
     for bug in [None, Some(rule)] {
