@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use cluster::CompressionMode;
 
+use super::long_requests::await_reply;
 use crate::clients::LoadLevel;
 use crate::direct_client::DirectClient;
 use crate::scripts::cluster;
@@ -119,15 +120,24 @@ fn every_key_of_a_full_cluster_can_be_given_an_expiry() {
     DirectClient::fill_every_lane(&mut world, KEYS, &"v".repeat(1500));
     world.fill_with_ballast().unwrap();
     let mut replies = String::new();
-    for (done, tag) in DirectClient::tag_of_every_lane(&world).iter().enumerate() {
-        let client = DirectClient::connect(&mut world, tag);
-        client.send_pipeline(
-            &mut world,
-            (0..KEYS).map(|it| words(&format!("EXPIRE {tag}{it} 9999"))),
-        );
-        while replies.lines().count() < (done + 1) * KEYS {
+    for tag in DirectClient::tag_of_every_lane(&world) {
+        let client = DirectClient::connect(&mut world, &tag);
+        let expire = |key| words(&format!("EXPIRE {tag}{key} 9999"));
+        client.send_pipeline(&mut world, (0..KEYS).map(expire));
+        let mut first_replies = String::new();
+        while first_replies.lines().count() < KEYS {
             world.wait(50);
-            replies += &client.take_replies(&mut world);
+            first_replies += &client.take_replies(&mut world);
+        }
+        for (key, reply) in first_replies.split_inclusive('\n').enumerate() {
+            // The simulated stopwatch jumps at random, so any request can run out of time. Such a one is sent once more.
+            if reply.contains("25 ms of CPU time") {
+                client.send_pipeline(&mut world, [expire(key)].into_iter());
+                replies += &await_reply(&mut world, client);
+                replies += "\r\n";
+            } else {
+                replies += reply;
+            }
         }
     }
     let refused = Vec::from_iter(replies.lines().filter(|&line| line != ":1"));
