@@ -114,9 +114,9 @@ What was decided.
 |subject|decisions|bugs|
 |---|---|---|
 |The idea, and the stripe's protocol|[13](subjects/protocol.md)|[18](bugs/protocol.md)|
-|Nodes that fail, pause and come back|[39](subjects/failures.md)|[33](bugs/failures.md)|
+|Nodes that fail, pause and come back|[39](subjects/failures.md)|[34](bugs/failures.md)|
 |State directories|[3](subjects/files.md)|[21](bugs/files.md)|
-|Rebuilding|[21](subjects/rebuilding.md)|[12](bugs/rebuilding.md)|
+|Rebuilding|[24](subjects/rebuilding.md)|[12](bugs/rebuilding.md)|
 |The map and placement|[38](subjects/map.md)|[36](bugs/map.md)|
 |Memory|[27](subjects/memory.md)|[41](bugs/memory.md)|
 |Speed|[49](subjects/speed.md)|[2](bugs/speed.md)|
@@ -126,6 +126,6 @@ What was decided.
 |Backups, and moving in|[23](subjects/backups.md)|[96](bugs/backups.md)|
 |Stored formats and upgrades|[4](subjects/formats.md)|[10](bugs/formats.md)|
 |Operating|[8](subjects/operating.md)|[66](bugs/operating.md)|
-|Testing and measuring|[39](subjects/testing.md)|[32](bugs/testing.md)|
-|Runs on separate machines|[11](subjects/machines.md)||
+|Testing and measuring|[40](subjects/testing.md)|[32](bugs/testing.md)|
+|Runs on separate machines|[12](subjects/machines.md)||
 |The code and its documents|[9](subjects/code.md)|[1](bugs/code.md)|

@@ -35,3 +35,4 @@
 - [1360 A starved host raised its own bar](../1360-a-starved-host-raised-its-own-bar.md). The roll calls of a host that keeps stopping are timed by the usual wait of its first stop, since each stop lengthens that wait.
 - [1456 A zone with one host stopped repairs](../1456-a-zone-with-one-host-stopped-repairs.md). With `lost-rack rebuild`, a zone now counts for as many lanes as it has living hosts, up to m, where one host used to count for m.
 - [1760 A burst ended a slow node's time as a suspect](../1760-a-burst-ended-a-slow-nodes-time-as-a-suspect.md). A slow node in a noisy pod is now named even if bursts of traffic keep making it busy for a moment.
+- [2851 A storm of detours](../2851-a-storm-of-detours.md). Searches for relays kept a full network full for ever, and now give way to any sign of a queue.

@@ -12,4 +12,5 @@
 - [1073 960 nodes get through a surge, a death and restarts](../1073-960-nodes-get-through.md). Kestrel's layout now gets through all three on one machine, and what had stopped the restarts was a storm of handshakes with each restarted node's successor.
 - [1074 A surge on ten real servers](../1074-ten-servers-at-kestrels-rate.md). Ten servers hold Kestrel's rate through a pause and a death, and serve three times that rate in a surge, but little of the excess is refused, and once it took 17 s to drain. *Open.*
 - [1075 Kestrel's layout on 240 machines, again](../1075-240-machines-again.md). 960 nodes answered 97% to 99% of Kestrel's load in time, served 8 million a second in a surge, and gave no wrong answer of 1.76 billion, but the highest rate with 99% good was three quarters of Kestrel's. *Open.*
-- [2850 Where the time goes on 240 servers](../2850-where-the-time-goes.md). 263d1270 loads 240 servers within 1.3 times the links' limit, and then serves nothing at all: at a quarter of Kestrel's load, its nodes fill the network with searches for detours, and never stop. *Open.*
+- [2850 Where the time goes on 240 servers](../2850-where-the-time-goes.md). 263d1270 loads 452 GB into 240 servers in a minute, and then serves nothing at all: at a quarter of Kestrel's load, its nodes fill the network with searches for detours, and never stop. *Open.*
+- [2852 Twelve servers, after the storm was mended](../2852-twelve-servers-again.md). The later build recovers from every overload, but each probation for lost packets causes one, and a rebuild under load still takes six times the limit. This run does not show that it is faster than 263d1270. *Open.*

@@ -22,4 +22,7 @@
 - [1060 A rebuild on shared cores](../1060-a-rebuild-on-shared-cores.md). A node that waits for cores takes no rests, and one whose cuts bring no relief starts again at full speed, so a crowded machine is protected about as soon as under 0.1.0. *Open.*
 - [1403 A floor under every rebuild](../1403-a-floor-under-every-rebuild.md). A node checks by experiment that its rests are needed, and a repair yields to clients only down to the rate that ends it in five minutes.
 - [1729 What quicker rebuilds cost clients](../1729-what-quicker-rebuilds-cost-clients.md). A rebuild under load now takes under half as long as in 0.2.0, and in two runs of three its reads' p99 was nearly three times as high.
+- [2500 Pages on connections of their own](../2500-pages-on-connections-of-their-own.md). The bytes of rebuilds, fills, moves and scrubs are encrypted, sent, received and added up by two other threads. A source's own thread only copies them, so no other thread ever looks at a lane.
+- [2501 One rule for the window](../2501-one-rule-for-the-window.md). The window of background pages follows one rule, and is asked for in batches. The pacer of spans, its audit, the floor's own window and the rising targets of each path are gone.
+- [2551 How even a dead host's sources can be](../2551-how-even-a-dead-hosts-sources-can-be.md). A new pod's groups are shuffled until their hosts overlap about as little as they can, which at 24 hosts still leaves the busiest source with 1.5 times the mean.
 - [2900 A survey in the order of the heap](../2900-a-survey-in-the-order-of-the-heap.md). A new owner lists where its records end, and then reads them once, in the order of the heap, for both the free map and the times of expiry. With small keys, a restart takes under a quarter of the CPU that it did.

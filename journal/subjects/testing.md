@@ -41,3 +41,4 @@
 - [2061 A test command for laptops](../2061-a-test-command-for-laptops.md). `cargo xtask test` runs the test programs that need only CPU and little of it, and `cargo xtask ci` runs the rest.
 - [2450 A separate check of tickets, detours and long scripts](../2450-a-separate-check-of-tickets-detours-and-long-scripts.md). A recorded check by someone who wrote none of the code (a model) found no lost, stale or doubled write, and three lesser bugs that are now mended.
 - [2460 An attempt to break tickets and the gateway](../2460-an-attempt-to-break-tickets.md). Someone who did not write tickets, the gateway's core or the packages tried to break them on real processes: no ticket ever ran twice, and the faults lay in the limits, in the reads beside a write, and in what used to need no write.
+- [2807 An attempt to break gathers](../2807-an-attempt-to-break-gathers.md). Faults during repairs on real processes gave no wrong answer, no exit and no stalled repair that gathers had caused.
