@@ -25,7 +25,20 @@ The kernel's round trips on the bulk connections would leave the threads' waits 
 
 **Limits.** Two constants were fitted to the model, and its tests of a shaped link and of a late heir pass narrowly. A repair still cannot tell another node's raised target from clients' traffic.
 
+## Shaped links
+
+All of ten nodes' traffic, and their clients', went through one token bucket with 0.1 s of queue. Each row is one run.
+
+|bucket|build|protected, s|read p50, ms (calm)|read p99, ms (calm)|
+|---|---|---|---|---|
+|10 Gbit/s, 0.5 GB a node|0.3.0|5.9|0.71 (0.15)|4.1 (0.84)|
+||now|4.5|1.46 (0.15)|5.9 (0.65)|
+|1 Gbit/s, 0.1 GB a node|0.3.0|9.9|1.6 (0.10)|6.3 (3.1)|
+||now|9.2|2.3 (0.09)|6.0 (2.1)|
+
+The window keeps the queue to a few milliseconds, but the median read waits longer than it did. At 10 Gbit/s the run took 54 CPU s a GB, probably at the bucket's one lock. The `thin` suite, which gives each host a link of its own, was not run again.
+
 ## The slow scrub
 
-It checked one span in 0.2 s at most, so a parity node of 8.75 GB took over seven hours. A node of over 0.9 GB now gathers two spans at a time, as often as ends a pass in 45 minutes. That is 19 MB/s on the wire for a real parity node at 6+2.
+It checked one span in 0.2 s at most, so a parity node of 8.75 GB took over seven hours. A node of over 0.9 GB now gathers two spans at a time, as often as ends a pass in 45 minutes. That is 19 MB/s on the wire for a real parity node at 6+2, by arithmetic. No whole pass was timed.
 A first version hurried beside a stand-in too, and kept emptying its cache, so that large reads never finished. The simulator's scripts found that.
