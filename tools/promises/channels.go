@@ -30,7 +30,7 @@ func (c *client) publish(node int16, connection uint64, counters []*key) {
 	for range oneOf(c.rng, 1, 1, 3, 8) {
 		it := Publication{ID: c.ids.Add(1), Connection: connection, Channel: c.rng.Intn(channelCount), Node: node}
 		words, k := command{"PUBLISH", channelName(it.Channel), fmt.Sprint(it.ID)}, oneOf(c.rng, counters...)
-		if c.owner(k.slot) == node {
+		if c.owner(k.slot) == node || c.rec.Nodes[node] == openGatewayAddress && c.rng.Intn(4) > 0 {
 			words = command{"EVAL", announceScript, "1", k.name, channelName(it.Channel), fmt.Sprint(it.ID, call, k.cell)}
 		}
 		commands = append(commands, words)
@@ -117,8 +117,16 @@ func withChannels(episode func(*run)) func(*run) {
 		var isQuiet atomic.Bool
 		isOver := make(chan bool)
 		counters := slices.DeleteFunc(slices.Clone(r.load.keys), func(k *key) bool { return k.kind != counterKey })
+		var nodes []int16
 		for node := range int16(len(r.rec.Nodes)) {
-			r.load.spawn(&publishers, int(node)%2, 4*time.Second, func(c *client) {
+			nodes = append(nodes, node)
+		}
+		patience := 4 * time.Second
+		if slices.Contains(r.rec.Nodes, openGatewayAddress) {
+			nodes, patience = append(nodes, slices.Repeat([]int16{r.gatewayNode()}, 5)...), gatewayPatience
+		}
+		for _, node := range nodes {
+			r.load.spawn(&publishers, int(node)%2, patience, func(c *client) {
 				for connection := uint64(0); !isQuiet.Load(); sleep(0.1 * c.rng.Float64()) {
 					if c.conns[node] == nil {
 						connection = c.ids.Add(1)

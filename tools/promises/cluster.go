@@ -103,10 +103,11 @@ type cluster struct {
 }
 
 type options struct {
-	memoryMiB                            int
+	memoryMiB, stripes                   int
 	repairRate                           uint64
 	compress                             string
 	secret, confirmReads, backup, noDirs bool
+	upgradeTo                            string
 	clocks, ownMounts                    bool
 }
 
@@ -172,6 +173,9 @@ func newCluster(rec *Record, l layout, o options, binary, logs string) *cluster 
 	for _, m := range c.controllers {
 		m.words = []string{binary, "controller", "--insecure", "--listen", m.ip + ":6999", "--etcd", joined(c.etcds, "http://IP:2379"), "--compress", o.compress,
 			"--code", fmt.Sprint(l.k, "+", l.m), "--members-file", m.dir + ".members"}
+		if o.stripes != 0 {
+			m.words = append(m.words, "--stripes", fmt.Sprint(o.stripes))
+		}
 		if o.backup {
 			m.words = append(m.words, "--backup", backupDir)
 		}
@@ -337,7 +341,7 @@ func (m *machine) isRunning() bool {
 // judgeLogs finds the crashes that `stripewell server` has covered up.
 func (c *cluster) judgeLogs() {
 	c.rec.tested("P16")
-	for _, m := range slices.Concat(c.hosts, c.controllers) {
+	for _, m := range slices.Concat(c.hosts, c.controllers, []*machine{{name: "gateway"}}) {
 		for _, line := range strings.Split(c.log(m), "\n") {
 			if strings.Contains(line, "panicked at") || strings.Contains(line, "has ended (") && !strings.Contains(line, "SIGKILL") {
 				_, rest, _ := strings.Cut(c.log(m), line)

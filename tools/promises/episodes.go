@@ -22,6 +22,7 @@ var (
 	noSpares    = []string{"6+2/8", "4+2/6", "6+2/8x2", "4+2/6x3"}
 	inRacks     = []string{"6+2/12r4", "4+2/9r3", "4+2/8r4", "6+2/10r5", "4+2/8x2r4"}
 	forReshapes = []string{"4+2/10", "6+2/10", "4+2/9x2", "6+2/12"}
+	inZones     = []string{"4+2/9r3", "4+2/9r3", "4+2/12r3", "4+2/9x2r3"}
 	twoPods     = []string{"4+2/36", "4+2/36r6"}
 	narrowCodes = []string{"3+2/5", "2+1/3", "3+2/5", "3+2/5x2", "3+1/4", "4+3/7"}
 	narrowSpare = []string{"3+2/11", "2+1/7", "3+2/9", "3+2/12", "3+2/11x2", "2+1/7", "4+3/15"}
@@ -33,6 +34,19 @@ var (
 // The longest come first, so that a short run ends sooner.
 var episodes = []episode{
 	{"memory", "190 MB a node, rewritten through a pause and two deaths", []string{"6+2/10"}, (*run).memoryBound},
+	{"gateway-memory", "the same, while a gateway's tickets keep the receipts at their limits", []string{"6+2/10"}, (*run).rewriteWithTickets},
+	{"bulk", "25 MB a node, and faults at the sources and heirs of rebuilds, fills and moves", withSpares, (*run).interruptRepairs},
+	{"upgrade", "the rolling upgrade from the last release, with deaths in the middle", anyLayout, withInventories((*run).upgrade)},
+	{"zone-returns", "a zone is lost, writes go on, and it returns amid faults, or after recorders have died or filled up", inZones, lostZone(zoneReturnsAmidFaults, zoneLosesRecorders, zoneOutlastsRecorders)},
+	{"zone-second", "a zone is lost, writes go on, a second zone is destroyed, and the first returns", inZones, lostZone(secondZoneDiesFirst, secondZoneDies, zonesTakeTurns)},
+	{"zone-empty", "each zone in turn is destroyed, writes go on, and it returns empty", inZones, (*run).destroyedZone},
+	{"inventories", "compressed hashes and strings are edited amid faults", anyLayout, withInventories(random("destroy", "destroy", "restart", "restart", "pause", "cut", "move"))},
+	{"gateway-hot", "hot keys and pipelines through a gateway, beside clients at the nodes, amid faults", withSpares, besideGateway(withTurns(random("destroy", "restart", "restart", "pause", "cut", "move")))},
+	{"gateway-links", "the same with subscribers, while replies to the gateway are late or lost", withSpares, besideGateway(withChannels(withTurns((*run).gatewayLinks)))},
+	{"gateway-messages", "publishers and subscribers at a gateway too", withSpares, besideGateway(withChannels(random("move", "destroy", "restart", "pause", "cut")))},
+	{"gateway-flush", "FLUSHALL through a gateway while lanes move and nodes come and go", withSpares, besideGateway(flushes((*run).flushAtGateway))},
+	{"petitions", "hosts restart, some on old directories, while all controllers or all of etcd are out", anyLayout, sometimesContested((*run).restartUncontrolled)},
+	{"overload-turns", "as overload, beside pipelines that read and write one key by turns", anyLayout, withTurns((*run).overload)},
 	{"full", "nodes with --memory are filled until they refuse, and then fail", []string{"4+2/8", "6+2/10", "4+2/9r3"}, random("destroy", "destroy", "restart", "pause", "cut")},
 	{"full-stops", "full nodes are stopped by SIGTERM, while m others die", []string{"4+2/8", "6+2/10"}, (*run).handoverDeaths},
 	{"game-mix", "stock clients across joins, drains, restarts and m deaths", withSpares, withGame(asInGuide, (*run).gameMix)},
@@ -126,11 +140,11 @@ const faultTime = 30 * second
 
 func play(rec *Record, e episode, binary, logs string) {
 	rng, l := rand.New(rand.NewSource(rec.Seed)), parseLayout(rec.Layout)
-	isFull := strings.HasPrefix(e.name, "full")
+	isFull, isMeasured := strings.HasPrefix(e.name, "full"), strings.HasSuffix(e.name, "memory")
 	o := options{repairRate: oneOf(rng, GiB, GiB, MiB, 256*KiB), compress: oneOf(rng, "fast", "fast", "tight"), secret: rng.Intn(2) == 0,
-		confirmReads: rng.Intn(8) == 0, backup: e.name != "memory" && !isFull, noDirs: rng.Intn(4) == 0 && slices.Contains([]string{"pauses", "cuts", "two-deaths", "long-pause"}, e.name)}
+		confirmReads: rng.Intn(8) == 0, backup: !isMeasured && !isFull, noDirs: rng.Intn(4) == 0 && slices.Contains([]string{"pauses", "cuts", "two-deaths", "long-pause"}, e.name)}
 	keys, pause, depth := 20_000, 16*time.Millisecond, 24
-	if e.name == "memory" {
+	if isMeasured {
 		keys, pause, depth, o.repairRate = 1_750_000, 150*time.Millisecond, 160, GiB
 		rec.tested("P6")
 	}
@@ -138,6 +152,13 @@ func play(rec *Record, e episode, binary, logs string) {
 		keys, o.memoryMiB, o.repairRate = 60_000*l.hosts, 128, GiB
 		rec.NodeLimit = int64(o.memoryMiB) << 20
 		rec.tested("P23")
+	}
+	if e.name == "bulk" {
+		keys, o.repairRate, o.backup = 23_000*l.hosts, oneOf(rng, 2*MiB, 8*MiB, GiB), false
+	}
+	if e.name == "upgrade" {
+		// Only with few stripes is a lane large enough for a dictionary.
+		o.upgradeTo, binary, o.stripes = binary, *released, oneOf(rng, 0, 24, 24)
 	}
 	if e.name == "fork" {
 		o.repairRate = GiB
@@ -163,7 +184,11 @@ func play(rec *Record, e episode, binary, logs string) {
 	if isMove {
 		r.startSource()
 	}
-	r.load = newLoad(r.cluster, keys, strings.HasPrefix(e.name, "flush") || e.name == "halt", keys > 20_000)
+	if strings.HasPrefix(e.name, "gateway-") {
+		rec.Nodes = append(rec.Nodes, openGatewayAddress)
+	}
+	hasInventories := e.name == "inventories" || e.name == "upgrade"
+	r.load = newLoad(r.cluster, keys, strings.Contains(e.name, "flush") || e.name == "halt", keys > 20_000, hasInventories)
 	if strings.HasSuffix(e.name, "large") {
 		r.load.addLargeKeys()
 	}

@@ -137,7 +137,7 @@ func (r *run) destroy(host *machine, isPowerOff, counts bool) {
 		mend = r.drop([]string{host.ip}, r.others(host.ip), 100, true)
 	}
 	host.kill()
-	if os.RemoveAll(host.dir + ".aside"); r.rec.Episode != "memory" {
+	if os.RemoveAll(host.dir + ".aside"); !strings.HasSuffix(r.rec.Episode, "memory") {
 		os.Rename(host.dir, host.dir+".aside")
 	}
 	os.RemoveAll(host.dir)

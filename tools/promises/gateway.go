@@ -12,13 +12,22 @@ import (
 
 const gatewayAddress = "127.0.0.1:6379"
 
+// Where the check's own clients find a gateway, from any of their addresses.
+const openGatewayAddress = operatorIP + ":6380"
+
+func (r *run) addGateway(address string, flags ...string) {
+	r.gateway = &machine{name: "gateway", ip: address, words: append([]string{r.binary, "gateway", "--threads", "2",
+		"--listen", address, "--at", strings.Join(r.firstNodes(), ",")}, flags...)}
+	shell("", "ip", "netns", "attach", r.gateway.name, fmt.Sprint(os.Getpid()))
+	r.startGateway()
+}
+
+func (r *run) openGateway() { r.addGateway(openGatewayAddress, "--insecure") }
+
 // withGateway plays an episode while the game runs through a gateway on the clients' machine.
 func withGateway(episode func(*run)) func(*run) {
 	return func(r *run) {
-		r.gateway = &machine{name: "gateway", words: []string{r.binary, "gateway", "--threads", "2",
-			"--listen", gatewayAddress, "--at", strings.Join(r.firstNodes(), ",")}}
-		shell("", "ip", "netns", "attach", r.gateway.name, fmt.Sprint(os.Getpid()))
-		r.startGateway()
+		r.addGateway(gatewayAddress)
 		withGame(atGateway, episode)(r)
 		r.gateway.kill()
 	}
@@ -27,7 +36,7 @@ func withGateway(episode func(*run)) func(*run) {
 func (r *run) startGateway() {
 	r.start(r.gateway)
 	for deadline := now() + 30*second; ; sleep(0.05) {
-		conn, err := net.Dial("tcp", gatewayAddress)
+		conn, err := net.Dial("tcp", r.gateway.ip)
 		if err == nil {
 			conn.Close()
 			return

@@ -33,7 +33,7 @@ type Verdict struct {
 }
 
 // Promises that any wrong answer or loss breaks, in an episode whose faults put them to the test.
-var byContext = []string{"P7", "P8", "P9", "P18", "P23", "P25", "P35", "P40", "P76", "P78", "P82", "P83"}
+var byContext = []string{"P7", "P8", "P9", "P18", "P23", "P25", "P35", "P40", "P45", "P76", "P78", "P82", "P83", "P84", "P91", "P93"}
 
 func judge(r *Record) (Verdict, []Breach) {
 	v := Verdict{Episode: r.Episode, Layout: r.Layout, Options: r.Options, Seed: r.Seed, Requests: r.Requests,

@@ -44,7 +44,7 @@ type load struct {
 	running           sync.WaitGroup
 }
 
-func newLoad(cl *cluster, lastingKeys int, willFlush, isNoise bool) *load {
+func newLoad(cl *cluster, lastingKeys int, willFlush, isNoise, hasInventories bool) *load {
 	l := &load{rec: cl.rec, cluster: cl, lasting: map[string]*key{}, waiting: make([]atomic.Int32, len(cl.rec.Nodes)), toChase: make(chan *key)}
 	add := func(weight, count int, name string, kind keyType, width int32, s style) {
 		f := family{weight: weight}
@@ -54,7 +54,10 @@ func newLoad(cl *cluster, lastingKeys int, willFlush, isNoise bool) *load {
 				k.style = json_
 			}
 			for j := range width {
-				cell := Cell{Key: k.name, Slot: k.slot, Type: map[keyType]CellType{setKey: presence, counterKey: counter, bankKey: bank}[kind]}
+				cell := Cell{Key: k.name, Slot: k.slot, Type: map[keyType]CellType{setKey: presence, counterKey: counter, bankKey: bank, diaryKey: counter}[kind]}
+				if kind == inventoryKey && isCounterField(j) {
+					cell.Type = counter
+				}
 				if width > 1 {
 					cell.Field = field(j)
 				}
@@ -77,6 +80,11 @@ func newLoad(cl *cluster, lastingKeys int, willFlush, isNoise bool) *load {
 	if !willFlush {
 		add(8, 200, "tally:%d", counterKey, 1, score)
 		add(10, 60, "{bank%d}", bankKey, 1, noise)
+	}
+	if hasInventories {
+		add(36, 3000, "pack:%d", inventoryKey, inventoryFields, item)
+		add(36, 40, "pouch:%d", inventoryKey, inventoryFields, item)
+		add(10, 1000, "diary:%d", diaryKey, 1, item)
 	}
 	for i := range l.crowds {
 		l.crowds[i] = &crowd{ip: clientIP(i)}
@@ -130,7 +138,7 @@ func (l *load) start(pause time.Duration, depth int) {
 	for range chasers {
 		l.spawn(&l.running, 2, time.Second, (*client).chase)
 	}
-	for node := range int16(len(l.rec.Nodes)) {
+	for node := range int16(len(l.cluster.hosts) * l.cluster.perHost) {
 		l.spawn(&l.running, 1, 20*time.Second, func(c *client) { c.track(node) })
 		l.spawn(&l.running, 1, 700*time.Millisecond, func(c *client) { c.keepWatch(node) })
 	}
@@ -474,12 +482,14 @@ func (l *load) sweep(keys []*key, phase Phase, patience int64, stepFor func(*cli
 }
 
 func (l *load) fill(keys []*key, patience int64) ([]*key, string) {
-	keys = slices.DeleteFunc(slices.Clone(keys), func(k *key) bool { return k.kind == counterKey || k.kind == bankKey })
+	keys = slices.DeleteFunc(slices.Clone(keys), func(k *key) bool { return k.kind == counterKey || k.kind == bankKey || k.kind == diaryKey })
 	return l.sweep(keys, live, patience, (*client).fillStep)
 }
 
 func (c *client) fillStep(k *key) step {
-	if k.width > 1 {
+	if k.kind == inventoryKey {
+		return c.putItems(k, 0, k.width)
+	} else if k.width > 1 {
 		return c.put(k, 0, k.width)
 	}
 	s, _ := c.set(k)
@@ -506,11 +516,13 @@ func keysEverywhere(prefix string) (keys []*key) {
 	return keys
 }
 
+func buoyStep(_ *client, k *key) step {
+	return step{command{"SET", k.name, strings.Repeat("~", 100)}, func(reply, Op) {}}
+}
+
 func (l *load) writeEverywhere() {
 	keys := keysEverywhere("buoy:")
-	left, err := l.sweep(keys, live, 15*second, func(_ *client, k *key) step {
-		return step{command{"SET", k.name, strings.Repeat("~", 100)}, func(reply, Op) {}}
-	})
+	left, err := l.sweep(keys, live, 15*second, buoyStep)
 	if len(left) > 0 {
 		l.rec.breach("P15", "writes stay refused", "%d of %d, such as %s: %s", len(left), len(keys), left[0].name, err)
 	}

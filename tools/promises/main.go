@@ -53,6 +53,8 @@ P35 flipped bits
 P37 hosts and racks
 P38 status gives nothing up too soon
 P40 congestion does no harm
+P44 a connection's order
+P45 the rolling upgrade
 P46 safe-to-stop
 P47 stock clients keep working
 P54 stock clients in joins and drains
@@ -72,7 +74,11 @@ P78 overload applies nothing refused
 P80 queues lose and double nothing
 P81 blocked clients are woken
 P82 a change of the code does no harm
-P83 large values are old or new`, "\n")
+P83 large values are old or new
+P84 a gateway changes no answer
+P91 writes go on without a zone
+P92 repairs leave sound pages
+P93 a restart needs no controller`, "\n")
 
 var (
 	length     = flag.Duration("time", 10*time.Minute, "go on starting episodes for this long; each that is chosen runs at least once")
@@ -84,6 +90,7 @@ var (
 	keepAll    = flag.Bool("keep", false, "keep them for episodes that pass too")
 	plant      = flag.String("plant", "", "have a build with debug assertions break this rule of docs/design.md")
 	lend       = flag.Bool("lend", false, "have I/O threads read and write every client's socket in every episode, and not only for one seed in three")
+	released   = flag.String("released", "target/released/0.3.0/stripewell", "the last release, for the episode `upgrade`")
 	list       = flag.Bool("list", false, "list the episodes")
 	selfTest   = flag.Bool("self-test", false, "test the judge on made-up histories, against an exhaustive search")
 	rejudge    = flag.String("judge", "", "judge a kept record.gz again")
@@ -158,7 +165,7 @@ func playOne(binary, name, layout string, seed int64) (v Verdict, dir string) {
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Minute)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, "unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-c", `"$@"; exit $?`, "sh",
-		self, "-inside", "-episodes", name, "-layout", layout, "-seed", fmt.Sprint(seed), "-out", dir, "-keep="+strconv.FormatBool(*keepAll), binary)
+		self, "-inside", "-episodes", name, "-layout", layout, "-seed", fmt.Sprint(seed), "-out", dir, "-released", *released, "-keep="+strconv.FormatBool(*keepAll), binary)
 	cmd.Env, cmd.SysProcAttr = append(os.Environ(), "GOMAXPROCS=4"), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if *lend || seed%3 == 2 {
 		cmd.Env = append(cmd.Env, "STRIPEWELL_IO_THREADS=2", "STRIPEWELL_ALWAYS_USE_IO_THREADS=true")
@@ -178,6 +185,7 @@ func playOne(binary, name, layout string, seed int64) (v Verdict, dir string) {
 
 func runAll() int {
 	binary, _ := filepath.Abs(cmp.Or(flag.Arg(0), "target/release/stripewell"))
+	*released, _ = filepath.Abs(*released)
 	if os.Geteuid() != 0 {
 		fmt.Fprintln(os.Stderr, "episodes need root, for their namespaces")
 		return 2
@@ -214,7 +222,7 @@ func runAll() int {
 				return
 			}
 			e, seed, layout := plan[index%len(plan)], *seed+int64(index), *onlyLayout
-			if e.name == "memory" && index >= len(plan) && len(plan) > 1 {
+			if strings.HasSuffix(e.name, "memory") && index >= len(plan) && len(plan) > 1 {
 				continue
 			}
 			if layout == "" {

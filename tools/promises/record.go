@@ -194,6 +194,11 @@ func (r *Record) word(text string) uint16 {
 	return index
 }
 
+func (r *Record) wordAt(index uint16) (text string) {
+	r.locked(func() { text = r.Words[index] })
+	return text
+}
+
 func (r *Record) breach(promise, what, format string, args ...any) {
 	r.locked(func() {
 		if len(r.Seen) < 5000 {

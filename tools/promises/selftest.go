@@ -120,7 +120,7 @@ func testRules() (code int) {
 }
 
 func testJudge() int {
-	code := testRules() | testUses() | testSightings() | testHandlings() | testMessages() | testRefusals() | testStops()
+	code := testRules() | testUses() | testSightings() | testHandlings() | testMessages() | testRefusals() | testStops() | testTurns()
 	rng := rand.New(rand.NewSource(*seed))
 	for cellType, name := range []string{"strings", "members", "counters"} {
 		var sound, accused, wrong, caught int

@@ -1,6 +1,8 @@
 package main
 
-// Tests the judges of queues, messages and surges, and that of a key which two sides serve.
+// Tests the judges of queues, messages, surges and turns, and that of a key which two sides serve.
+
+import "fmt"
 
 func testHandlings() (code int) {
 	push := func(id uint64) Handling { return Handling{Act: pushed, ID: id} }
@@ -156,6 +158,32 @@ func testStops() (code int) {
 		c.add(c.outcome(0, "GET", "", 20*second, 21*second), 0, read, test.seen)
 		c.finish()
 		code |= expectBreaches(test.name, test.broken, r.judgeStops())
+	}
+	return code
+}
+
+func testTurns() (code int) {
+	k := &key{name: "log"}
+	entry := diaryEntry(k)
+	get, add, size := command{"GET"}, command{"APPEND"}, int64(len(entry))
+	for _, test := range []struct {
+		name     string
+		wrongAt  int
+		commands []command
+		replies  []reply
+		outcomes []Outcome
+	}{
+		{"turns in order", -1, []command{get, add, get}, []reply{nil, size, entry}, []Outcome{done, done, done}},
+		{"a read that sees a later write", 0, []command{get, add}, []reply{entry, size}, []Outcome{done, done}},
+		{"a read that misses an earlier write", 1, []command{add, get}, []reply{size, nil}, []Outcome{done, done}},
+		{"a write that ran twice", 0, []command{add}, []reply{2 * size}, []Outcome{done}},
+		{"a refused write that ran", 1, []command{add, get}, []reply{nil, entry}, []Outcome{refused, done}},
+		{"an uncertain write that ran", -1, []command{add, get}, []reply{nil, entry}, []Outcome{unknown, done}},
+	} {
+		if at, _ := outOfTurn(k, 0, test.commands, test.replies, test.outcomes); at != test.wrongAt {
+			fmt.Printf("%s: reply %d was called wrong, and not %d\n", test.name, at, test.wrongAt)
+			code = 1
+		}
 	}
 	return code
 }
