@@ -53,6 +53,9 @@ A second is bad if the p99 of its reads or writes is over 20 ms. Those of the si
 |stops of exactly 2 ms, or 20 ms|||never|0|
 |every host stopped 7% of the time, 8 ms on average|||nobody|7 of 7|
 
+With the final build, d9a490d3, and 6,000 requests a second for 25 s, stops of 50 ms left no bad second of the last 20, and stops of 200 ms left one, of 22 ms. Release 0.3.0 had 10 to 20 in such runs.
+With repairs held to 64 KiB a second, to stand for a large host, a spell of 2 s was named after 1.2 s and released after 7.8 s. All 32 lanes came back from their layers, and no rebuild had finished.
+
 The cause of the run of 6.9 s was not found, since its log was not kept. A lossy host's word against its peers has since been discounted sooner.
 **A host that loses 5% is not named.** Peers resend after 8 ms, and so miss few deadlines. Its own clients wait for TCP's 200 ms, which probably made those seconds bad. No node times that.
 What a silent host costs was not measured again on a quiet machine. The simulator's bounds on it, 50 ms for parities and 80 ms more for data, hold as before.
