@@ -22,10 +22,11 @@ fn zone(first_node: usize) -> [usize; 3] {
 }
 
 fn await_recording(cluster: &TestCluster) -> Result<()> {
-    let is_recorded = |it: &status::ClusterStatus| it.recording.stripes == it.stripes.len();
-    let status = await_status(cluster, "every stripe to have recorders", is_recorded)?;
-    ensure!(status.summary.contains("Writes go on"), "{}", status.summary);
-    Ok(())
+    // A stripe has recorders as soon as one of its two absent places has.
+    let is_recorded = |it: &status::ClusterStatus| {
+        it.recording.stripes == it.stripes.len() && it.summary.contains("Writes go on")
+    };
+    await_status(cluster, "every absent place to have recorders", is_recorded).map(drop)
 }
 
 #[test]
