@@ -199,7 +199,7 @@ impl World {
     }
 
     /// Whether a claim only repeats a halt that the controller would have written into the store's map, if it had a
-    /// quorum. A running node of the stripe seems to have a closed port, and the controller reaches half of the other
+    /// quorum. A running node of the stripe seems to have a closed port, and the controller hears half of the other
     /// members. That cannot be told from deaths (`journal/712`). Mere silence is no excuse.
     fn is_unrecorded_halt(&self, claim: &Claim, index: usize) -> bool {
         let &Claim::Refused(lane) = claim else { return false };
@@ -225,14 +225,14 @@ impl World {
                 || map.members[&node].state == MemberState::Dead
         };
         let open = map.members.keys().copied().filter(|&node| !is_closed(node));
-        let reaches_half =
-            2 * open.clone().filter(|&node| !is_silent(node)).count() >= open.count();
+        let is_heard = |&node: &_| !is_stalled(actor(node), controller);
+        let hears_half = 2 * open.clone().filter(is_heard).count() >= open.count();
         let is_suspect = |node| self.suspects.iter().any(|it| ActorId::Node(it.0) == actor(node));
         let seems_dead = map
             .stripe(lane.stripe)
             .nodes()
             .any(|it| (is_closed(it) && self.processes.address_of(it).is_some()) || is_suspect(it));
-        view.route(lane) == LaneRoute::Lost && seems_dead && reaches_half
+        view.route(lane) == LaneRoute::Lost && seems_dead && hears_half
     }
 
     /// Whether k places of a stripe would be left after the failure of any so many `hosts`.
