@@ -2,7 +2,7 @@
 
 Subject: testing. State: current.
 
-Fifty episodes on four builds found no lost, stale, doubled or corrupt answer, and no breach of a time. Thirteen of the episodes are new, and they caught four planted bugs of five.
+Fifty episodes on four builds found no lost, stale, doubled or corrupt answer, and no breach of a time on a release build. Fourteen episodes are new, and they caught four planted bugs.
 
 **Problem.** No episode of [the recorded check](../tools/promises/README.md) judged a gateway, an upgrade, the order within a connection, or writes without a zone. Its nodes held 2 MB, so that a rebuild at full speed ended before a second fault, and the fields of its hashes did not compress.
 
@@ -12,7 +12,7 @@ Fifty episodes on four builds found no lost, stale, doubled or corrupt answer, a
 |---|---|---|
 |`bulk`|25 MB a host. Sources and heirs are reset, killed, paused and cut off in mid-repair. The first scrub must find nothing.|`fill-agrees`, by the scrub and by a stale read|
 |`zone-returns`, `zone-second`, `zone-empty`|A zone leaves with its controller and its member of etcd. Recorders die or fill up, or a second zone is destroyed.|`both-recorders`|
-|`gateway-hot`, `gateway-links`, `gateway-messages`, `gateway-flush`|Clients at a gateway share each key's history with clients at the nodes.|`keep-reads`, `repeat-tells-of-gap`|
+|`gateway-hot`, `gateway-far`, `gateway-links`, `gateway-messages`, `gateway-flush`|Clients at a gateway share each key's history with clients at the nodes.|`keep-reads`, `repeat-tells-of-gap`|
 |`gateway-memory`|190 MB a node at 6+2, while a gateway rewrites keys with tickets.|none tried|
 |`inventories`|`HSET`, `HDEL`, `HINCRBY`, a script and `APPEND` on values that compress.|none tried|
 |`overload-turns`|Pipelines read and append to one key by turns, in a surge.|none tried|
@@ -23,10 +23,13 @@ With tickets, memory stood at 1.55 times the data. It reached 1.696 in a pause o
 
 **The check's own mistakes.** Each let an episode pass without testing what it was named for.
 
-- `gateway-hot` missed `keep-reads` and `ride-only-unsent`. Faults of hosts seldom lose the reply to a request that has run, and seldom delay a gateway but not the other clients. `gateway-links` does both.
-- That still missed `ride-only-unsent`. We blamed writers that woke together with the readers, and were wrong: it is also missed now that they wake at random. A whole write must fit between a node's read and the gateway's turn, which probably takes a steady delay of a few milliseconds.
+- `gateway-hot` missed `keep-reads`, since faults of hosts seldom lose the reply to a request that has run. `gateway-links` does that.
+- `ride-only-unsent` was still missed. We blamed the writers' timing, and then the short round trip, and so added `gateway-far`. In fact `STRIPEWELL_PLANT` reaches only a process's first thread, and none of a gateway's workers. So **it is not shown that the check would catch a stale shared read**.
 - The first `upgrade` never raised the version, since `status` had wrapped the line that offers it.
 - The first two compressed nothing: 0.3.0 forms so many lanes that none of a small cluster earns a dictionary. Two seeds in three now ask for 24 stripes.
+
+**One breach of a time, on a debug build.** In `gateway-far` with seed 601, a host was paused four times in a row for 1.6 s. Its data lanes were replaced only after 6.5 s, and keys were unreadable for longer than the 5 s allowed.
+Twenty nodes with debug assertions shared three cores with another cluster, and a pod that has stalled all over waits 3 s for a silent host. So no single pause was long enough.
 
 **Seen, and allowed.** Two of 26 flushes through a gateway got `UNCERTAIN` while hosts failed or lanes moved. One of them began just after the cluster was protected again, which we take for the known issue of flushes amid moves.
 

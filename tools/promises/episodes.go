@@ -42,6 +42,7 @@ var episodes = []episode{
 	{"zone-empty", "each zone in turn is destroyed, writes go on, and it returns empty", inZones, (*run).destroyedZone},
 	{"inventories", "compressed hashes and strings are edited amid faults", anyLayout, withInventories(random("destroy", "destroy", "restart", "restart", "pause", "cut", "move"))},
 	{"gateway-hot", "hot keys and pipelines through a gateway, beside clients at the nodes, amid faults", withSpares, besideGateway(withTurns(random("destroy", "restart", "restart", "pause", "cut", "move")))},
+	{"gateway-far", "the same, while replies take longer to reach the gateway than a write takes", withSpares, besideGateway((*run).farGateway)},
 	{"gateway-links", "the same with subscribers, while replies to the gateway are late or lost", withSpares, besideGateway(withChannels(withTurns((*run).gatewayLinks)))},
 	{"gateway-messages", "publishers and subscribers at a gateway too", withSpares, besideGateway(withChannels(random("move", "destroy", "restart", "pause", "cut")))},
 	{"gateway-flush", "FLUSHALL through a gateway while lanes move and nodes come and go", withSpares, besideGateway(flushes((*run).flushAtGateway))},
@@ -184,7 +185,9 @@ func play(rec *Record, e episode, binary, logs string) {
 	if isMove {
 		r.startSource()
 	}
-	if strings.HasPrefix(e.name, "gateway-") {
+	if e.name == "gateway-far" {
+		rec.Nodes = append(rec.Nodes, r.hosts[len(r.hosts)-1].ip+":6380")
+	} else if strings.HasPrefix(e.name, "gateway-") {
 		rec.Nodes = append(rec.Nodes, openGatewayAddress)
 	}
 	hasInventories := e.name == "inventories" || e.name == "upgrade"

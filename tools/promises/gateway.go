@@ -18,11 +18,14 @@ const openGatewayAddress = operatorIP + ":6380"
 func (r *run) addGateway(address string, flags ...string) {
 	r.gateway = &machine{name: "gateway", ip: address, words: append([]string{r.binary, "gateway", "--threads", "2",
 		"--listen", address, "--at", strings.Join(r.firstNodes(), ",")}, flags...)}
+	if host := r.hosts[len(r.hosts)-1]; strings.HasPrefix(address, host.ip) {
+		r.gateway.wrapper = []string{"nsenter", "--net=/run/netns/" + host.name}
+	}
 	shell("", "ip", "netns", "attach", r.gateway.name, fmt.Sprint(os.Getpid()))
 	r.startGateway()
 }
 
-func (r *run) openGateway() { r.addGateway(openGatewayAddress, "--insecure") }
+func (r *run) openGateway() { r.addGateway(r.rec.Nodes[r.gatewayNode()], "--insecure") }
 
 // withGateway plays an episode while the game runs through a gateway on the clients' machine.
 func withGateway(episode func(*run)) func(*run) {

@@ -145,3 +145,11 @@ func (r *run) gatewayLinks() {
 		isOver.Store(true)
 	})
 }
+
+// farGateway has the gateway on the machine of a host that never joins.
+func (r *run) farGateway() {
+	for _, host := range r.liveHosts() {
+		defer r.delayTo(r.hosts[len(r.hosts)-1:], host, 0.006)()
+	}
+	random("destroy", "restart", "pause")(r)
+}

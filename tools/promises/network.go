@@ -101,13 +101,17 @@ func (d *delayLine) carry(tunnel *os.File) {
 
 // delay holds what a machine sends to hosts and controllers. Clients and etcd are spared.
 func (c *cluster) delay(m *machine, oneWay float64) (mend func()) {
+	return c.delayTo(slices.Concat(c.hosts, c.controllers), m, oneWay)
+}
+
+func (c *cluster) delayTo(receivers []*machine, m *machine, oneWay float64) (mend func()) {
 	c.line.opened.Do(c.line.open)
 	var last int
 	fmt.Sscanf(m.ip, "10.77.0.%d", &last)
 	c.line.delays[last].Store(int64(oneWay * float64(second)))
 	routes := func(verb string) {
 		script := ""
-		for _, other := range slices.Concat(c.hosts, c.controllers) {
+		for _, other := range receivers {
 			if other != m {
 				script += fmt.Sprintf("route %s %s/32 via %s\n", verb, other.ip, operatorIP)
 			}
