@@ -37,7 +37,7 @@ Twenty nodes with debug assertions shared three cores with another cluster, and 
 
 - Tests of the controller that failed at the new default of 24 lanes a node were pinned to 80, and so were the tests of real processes. This check runs at the default.
 - A burst may be refused after 0.7 s, where it was 1.2 s. At ten times its capacity, the model of a node must spend 65% of its time on requests, where it was 80%.
-- The simulator's oracle of forks excused any version that the store lacked, while a holder with a directory was down.
+- The simulator's oracle of forks excused any version that the store lacked, while a holder with a directory was down. A check of all that controllers announce now closes that gap.
 - The script of a hot key stopped timing a bystander that arrives after the crowd.
 - A script of a stopping node had lost its load. It has a loaded twin again.
 
