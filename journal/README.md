@@ -126,6 +126,6 @@ What was decided.
 |Backups, and moving in|[23](subjects/backups.md)|[96](bugs/backups.md)|
 |Stored formats and upgrades|[4](subjects/formats.md)|[10](bugs/formats.md)|
 |Operating|[8](subjects/operating.md)|[66](bugs/operating.md)|
-|Testing and measuring|[40](subjects/testing.md)|[32](bugs/testing.md)|
+|Testing and measuring|[41](subjects/testing.md)|[32](bugs/testing.md)|
 |Runs on separate machines|[12](subjects/machines.md)||
 |The code and its documents|[9](subjects/code.md)|[1](bugs/code.md)|

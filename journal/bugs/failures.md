@@ -32,7 +32,7 @@
 - [1062 Two findings of the ten hosts](../1062-two-findings-of-the-ten-hosts.md). An heir took its new clients for a surge, and a pause tipped a noisy node into probation; both causes are read from the logs and the code, and shown only in models.
 - [1076 A node that was set back filled new parities](../1076-a-snapshot-that-filled-new-parities.md). While a node waits to learn whether it has been set back to a snapshot, it now helps no new holder to become whole.
 - [1218 A damaged tree is never followed](../1218-a-damaged-tree-is-never-followed.md). A damaged collection is dropped without a look at its nodes, since its references may lead to other keys' bytes.
-- [1360 A starved host raised its own bar](../1360-a-starved-host-raised-its-own-bar.md). The roll calls of a host that keeps stopping are timed by the usual wait of its first stop, since each stop lengthens that wait.
+- [1360 A starved host raised its own bar](../1360-a-starved-host-raised-its-own-bar.md). The roll calls of a host that keeps stopping are timed by the usual wait of its first stop, since each stop lengthens that wait. *Replaced by [2600](../2600-one-rule-for-slow-hosts.md).*
 - [1456 A zone with one host stopped repairs](../1456-a-zone-with-one-host-stopped-repairs.md). With `lost-rack rebuild`, a zone now counts for as many lanes as it has living hosts, up to m, where one host used to count for m.
 - [1760 A burst ended a slow node's time as a suspect](../1760-a-burst-ended-a-slow-nodes-time-as-a-suspect.md). A slow node in a noisy pod is now named even if bursts of traffic keep making it busy for a moment.
 - [2851 A storm of detours](../2851-a-storm-of-detours.md). Searches for relays kept a full network full for ever, and now give way to any sign of a queue.

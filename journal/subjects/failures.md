@@ -9,7 +9,7 @@
 - [058 State directories, for operators](../058-state-directories-for-operators.md). Count the files once, say when a node is safe to stop, and exit at once on `SIGTERM`.
 - [059 The price of a state directory](../059-the-price-of-a-state-directory.md). Three tunings of the undo log gained nothing. *Replaced in part by [060](../060-a-delta-written-once.md).*
 - [060 A delta that is written once](../060-a-delta-written-once.md). A lane's log is the only copy of its unsaved deltas.
-- [082 Slow nodes: who is slow, and when to leave it alone](../082-slow-nodes.md). Peers time each other, and a slow host is put on probation. *Replaced in part by [100](../100-the-plain-policy.md).*
+- [082 Slow nodes: who is slow, and when to leave it alone](../082-slow-nodes.md). Peers time each other, and a slow host is put on probation. *Replaced in part by [2600](../2600-one-rule-for-slow-hosts.md).*
 - [083 Timeouts that follow the pod](../083-timeouts-that-follow-the-pod.md). The wait for a silent node follows the pod's recent hiccups. *Replaced in part by [100](../100-the-plain-policy.md) and [101](../101-one-estimate-of-trouble.md).*
 - [084 A restart with no takeover](../084-a-restart-with-no-takeover.md). A stopped node that is back promptly resumes, with no takeover. *Replaced in part by [093](../093-layers.md).*
 - [092 Saved writes that were lost with two machines dead](../092-the-known-losses.md). Each loss lay between two ways back, and the checks believed the nodes. *Replaced in part by [093](../093-layers.md).*
@@ -26,7 +26,7 @@
 - [834 A lost zone](../834-a-lost-zone.md). With `lost-rack rebuild`, the living zones take a lost zone's lanes after 10 s, which brings writes back and gives up the lost zone's copies, so it is off by default. *Replaced in part by [2550](../2550-recorders-for-a-lost-zone.md).*
 - [871 A failover dials nobody](../871-a-failover-dials-nobody.md). The driver keeps an authenticated, unused connection to each node of the pod, and gives it to the next dial.
 - [880 Roll calls](../880-roll-calls.md). A peer's overdue lease answer prompts the controller to call the accused host's roll, so a silent host loses its parities in about 45 ms and its data lanes 80 ms later.
-- [882 Starved and lossy hosts](../882-starved-and-lossy-hosts.md). A host that keeps stopping, or that loses packets, goes on probation as a whole within about a second, and its data lanes are taken over and not moved.
+- [882 Starved and lossy hosts](../882-starved-and-lossy-hosts.md). A host that keeps stopping, or that loses packets, goes on probation as a whole within about a second, and its data lanes are taken over and not moved. *Replaced by [2600](../2600-one-rule-for-slow-hosts.md).*
 - [961 What a change of the map costs](../961-what-a-change-of-the-map-costs.md). Applying a map takes a node under 1 ms; the stalls came from handshakes with P-384, from a wait to join, and from twenty nodes' messages on four cores.
 - [962 Owners stay while stops are brief](../962-owners-stay-while-stops-are-brief.md). After two brief stops in 20 s, a pod replaces only parities early, which nearly halves what noisy hosts cost and ends their errors.
 - [1061 A saturated host](../1061-a-saturated-host.md). A host that carries far more than its share and has a queue is waited for longer, which ends the repeated replacements of a hot host, but not the first if the queue forms at once. *Open.*
@@ -37,7 +37,7 @@
 - [1605 Why a zone that was away cannot help](../1605-two-zones-that-write-cannot-outlast-one.md). Under `lost-rack rebuild`, no design within the promised memory keeps every key through a second zone's loss, and the best partial one would save almost nothing. *Open.*
 - [2350 Blame halts no stripe](../2350-blame-halts-no-stripe.md). A holder that the controller still hears never counts towards a halt, so a stripe with more blamed holders than it can replace goes on serving what it can.
 - [2351 A detour through a third node](../2351-a-detour-through-a-third-node.md). A link that falls silent opens one more connection through a node that reaches its peer, so a partial cut is mended in 0.16 s below every protocol, with no verdict.
-- [2352 A restart with no controller](../2352-a-restart-with-no-controller.md). This is a design, and is not built: a restarted node would take its lanes back by a version of the map that its peers vote on, as they already do to reopen a reshape's slots. *Open.*
+- [2352 A restart with no controller](../2352-a-restart-with-no-controller.md). A restarted node that no controller admits takes its lanes back by a version of the map that its peers vote on, as they already do to reopen a reshape's slots.
 - [2550 Recorders for a lost zone](../2550-recorders-for-a-lost-zone.md). Each place of a lost zone gets a follower in each living zone that holds only its changes, so writes go on and a second zone's loss still costs nothing once the first is back.
-- [2600 One rule for slow hosts](../2600-one-rule-for-slow-hosts.md). Peers count the deadlines that each host misses, and a host that keeps missing far more than its pod is put aside.
+- [2600 One rule for slow hosts](../2600-one-rule-for-slow-hosts.md). Peers count the deadlines that each host misses, and one that keeps missing far more than its pod is put aside until it is prompt. That replaces three detectors, which between them let a sick host keep its lanes.
 - [2704 Edits, surveys and restores against Valkey](../2704-edits-surveys-and-restores-against-valkey.md). Five million answers of real clusters matched Valkey's, through kills, expiry, a full memory and restores.
