@@ -35,3 +35,25 @@ The node had one core, and the bystanders' generator shared one with seven other
 Two runs on a noisy host gave 91 to 95%, where 0.3.0 gave 2%. The line costs the hot key 4 to 16% of its peak.
 
 **The goal of 99.9% is missed**, and the rig itself only just reaches it with no crowd. What remains has not been traced. Each run includes the crowd's sudden start, and a survey of 5,000 sockets stops the node for several milliseconds.
+
+## The line that emptied itself
+
+Two scripts passed or failed as other commits shifted the random stream. Over 12 seeds of the world, the hot key's failed on 7, with refusals of the bystander on 6 of those, and the hot slot's failed on 5.
+
+**A slice cuts a turn short, so a turn's length does not show that the line has called too many.** The rest stayed among the woken connections, ahead of the bystander. They also filled the two turns that should be bare, which raised the limit to as much as 26 ms. So the line emptied itself into the common queue, and stayed empty.
+The line now calls nobody while its own connections are over half of what a slice has left over. Each row adds to the one before, but for the first.
+
+|rule|seeds over 60 ms|longest wait|
+|---|---|---|
+|Count the called at the start of a turn|0 of 16|58 ms, but a connection that has only just been read counts too, so the line shrank to one connection in two turns. Rejected.|
+|Count them after the slice, until their first request has run|6 of 24|85 ms|
+|until a read's worth of input has run|6 of 32|101 ms|
+|Compare with the connections that have yielded, and not with all the woken|1 of 32|65 ms|
+|**Halve the count after a turn of twice the limit**|0 of those 32, and 2 of 64 others|65 ms|
+|Also grow only below half of the limit. Rejected.|2 of 32|63 ms|
+
+The two that are left were not traced. The figures above, on real processes, are from before these rules, and were not measured again.
+
+**On full links, four requests could go ahead of each turn,** and a turn serves up to 16 KiB. That is hardly the cold slots' part of the traffic, so the likely cause of their refusals was that some waited in the line until they were overdue. They may now take a turn's worth of bytes. The hot slot's script then passed on all of 96 seeds.
+
+**Open: a bystander that comes after the crowd** finds no line, and waits 136 to 407 ms in the script, on all of 24 seeds. To form the line without bystanders would cost a lone hot key the 4 to 16% above.

@@ -72,6 +72,10 @@ impl FairQueue {
         self.queue.is_empty()
     }
 
+    pub fn len(&self) -> usize {
+        self.queue.len()
+    }
+
     /// How long a connection that has been charged until `charged` may run without queueing.
     pub fn allowance_us(&self, charged: VirtualTime) -> u64 {
         QUANTUM_US.saturating_sub(charged.0.saturating_sub(self.now.0))

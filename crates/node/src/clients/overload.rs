@@ -169,8 +169,12 @@ impl ClientConns {
     /// that one write answers all of it.
     #[cold]
     pub(super) fn call_hot_line(&mut self, now: MonoTime, actions: &mut ActionQueue) {
+        if self.runner.are_called_crowding {
+            return self.runner.hot_line.skip_turn();
+        }
         for conn in self.runner.hot_line.begin_turn(now) {
             let Some(client_conn) = self.conns.get_mut(&conn) else { continue };
+            self.runner.called.push((conn, client_conn.pipeline.consumed_bytes()));
             assert!(
                 client_conn.pipeline.state == ClientState::InHotLine,
                 "only its turn ends that"
@@ -184,6 +188,25 @@ impl ClientConns {
                 client_conn.wake(conn, &mut self.woken);
             }
         }
+    }
+
+    /// Looks at what a slice has left of the connections that the line has called. To call more would only move the line
+    /// into the queues in which the other keys wait. It may fill half of those, so that it does not starve beside them.
+    #[cold]
+    pub(super) fn count_called(&mut self) {
+        let mut left_over = 0;
+        self.runner.called.retain(|(conn, offset)| {
+            let Some(pipeline) = self.conns.get(conn).map(|it| &it.pipeline) else { return false };
+            // An endless pipeline must not hold up the line.
+            let is_left_over = (pipeline.consumed_bytes() < offset + READ_BYTES as u64)
+                && matches!(pipeline.state, ClientState::Yielded | ClientState::Deferred);
+            left_over += usize::from(is_left_over);
+            is_left_over || (pipeline.state == ClientState::Called)
+        });
+        let has_yielded =
+            |conn: &&ConnId| self.conns.get(conn).is_some_and(|it| it.pipeline.has_yielded());
+        let yielded = self.woken.iter().filter(has_yielded).take(2 * left_over).count();
+        self.runner.are_called_crowding = 2 * left_over > yielded + self.runner.fair_queue.len();
     }
 
     /// Wakes the connections whose turn at the links has come.

@@ -104,6 +104,13 @@ impl HotLine {
         self.conns.push_back(conn);
     }
 
+    /// Calls nobody in this turn, since the last ones have yet to run. A slice cuts a turn short, so its length does not
+    /// show that they were too many.
+    pub fn skip_turn(&mut self) {
+        self.conns_per_turn /= 2;
+        self.last_turn_at = None;
+    }
+
     /// Takes the connections that this turn serves.
     pub fn begin_turn(&mut self, now: MonoTime) -> impl Iterator<Item = ConnId> {
         let took = self.last_turn_at.map(|at| now - at);
@@ -114,6 +121,7 @@ impl HotLine {
             (None, _) => self.turn_of_cycle = 2,
             (Some(_), 1) => {}
             (Some(took), 2) => self.bare_turns = [took, self.bare_turns[0]],
+            (Some(took), _) if took > 2 * limit => self.conns_per_turn /= 2,
             (Some(took), _) if took > limit => {
                 self.conns_per_turn = self.conns_per_turn.saturating_sub(step)
             }

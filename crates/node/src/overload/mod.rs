@@ -40,7 +40,8 @@ const TURN_BYTES: usize = 16 << 10;
 /// What a turn costs until its first request has run. Without a deposit, the first byte of credit would
 /// release every connection in line.
 const DEPOSIT_BYTES: usize = 2 << 10;
-/// While a hot slot fills the line, this many requests for other slots may go ahead of each turn.
+/// While a hot slot fills the line, this many requests for other slots may go ahead of each turn, or more if they
+/// fit in [`TURN_BYTES`].
 const MAX_OVERTAKERS: u64 = 4;
 
 /// What to do with a request for keys.
@@ -87,6 +88,7 @@ pub struct OverloadControl {
     places: FxHashMap<ConnId, Place>,
     /// The requests that have run without a turn, since the last turn began.
     overtakers: u64,
+    overtaking_bytes: usize,
     stats: OverloadStats,
 }
 
@@ -122,7 +124,9 @@ impl OverloadControl {
         }
         let is_beside_hot_slot =
             self.is_overloaded() && self.hot.slot().is_some_and(|it| it != slot);
-        if is_beside_hot_slot && (self.overtakers < MAX_OVERTAKERS) {
+        let may_overtake =
+            (self.overtakers < MAX_OVERTAKERS) || (self.overtaking_bytes < TURN_BYTES);
+        if is_beside_hot_slot && may_overtake {
             return Decision::Run;
         }
         match self.places.get(&conn) {
@@ -148,7 +152,7 @@ impl OverloadControl {
             if self.places.remove(&conn) == Some(Place::InLine) {
                 self.places.insert(conn, Place::Released);
                 self.pacer.spend(DEPOSIT_BYTES);
-                self.overtakers = 0;
+                (self.overtakers, self.overtaking_bytes) = (0, 0);
                 return Some(conn);
             }
         }
@@ -182,6 +186,7 @@ impl OverloadControl {
         let used_bytes = match self.places.get(&conn) {
             None | Some(Place::InLine | Place::Left) => {
                 self.overtakers += u64::from(!request.is_refused);
+                self.overtaking_bytes += bytes;
                 return;
             }
             Some(Place::Released) => {

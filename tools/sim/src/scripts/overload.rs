@@ -286,6 +286,22 @@ fn a_hot_key_does_not_delay_the_other_keys_of_its_slot() {
     assert!(served >= 600 && refused >= 1000, "{served} served, {refused} refused");
 }
 
+/// No line forms until some request has been for another key (`journal/2651`).
+#[test]
+#[should_panic(expected = "the bystander waited")]
+fn known_bug_the_first_requests_for_other_keys_wait_behind_a_hot_key() {
+    const FANS: usize = 200;
+    let mut crowd = Crowd::new(Shortage::Cpu, false);
+    let (sockets, tag) = (crowd.connect(FANS + 1), crowd.clients[0].prefixes[OWN_SLOT].clone());
+    let (_, longest) = exchange(&mut crowd.world, &sockets, 6000, |elapsed_ms| {
+        let mut due = vec![(elapsed_ms % FANS, format!("GET {tag}value\r\n"))];
+        let is_due = elapsed_ms >= 3000 && elapsed_ms.is_multiple_of(100);
+        due.extend(is_due.then(|| (FANS, format!("INCR {tag}late\r\n"))));
+        due
+    });
+    assert!(longest < millis(60), "the bystander waited {longest:?}");
+}
+
 /// The refusals here take the short way, and each counter shows which of its writes have run.
 #[test]
 fn writers_in_batches_are_refused_in_time_and_a_loader_beside_them_is_not() {
