@@ -2,7 +2,7 @@
 
 Subject: testing. State: current.
 
-Fifty episodes on four builds found no lost, stale, doubled or corrupt answer, and no breach of a time on a release build. Fourteen episodes are new, and they caught four planted bugs.
+A hundred episodes found no lost, stale, doubled or corrupt answer, though a few breached a time. Fourteen episodes are new, and they caught four planted bugs.
 
 **Problem.** No episode of [the recorded check](../tools/promises/README.md) judged a gateway, an upgrade, the order within a connection, or writes without a zone. Its nodes held 2 MB, so that a rebuild at full speed ended before a second fault, and the fields of its hashes did not compress.
 
@@ -42,3 +42,14 @@ Twenty nodes with debug assertions shared three cores with another cluster, and 
 - A script of a stopping node had lost its load. It has a loaded twin again.
 
 **Not judged:** latency, how soon a slow host is put aside, the 3 s of a lost zone more closely than 4 s, 6+3 in zones, the rollback of an upgrade, and nodes of more than 190 MB.
+
+**Repeated on 25da58d1**, a release build: 37 of 39 episodes passed, over 17 million requests, and no answer was wrong. Those were 35 of the 101 kinds. Of 64 on earlier builds, 63 passed. Memory stayed near 1.55x with tickets, and peaked at 1.696x while a host was paused.
+
+|episode and seed|breach|cause|
+|---|---|---|
+|`game-mix` 1204|In a drain, a `SET` of a watched key timed out after 1 s. It was not applied.|Not starved cores. The move may have held it for the open watch.|
+|`petitions` 1020|Keys could not be read for 6.2 s.|Probably starved cores: the pod called itself congested, and a quiet replay gave 0.5 s.|
+|`gateway-far` 601, replayed apart|Keys could not be read for 2 to 7 s.|Starved cores: 0.2 s when quiet, and 263d1270 fails it too.|
+|`game-mix` 707, on acb054ff|Timeouts, and a stopping node declined its handover beside spare hosts.|Unknown.|
+
+A planted bug never reaches a gateway's worker threads, so it is not shown that this check would catch a stale shared read.

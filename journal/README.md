@@ -114,7 +114,7 @@ What was decided.
 |subject|decisions|bugs|
 |---|---|---|
 |The idea, and the stripe's protocol|[13](subjects/protocol.md)|[18](bugs/protocol.md)|
-|Nodes that fail, pause and come back|[39](subjects/failures.md)|[34](bugs/failures.md)|
+|Nodes that fail, pause and come back|[40](subjects/failures.md)|[34](bugs/failures.md)|
 |State directories|[3](subjects/files.md)|[21](bugs/files.md)|
 |Rebuilding|[24](subjects/rebuilding.md)|[12](bugs/rebuilding.md)|
 |The map and placement|[38](subjects/map.md)|[36](bugs/map.md)|

@@ -41,3 +41,4 @@
 - [2550 Recorders for a lost zone](../2550-recorders-for-a-lost-zone.md). Each place of a lost zone gets a follower in each living zone that holds only its changes, so writes go on and a second zone's loss still costs nothing once the first is back.
 - [2600 One rule for slow hosts](../2600-one-rule-for-slow-hosts.md). Peers count the deadlines that each host misses, and one that keeps missing far more than its pod is put aside until it is prompt. That replaces three detectors, which between them let a sick host keep its lanes.
 - [2704 Edits, surveys and restores against Valkey](../2704-edits-surveys-and-restores-against-valkey.md). Five million answers of real clusters matched Valkey's, through kills, expiry, a full memory and restores.
+- [2960 An attempt to break overload and restarts](../2960-an-attempt-to-break-overload-and-restarts.md). Overloads, restarts with no controller and sick hosts were tried from outside on real processes: no answer was wrong, but an idle node that is cut off calls itself overloaded, and a sick relay can put a sound host aside. *Open.*

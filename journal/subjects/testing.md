@@ -42,4 +42,4 @@
 - [2450 A separate check of tickets, detours and long scripts](../2450-a-separate-check-of-tickets-detours-and-long-scripts.md). A recorded check by someone who wrote none of the code (a model) found no lost, stale or doubled write, and three lesser bugs that are now mended.
 - [2460 An attempt to break tickets and the gateway](../2460-an-attempt-to-break-tickets.md). Someone who did not write tickets, the gateway's core or the packages tried to break them on real processes: no ticket ever ran twice, and the faults lay in the limits, in the reads beside a write, and in what used to need no write.
 - [2807 An attempt to break gathers](../2807-an-attempt-to-break-gathers.md). Faults during repairs on real processes gave no wrong answer, no exit and no stalled repair that gathers had caused.
-- [2950 A check of zones, gathers and shared reads](../2950-a-check-of-zones-gathers-and-shared-reads.md). Fifty episodes on four builds found no lost, stale, doubled or corrupt answer, and no breach of a time on a release build. Fourteen episodes are new, and they caught four planted bugs.
+- [2950 A check of zones, gathers and shared reads](../2950-a-check-of-zones-gathers-and-shared-reads.md). A hundred episodes found no lost, stale, doubled or corrupt answer, though a few breached a time. Fourteen episodes are new, and they caught four planted bugs.
