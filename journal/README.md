@@ -121,7 +121,7 @@ What was decided.
 |Memory|[27](subjects/memory.md)|[41](bugs/memory.md)|
 |Speed|[49](subjects/speed.md)|[2](bugs/speed.md)|
 |Overload|[14](subjects/overload.md)|[14](bugs/overload.md)|
-|Commands and clients|[68](subjects/clients.md)|[140](bugs/clients.md)|
+|Commands and clients|[68](subjects/clients.md)|[141](bugs/clients.md)|
 |Credentials and hostile input|[8](subjects/security.md)|[23](bugs/security.md)|
 |Backups, and moving in|[23](subjects/backups.md)|[96](bugs/backups.md)|
 |Stored formats and upgrades|[4](subjects/formats.md)|[10](bugs/formats.md)|

@@ -142,3 +142,4 @@
 - [2401 A node that was short of buffers read all its input again](../2401-a-full-node-read-all-its-input-again.md). To choose which arriving requests to refuse, a node went over every word that any client had sent so far, in one turn.
 - [2801 A gateway claims the keys that a client has left](../2801-a-gateway-claims-the-keys-that-a-client-has-left.md). When a client hangs up behind a long request, every key that it has yet to write is claimed at its node, wherever the write itself still is.
 - [2802 A repeat tells of a gap](../2802-a-repeat-tells-of-a-gap.md). A receipt keeps the channels on which its request has published, and a repeat closes their subscribers before it is answered.
+- [2902 Freeing a script's long strings took one turn](../2902-freeing-long-strings-took-one-turn.md). A script that had made hundreds of long strings freed them all in one turn of 58 to 87 ms.

@@ -198,10 +198,17 @@ impl<'a> RunBudget<'a> {
         }
     }
 
-    /// Drops items, and lets the host rest meanwhile.
+    /// Drops items, and lets the host rest meanwhile. A few long strings take as long to free as many short items.
     pub fn drop_in_steps(&mut self, items: impl IntoIterator) {
-        for _ in items.into_iter().skip(ITEMS_PER_REST).step_by(ITEMS_PER_REST) {
-            self.host.rest();
+        let (mut dropped_items, mut held_at_rest) = (0, self.held_bytes());
+        for item in items {
+            drop(item);
+            dropped_items += 1;
+            let freed_bytes = held_at_rest.saturating_sub(self.held_bytes());
+            if dropped_items >= ITEMS_PER_REST || freed_bytes >= MAX_MOVED_BYTES {
+                self.host.rest();
+                (dropped_items, held_at_rest) = (0, self.held_bytes());
+            }
         }
     }
 
