@@ -1,4 +1,4 @@
-//! The commands of Redis 7.0 that Stripewell lacks, so that it can say what to do instead.
+//! The commands of Redis that Stripewell lacks, so that it can say what to do instead.
 
 use crate::arg::ArgExt;
 
@@ -23,6 +23,14 @@ pub const ABSENT_FEATURES: &[AbsentFeature] = &[
         name: "functions or modules",
         advice: "use EVAL",
         commands: "fcall fcall_ro function module",
+    },
+    AbsentFeature {
+        name: "JSON documents yet",
+        advice: "store the text with SET, and change it in a script with cjson",
+        commands: "json.arrappend json.arrindex json.arrinsert json.arrlen json.arrpop json.arrtrim \
+                   json.clear json.debug json.del json.forget json.get json.merge json.mget json.mset \
+                   json.numincrby json.nummultby json.objkeys json.objlen json.resp json.set \
+                   json.strappend json.strlen json.toggle json.type",
     },
     AbsentFeature {
         name: "RDB or AOF files of its own",

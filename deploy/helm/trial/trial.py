@@ -8,6 +8,7 @@ It needs root, and helm, kubectl, etcd and Kubernetes' API server, scheduler and
 import json
 import os
 import shutil
+import socket
 import subprocess
 import sys
 import time
@@ -19,6 +20,8 @@ from kubelet import Kubelet, Object, get, run
 HOME = Path("/mnt")
 CHART = Path(__file__).parents[1] / "stripewell"
 SERVERS = 9
+SETTINGS = "usersSecret=users,serviceAccountName=backups,priorityClassName=store,imagePullSecrets={registry}"
+UPGRADE = f"helm upgrade game {CHART} --set {SETTINGS}"
 BENCH = "stripewell bench --at game-server.default.svc.cluster.local:7000 --keys 20000 --threads 1"
 
 
@@ -90,6 +93,47 @@ def check_keys(kubelet: Kubelet) -> None:
     print(kubelet.execute("game-controller-0", verify).splitlines()[-1])
 
 
+def check_settings(kubelet: Kubelet) -> None:
+    spec = get("pod game-server-0")["spec"]
+    assert (spec["serviceAccountName"], spec["priority"]) == ("backups", 1000)
+    assert spec["imagePullSecrets"] == [{"name": "registry"}]
+    address = next(it.address for it in kubelet.pods.values() if it.name == "game-server-0")
+    with socket.create_connection((address, 7000), 5) as client:
+        client.sendall(b"AUTH shop sesame\r\n")
+        assert client.recv(100) == b"+OK\r\n", "the user of `usersSecret` cannot log in"
+
+
+def restart_together(kubelet: Kubelet, names: list[str], while_stopped: str = "true") -> None:
+    old_pods = {uid for uid, pod in kubelet.pods.items() if pod.name in names}
+    run(f"kubectl delete pods {' '.join(names)} --wait=false")
+
+    def have_stopped() -> bool:
+        return not old_pods & set(kubelet.pods)
+
+    wait_for(f"{', '.join(names)} to stop", have_stopped, kubelet)
+    run(while_stopped)
+    wait_for("them to start", lambda: sum(it.is_ready is not None for it in kubelet.pods.values()) > SERVERS, kubelet)
+
+
+def update_during_a_rebuild(kubelet: Kubelet) -> None:
+    """Servers that start during a rebuild are not ready. The chart refuses an update then."""
+    kubelet.execute("game-controller-0", "stripewell set repair-rate 1KiB")
+    machine = get("pod game-server-0")["spec"]["nodeName"]
+    restart_together(kubelet, ["game-server-0"], while_stopped=f"rm -r {HOME}/{machine}")
+    for name in ["game-server-1", "game-server-2"]:
+        restart_together(kubelet, [name])
+    assert get("statefulset game-server")["status"]["readyReplicas"] == SERVERS - 3
+    assert not succeeds(f"{UPGRADE},image=stripewell:3")
+    assert succeeds(f"{UPGRADE},image=stripewell:3,servers.updateWhileUnready=true --dry-run=server")
+    assert succeeds(f"{UPGRADE},image=stripewell:2"), "this restarts no server"
+
+    # Kubernetes 1.37 does this to them, if nothing refuses the update.
+    restart_together(kubelet, ["game-server-0", "game-server-1", "game-server-2"])
+    kubelet.execute("game-controller-0", "stripewell set repair-rate 1GiB")
+    wait_for("the rebuild", is_rolled_out, kubelet)
+    check_keys(kubelet)
+
+
 def main() -> None:
     run(f"mount -t tmpfs -o mode=755 trial {HOME}")
     # The containers' mount points are made in private copies of these folders.
@@ -104,7 +148,12 @@ def main() -> None:
     secrets = " ".join(f"--from-literal {name}={os.urandom(32).hex()}" for name in ["secret", "password"])
     run(f"kubectl create secret generic stripewell {secrets}")
 
-    run(f"helm install game {CHART} --set image=stripewell:1")
+    (HOME / "users.acl").write_text("user shop on >sesame ~cart:* +@all\n")
+    run(f"kubectl create secret generic users --from-file {HOME}/users.acl")
+    run("kubectl create serviceaccount backups")
+    run("kubectl create priorityclass store --value 1000")
+
+    run(f"helm install game {CHART} --set {SETTINGS},image=stripewell:1")
     wait_for(
         "every pod to start", lambda: sum(it.is_ready is not None for it in kubelet.pods.values()) > SERVERS, kubelet
     )
@@ -114,11 +163,14 @@ def main() -> None:
     assert {(it["host"], it["rack"]) for it in nodes} == {(f"machine{n}", f"zone{n % 3}") for n in range(SERVERS)}
     kubelet.execute("game-controller-0", f"{BENCH} --password-file /etc/stripewell/password --phases load")
 
-    run(f"helm upgrade game {CHART} --set image=stripewell:2")
+    check_settings(kubelet)
+
+    run(f"{UPGRADE},image=stripewell:2")
     wait_for("a rolling update", is_rolled_out, kubelet)
     check_keys(kubelet)
 
-    assert not succeeds(f"helm upgrade game {CHART} --set image=stripewell:2,servers.count=6")
+    assert not succeeds(f"{UPGRADE},image=stripewell:2,servers.count=6")
+    update_during_a_rebuild(kubelet)
 
     def evict(name: str) -> bool:
         eviction = {"apiVersion": "policy/v1", "kind": "Eviction", "metadata": {"name": name}}

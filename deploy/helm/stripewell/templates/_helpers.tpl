@@ -15,8 +15,33 @@ app.kubernetes.io/component: {{ .part }}
 {{ include "stripewell.name" . }}.{{ .root.Release.Namespace }}.svc.{{ .root.Values.clusterDomain }}
 {{- end }}
 
+{{- define "stripewell.podMetadata" -}}
+labels: {{- include "stripewell.labels" . | nindent 2 }}
+  {{- range $name, $value := .root.Values.podLabels }}
+  {{ $name | quote }}: {{ $value | quote }}
+  {{- end }}
+annotations:
+  checksum/settings: {{ include "stripewell.settings" . | sha256sum }}
+  {{- range $name, $value := .root.Values.podAnnotations }}
+  {{ $name | quote }}: {{ $value | quote }}
+  {{- end }}
+{{- end }}
+
 {{/* What the pods of both parts have in common. */}}
 {{- define "stripewell.pod" -}}
+{{- with .root.Values.imagePullSecrets }}
+imagePullSecrets:
+  {{- range . }}
+  {{- /* Other charts take each as `name: NAME`. */}}
+  - name: {{ if kindIs "map" . }}{{ .name | quote }}{{ else }}{{ . | quote }}{{ end }}
+  {{- end }}
+{{- end }}
+{{- with .root.Values.serviceAccountName }}
+serviceAccountName: {{ . | quote }}
+{{- end }}
+{{- with .root.Values.priorityClassName }}
+priorityClassName: {{ . | quote }}
+{{- end }}
 automountServiceAccountToken: false
 # A Service called `stripewell` would otherwise set STRIPEWELL_PORT, which is read as a setting.
 enableServiceLinks: false
@@ -57,6 +82,12 @@ projected:
     {{- with .root.Values.tlsSecret }}
     - secret: {name: {{ . | quote }}}
     {{- end }}
+    {{- if and (eq .part "server") .root.Values.usersSecret }}
+    - secret:
+        name: {{ .root.Values.usersSecret | quote }}
+        items:
+          - {key: users.acl, path: users.acl}
+    {{- end }}
     {{- if and (eq .part "controller") .root.Values.controllers.etcd }}
     - secret:
         name: {{ required "etcd needs `controllers.etcdSecret`" .root.Values.controllers.etcdSecret | quote }}
@@ -73,6 +104,9 @@ projected:
 {{- $controller := dict "root" .root "part" "controller" -}}
 secret-file = "/etc/stripewell/secret"
 password-file = "/etc/stripewell/password"
+{{- if and (eq .part "server") $values.usersSecret }}
+acl-file = "/etc/stripewell/users.acl"
+{{- end }}
 {{- if $values.tlsSecret }}
 tls-ca = "/etc/stripewell/ca.crt"
 tls-cert = "/etc/stripewell/tls.crt"

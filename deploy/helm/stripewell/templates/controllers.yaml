@@ -16,10 +16,7 @@ spec:
   selector:
     matchLabels: {{- include "stripewell.labels" $it | nindent 6 }}
   template:
-    metadata:
-      labels: {{- include "stripewell.labels" $it | nindent 8 }}
-      annotations:
-        checksum/settings: {{ include "stripewell.settings" $it | sha256sum }}
+    metadata: {{- include "stripewell.podMetadata" $it | nindent 6 }}
     spec:
       {{- include "stripewell.pod" $it | nindent 6 }}
       nodeSelector: {{ toJson $controllers.nodeSelector }}
