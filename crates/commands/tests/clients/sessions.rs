@@ -112,5 +112,5 @@ fn an_absent_command_is_named_with_what_to_do_instead() {
         call("FCALL"),
         &format!("ERR Unknown Redis command called from script: {advice}"),
     );
-    assert_contains(call("json.get"), "called from script: 'json.get' script");
+    assert_contains(call("bf.add"), "called from script: 'bf.add' script");
 }
