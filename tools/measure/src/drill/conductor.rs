@@ -5,17 +5,19 @@ use std::process::Command;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use bench::{unix_ms, until};
-use serde::Deserialize;
 use status::Health;
 use tempfile::TempDir;
 use testkit::{ChildProcess, TEST_TIMEOUT, wait_for};
 
+use super::cluster_status::DrillStatus;
 use super::cues::{CUES_BESIDE_FAULTS, CueGiver, CueTaker};
-use super::loader;
-use super::plan::{ABSENCE, CLIENT_PORT, CONTROLLER_PORT, DrillPlan, Fault, FaultKind};
+use super::plan::{
+    ABSENCE, CLIENT_PORT, CONTROLLER_PORT, DrillPlan, Fault, FaultKind, INTERVAL_MS, ONSET,
+};
 use super::record::{Act, DrillSetting, LOG_NAME, MachineRecord};
+use super::{loader, valkey};
 use crate::machine::ProcessGroup;
 
 /// Time for a cue to reach every machine.
@@ -30,16 +32,20 @@ const FORMATION_TIMEOUT: Duration = Duration::from_secs(90);
 
 pub fn play(plan: &DrillPlan, index: usize, record: &mut MachineRecord) -> anyhow::Result<()> {
     let dir = TempDir::with_prefix("stripewell-drill-")?;
-    let _etcd = ChildProcess::spawn(etcd_command(plan, &dir), &plan.record_dir().join("etcd.log"))?;
-    let log = plan.record_dir().join(LOG_NAME);
-    let controller = ChildProcess::spawn(controller_command(plan, &dir), &log)?;
+    let start = |command, log| ChildProcess::spawn(command, &plan.record_dir().join(log));
+    let (mut _etcd, mut controller) = (None, None);
+    if plan.valkey.is_none() {
+        _etcd = Some(start(etcd_command(plan, &dir), "etcd.log")?);
+        controller = Some(start(controller_command(plan, &dir), LOG_NAME)?);
+    }
     if index > 0 {
         let mut cues = CueTaker::join(plan)?;
         let count = CUES_BESIDE_FAULTS + plan.strikes().count();
         return (0..count).try_for_each(|_| cues.take().map(drop));
     }
     let cues = CueGiver::gather(plan)?;
-    Conductor { plan, cues, controller: ProcessGroup::of(&[controller.id()])?, record }.conduct()
+    let controller = ProcessGroup::of(controller.as_ref().map(ChildProcess::id).as_slice())?;
+    Conductor { plan, cues, controller, record }.conduct()
 }
 
 fn etcd_command(plan: &DrillPlan, dir: &TempDir) -> Command {
@@ -69,29 +75,6 @@ fn controller_command(plan: &DrillPlan, dir: &TempDir) -> Command {
     command
 }
 
-/// The little of `status --json` that is needed here, and that earlier builds have too.
-#[derive(Deserialize)]
-struct DrillStatus {
-    health: Health,
-    summary: String,
-    repair: PendingLanes,
-    nodes: Vec<PlacedNode>,
-}
-
-#[derive(Deserialize)]
-struct PendingLanes {
-    moves: usize,
-    catching_up_lanes: usize,
-}
-
-#[derive(Deserialize)]
-struct PlacedNode {
-    host: String,
-    pod: u32,
-    living: bool,
-    unfinished_lanes: usize,
-}
-
 struct Conductor<'a> {
     plan: &'a DrillPlan,
     cues: CueGiver,
@@ -106,6 +89,9 @@ impl Conductor<'_> {
         let start = self.cues.give(CUE_LEAD, &[])?;
         start.sleep_until_due();
         let mut forming = Act::named("forming", start.unix_ms);
+        if self.plan.valkey.is_some() {
+            valkey::form(self.plan)?;
+        }
         let is_formed = self.watch(&mut forming, Duration::ZERO, FORMATION_TIMEOUT, |_| true);
         ensure!(is_formed, "the cluster did not form: {:?}", forming.summaries.last());
         self.record.forming = forming.ended();
@@ -188,13 +174,11 @@ impl Conductor<'_> {
             _ if fault.any_servers > 0 => vec![self.choose_victims(fault.any_servers)?],
             _ => vec![fault.servers.clone()],
         };
+        if fault.kind.is_sickness() {
+            return self.sicken(fault, &rounds[0]);
+        }
         let cpu_before = self.controller.cpu_seconds();
-        let mut act = Act {
-            name: fault.name.clone(),
-            rate: self.plain_rate(),
-            zipf: self.plan.zipf,
-            ..Act::default()
-        };
+        let mut act = self.act_of_fault(fault.name.clone());
         let is_planned = matches!(fault.kind, FaultKind::Restart | FaultKind::Roll);
         let mut may_go_on = true;
         for (round, victims) in rounds.iter().enumerate() {
@@ -229,6 +213,34 @@ impl Conductor<'_> {
         self.save()
     }
 
+    /// A sickness has three acts: its onset, the rest of it, and the return of the cured servers.
+    fn sicken(&mut self, fault: &Fault, victims: &[usize]) -> anyhow::Result<()> {
+        let length = fault.go_on_after.expect("a sickness has a length");
+        // Each cue is given a little before the end of an interval, so that the next act follows at once.
+        let [onset, rest] =
+            [ONSET, length - ONSET].map(|it| it.saturating_sub(STATUS_INTERVAL * 3));
+        let parts =
+            [("its onset", onset, onset), ("the rest", rest, rest), ("cured", ONSET, length)];
+        for (part, at_least, at_most) in parts {
+            let cue = self.cues.give(CUE_LEAD, victims)?;
+            cue.sleep_until_due();
+            let cpu_before = self.controller.cpu_seconds();
+            let mut act = self.act_of_fault(format!("{}, {part}", fault.name));
+            act.from_unix_ms = cue.unix_ms;
+            act.victims.extend(victims.iter().map(|&it| self.plan.servers[it].clone()));
+            self.watch(&mut act, at_least, at_most, |_| true);
+            act.controller_cpu_seconds = self.controller.cpu_seconds() - cpu_before;
+            let mut act = act.ended();
+            act.to_unix_ms = act.to_unix_ms.next_multiple_of(INTERVAL_MS);
+            self.record.acts.push(act);
+        }
+        self.save()
+    }
+
+    fn act_of_fault(&self, name: String) -> Act {
+        Act { name, rate: self.plain_rate(), zipf: self.plan.zipf, ..Act::default() }
+    }
+
     /// Notes what `status` says, until the cluster is protected and at rest. Returns whether it is.
     fn watch(
         &self,
@@ -240,7 +252,7 @@ impl Conductor<'_> {
         let start = Instant::now();
         while start.elapsed() < at_most {
             let asked_at = Instant::now();
-            let status = self.status();
+            let status = DrillStatus::fetch(self.plan);
             let now = unix_ms();
             let summary = status.as_ref().map_or_else(ToString::to_string, |it| it.summary.clone());
             if act.summaries.last().is_none_or(|(_, last)| *last != summary) {
@@ -319,14 +331,7 @@ impl Conductor<'_> {
     }
 
     fn awaited_status(&self) -> anyhow::Result<DrillStatus> {
-        wait_for("the cluster's status", TEST_TIMEOUT, || self.status())
-    }
-
-    fn status(&self) -> anyhow::Result<DrillStatus> {
-        let words = format!("status --json {}", self.plan.controller_flag());
-        let output = self.plan.stripewell(&words).output()?;
-        serde_json::from_slice(&output.stdout)
-            .with_context(|| String::from_utf8_lossy(&output.stderr).into_owned())
+        wait_for("the cluster's status", TEST_TIMEOUT, || DrillStatus::fetch(self.plan))
     }
 
     fn plain_rate(&self) -> f64 {

@@ -169,7 +169,8 @@ impl CounterSampler {
         let (keep_going, dropped) = channel();
         let mut kernel = kernel_counts()?;
         let mut threads = ThreadWatch::new(&plan.tunnel)?;
-        let nodes = if matches!(role, Role::Server(_)) { plan.nodes } else { 0 };
+        let nodes =
+            if matches!(role, Role::Server(_)) && plan.valkey.is_none() { plan.nodes } else { 0 };
         let mut scraper = NodeScraper::new(plan.metrics_ip(), nodes);
         let thread = thread::spawn(move || {
             let mut samples = Vec::new();

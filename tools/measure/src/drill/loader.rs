@@ -113,7 +113,7 @@ impl Loader<'_> {
                     step_start += step.length.as_millis() as u64;
                 }
                 borders.push(step_start);
-                let messages = MessageCheck::start(plan, *index)?;
+                let messages = MessageCheck::start(plan, *index);
                 for _ in plan.strikes() {
                     borders.push(cues.take()?.unix_ms);
                 }

@@ -41,7 +41,6 @@ struct Hearing {
 
 struct Endpoints {
     servers: Vec<String>,
-    password: String,
     channel_prefix: String,
     channels: u64,
     next_number: AtomicU64,
@@ -49,10 +48,9 @@ struct Endpoints {
 }
 
 impl MessageCheck {
-    pub fn start(plan: &DrillPlan, loader: usize) -> anyhow::Result<Self> {
+    pub fn start(plan: &DrillPlan, loader: usize) -> Self {
         let endpoints = Arc::new(Endpoints {
             servers: plan.servers.clone(),
-            password: std::env::var("STRIPEWELL_PASSWORD").context("set STRIPEWELL_PASSWORD")?,
             channel_prefix: format!("drill{loader}:"),
             channels: plan.channels,
             next_number: AtomicU64::new(0),
@@ -64,7 +62,7 @@ impl MessageCheck {
         let publisher = thread::spawn(move || shared.publish(first));
         let shared = endpoints.clone();
         let subscriber = thread::spawn(move || shared.listen(far));
-        Ok(Self { endpoints, publisher, subscriber })
+        Self { endpoints, publisher, subscriber }
     }
 
     pub fn finish(self) -> MessageCounts {
@@ -114,23 +112,25 @@ impl Endpoints {
         mut work: impl FnMut(&mut Connection) -> RedisResult<()>,
     ) {
         for server in self.servers.iter().cycle().skip(first).take_while(|_| self.is_running()) {
-            if self.connect(server).and_then(|mut connection| work(&mut connection)).is_err() {
+            let connection = log_in(server, CLIENT_PORT, TIMEOUT);
+            if connection.and_then(|mut it| Ok(work(&mut it)?)).is_err() {
                 thread::sleep(10 * PUBLISH_INTERVAL);
             }
         }
     }
 
-    fn connect(&self, server: &str) -> RedisResult<Connection> {
-        let client = redis::Client::open((server, CLIENT_PORT))?;
-        let mut connection = client.get_connection_with_timeout(TIMEOUT)?;
-        connection.set_read_timeout(Some(TIMEOUT))?;
-        redis::cmd("AUTH").arg(&self.password).exec(&mut connection)?;
-        Ok(connection)
-    }
-
     fn is_running(&self) -> bool {
         !self.should_end.load(Ordering::Relaxed)
     }
+}
+
+/// A connection that has given the clients' password.
+pub fn log_in(host: &str, port: u16, timeout: Duration) -> anyhow::Result<Connection> {
+    let password = std::env::var("STRIPEWELL_PASSWORD").context("set STRIPEWELL_PASSWORD")?;
+    let mut connection = redis::Client::open((host, port))?.get_connection_with_timeout(timeout)?;
+    connection.set_read_timeout(Some(timeout))?;
+    redis::cmd("AUTH").arg(password).exec(&mut connection)?;
+    Ok(connection)
 }
 
 fn count(published: &BTreeSet<u64>, connections: &[Hearing]) -> MessageCounts {

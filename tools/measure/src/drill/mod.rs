@@ -3,11 +3,13 @@
 //! Every machine runs the same command line with its own name, plays its part, and keeps a record.
 //! The machines are real ones, or network namespaces of this one.
 
+mod cluster_status;
 mod conductor;
 mod counters;
 mod cues;
 mod digest;
 mod echoes;
+mod link_test;
 mod loader;
 mod messages;
 mod namespaces;
@@ -17,9 +19,11 @@ mod phases;
 mod plan;
 mod record;
 mod server;
+mod sickness;
 mod summary;
 mod threads;
 mod time_table;
+mod valkey;
 
 use std::path::PathBuf;
 

@@ -164,7 +164,10 @@ impl<'a> Phase<'a> {
 
         let mut phase =
             Self { kind, act, stats, echoes, servers, loaders, to_victims, to_other_pods };
-        let most_finished_ms = (1e3 * phase.finished_seconds(0.9).min(act.seconds().ceil())) as u64;
+        // In a fault that needed no rebuild, nobody had anything to finish.
+        let most_finished = Some(phase.finished_seconds(0.9)).filter(|&seconds| seconds > 0.0);
+        let most_finished_ms =
+            (1e3 * most_finished.unwrap_or(f64::INFINITY).min(act.seconds().ceil())) as u64;
         for part in phase.servers.iter_mut().chain(&mut phase.loaders) {
             part.growth = part.record.growth(act.from_unix_ms, act.from_unix_ms + most_finished_ms);
         }

@@ -17,6 +17,8 @@ pub const CONTROLLER_PORT: u16 = 6999;
 pub const INTERVAL_MS: u64 = 1000;
 /// How long a pause lasts, and how long a crashed server stays down.
 pub const ABSENCE: Duration = Duration::from_secs(5);
+/// The first part of a sickness, which is reported apart.
+pub const ONSET: Duration = Duration::from_secs(5);
 
 /// STRIPEWELL_SECRET and STRIPEWELL_PASSWORD must be set, and `etcd` must be on the controllers' PATH.
 #[derive(clap::Args)]
@@ -39,6 +41,9 @@ pub struct DrillPlan {
     /// The `stripewell` to measure
     #[arg(long, default_value = "stripewell", value_name = "FILE")]
     pub binary: PathBuf,
+    /// Measure this `valkey-server` instead, with --nodes masters on each server and two replicas of each elsewhere
+    #[arg(long, value_name = "FILE")]
+    pub valkey: Option<PathBuf>,
     /// The programs that carry this machine's packets, if they go through a tunnel. Their CPU time is reported apart
     #[arg(long, value_delimiter = ',', value_name = "NAME")]
     pub tunnel: Vec<String>,
@@ -85,9 +90,15 @@ pub struct DrillPlan {
     /// Multiples of --rate to offer before the faults, such as 0.5x10s,2x15s. With @EXPONENT, a step has a --zipf of its own
     #[arg(long, value_delimiter = ',', value_name = "FACTORxTIME[@EXPONENT]")]
     pub steps: Vec<RateStep>,
-    /// Faults, each once the last has healed: kill, crash, pause, death, replace, restart or roll. Servers count from 0, or are each `any` of the healthiest pod, and roll takes a number of rounds. With @TIME the drill goes on then, healed or not
+    /// Faults, each once the last has healed: kill, crash, pause, death, replace, restart, roll, stutter or lossy. Servers count from 0, or are each `any` of the healthiest pod, and roll takes a number of rounds. With @TIME the drill goes on then, healed or not. The last two kinds need a @TIME, and last that long
     #[arg(long, value_delimiter = ',', value_name = "KIND:SERVER[+SERVER][@TIME]")]
     pub faults: Vec<Fault>,
+    /// The mean length of the stops of a server that stutters
+    #[arg(long, default_value = "50ms", value_parser = humantime::parse_duration, value_name = "TIME")]
+    pub stop_length: Duration,
+    /// The share of its incoming packets that a lossy server drops, with `nft`
+    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(1..100))]
+    pub loss_percent: u8,
     /// Inflict the faults during this one of the steps, counting from 0, which must outlast them [default: after the steps]
     #[arg(long, value_name = "STEP")]
     pub faults_in: Option<usize>,
@@ -117,6 +128,21 @@ pub enum FaultKind {
     Restart,
     /// Rounds of planned restarts. Each round takes the next server of every pod.
     Roll,
+    /// The nodes are frozen again and again, as on a machine whose time is stolen.
+    Stutter,
+    /// Some of the packets for the nodes are dropped.
+    Lossy,
+    /// A sickness goes on. The cue only parts its onset from the rest.
+    #[value(skip)]
+    StillSick,
+    #[value(skip)]
+    Cure,
+}
+
+impl FaultKind {
+    pub fn is_sickness(self) -> bool {
+        matches!(self, Self::Stutter | Self::Lossy)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -150,6 +176,8 @@ impl FromStr for Fault {
             _ => (numbers.split('+').map(str::parse).collect::<Result<_, _>>()?, 1),
         };
         ensure!(rounds > 0, "a roll needs a round");
+        let outlasts_onset = go_on_after.is_some_and(|length| length > ONSET);
+        ensure!(outlasts_onset || !kind.is_sickness(), "a sickness needs a @TIME over {ONSET:?}");
         Ok(Self { name: text.to_owned(), kind, servers, any_servers, rounds, go_on_after })
     }
 }
@@ -161,6 +189,11 @@ impl DrillPlan {
             let exist = fault.servers.iter().all(|&server| server < self.servers.len());
             ensure!(exist, "{} names a server that --servers lacks", fault.name);
         }
+        let suits_valkey = |fault: &Fault| {
+            fault.kind.is_sickness() || matches!(fault.kind, FaultKind::Pause | FaultKind::Death)
+        };
+        let are_faults_known = self.valkey.is_none() || self.faults.iter().all(suits_valkey);
+        ensure!(are_faults_known, "with --valkey, the faults are pause, death, stutter and lossy");
         let is_plain = |step: &RateStep| step.factor == 1.0 && step.zipf.is_none();
         let has_step = self.faults_in.is_none_or(|at| self.steps.get(at).is_some_and(is_plain));
         ensure!(has_step, "--faults-in must name a step of 1x, with no exponent of its own");
@@ -199,7 +232,10 @@ impl DrillPlan {
 
     /// The kind of each round of each fault, in order.
     pub fn strikes(&self) -> impl Iterator<Item = FaultKind> {
-        self.faults.iter().flat_map(|fault| std::iter::repeat_n(fault.kind, fault.rounds))
+        self.faults.iter().flat_map(|fault| match fault.kind {
+            kind if kind.is_sickness() => vec![kind, FaultKind::StillSick, FaultKind::Cure],
+            kind => vec![kind; fault.rounds],
+        })
     }
 }
 
@@ -224,6 +260,8 @@ mod tests {
             "roll:0",
             "roll:1+2",
             "pause:1@",
+            "stutter:1",
+            "cure:1",
         ] {
             assert!(text.parse::<Fault>().is_err(), "{text}");
         }

@@ -21,7 +21,7 @@ pub struct MachineRecord {
     pub name: String,
     pub role: Role,
     pub samples: Vec<Sample>,
-    /// What plain TCP brought a server, while every server sent to the next.
+    /// What plain TCP brought a server, while every server sent to a few others.
     pub link_bytes_per_s: Option<f64>,
     /// A loader's loading, its traffic, and its reading back, as far as it got.
     pub phases: Vec<PhaseReport>,

@@ -1,9 +1,6 @@
 //! A server's part in a drill: it runs its nodes, and inflicts its own faults on them.
 
-use std::io::{self, Write};
-use std::net::{TcpListener, TcpStream};
-use std::thread;
-use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use anyhow::{Context, ensure};
 use procfs::process::Process;
@@ -12,28 +9,27 @@ use tempfile::TempDir;
 use testkit::{ChildProcess, TEST_TIMEOUT, wait_for};
 
 use super::cues::CueTaker;
-use super::echoes;
+use super::link_test::LinkTest;
 use super::node_metrics::HTTP_PORT;
 use super::plan::{ABSENCE, CLIENT_PORT, DrillPlan, FaultKind};
 use super::record::{LOG_NAME, MachineRecord};
+use super::sickness::Sickness;
+use super::{echoes, valkey};
 
-const PEER_PORT: u16 = 7100;
-const LINK_TEST_PORT: u16 = 6992;
-const LINK_TEST_LENGTH: Duration = Duration::from_secs(2);
+pub const PEER_PORT: u16 = 7100;
 
 pub fn play(plan: &DrillPlan, index: usize, record: &mut MachineRecord) -> anyhow::Result<()> {
-    let listener = TcpListener::bind((plan.listen_ip(), LINK_TEST_PORT))?;
+    let link_test = LinkTest::listen(plan)?;
     echoes::serve(plan)?;
     let mut cues = CueTaker::join(plan)?;
 
     cues.take()?.sleep_until_due();
-    let next = &plan.servers[(index + 1) % plan.servers.len()];
-    record.link_bytes_per_s = Some(time_link(&listener, next)?);
+    record.link_bytes_per_s = Some(link_test.run(&plan.servers, index)?);
 
     cues.take()?.sleep_until_due();
     let state_dir = new_state_dir()?;
     let process = spawn_server(plan, index, &state_dir)?;
-    let mut server = DrillServer { plan, index, process, state_dir };
+    let mut server = DrillServer { plan, index, process, state_dir, sickness: None };
 
     let _formed = cues.take()?;
     let _load = cues.take()?;
@@ -51,24 +47,15 @@ pub fn play(plan: &DrillPlan, index: usize, record: &mut MachineRecord) -> anyho
     Ok(())
 }
 
-/// Sends to `next` for a while, and returns the bytes a second that arrive meanwhile.
-fn time_link(listener: &TcpListener, next: &str) -> anyhow::Result<f64> {
-    let mut outgoing = TcpStream::connect((next, LINK_TEST_PORT))?;
-    let start = Instant::now();
-    thread::spawn(move || {
-        let chunk = vec![0; 64 << 10];
-        while start.elapsed() < LINK_TEST_LENGTH && outgoing.write_all(&chunk).is_ok() {}
-    });
-    let mut incoming = io::BufReader::with_capacity(1 << 20, listener.accept()?.0);
-    let bytes = io::copy(&mut incoming, &mut io::sink())?;
-    Ok(bytes as f64 / start.elapsed().as_secs_f64())
-}
-
 fn new_state_dir() -> io::Result<TempDir> {
     TempDir::with_prefix_in("stripewell-drill-", "/dev/shm")
 }
 
 fn spawn_server(plan: &DrillPlan, index: usize, state: &TempDir) -> anyhow::Result<ChildProcess> {
+    let log = plan.record_dir().join(LOG_NAME);
+    if let Some(program) = &plan.valkey {
+        return ChildProcess::spawn(valkey::server_command(plan, program, state.path()), &log);
+    }
     let DrillPlan { me, nodes, memory, .. } = plan;
     let ip = plan.listen_ip();
     let words = format!(
@@ -80,7 +67,7 @@ fn spawn_server(plan: &DrillPlan, index: usize, state: &TempDir) -> anyhow::Resu
         plan.controller_flag(),
         index % usize::from(plan.racks),
     );
-    ChildProcess::spawn(plan.stripewell(&words), &plan.record_dir().join(LOG_NAME))
+    ChildProcess::spawn(plan.stripewell(&words), &log)
 }
 
 struct DrillServer<'a> {
@@ -88,6 +75,7 @@ struct DrillServer<'a> {
     index: usize,
     process: ChildProcess,
     state_dir: TempDir,
+    sickness: Option<Sickness>,
 }
 
 impl DrillServer<'_> {
@@ -111,6 +99,12 @@ impl DrillServer<'_> {
                 self.state_dir = new_state_dir()?;
                 self.start_again()?;
             }
+            FaultKind::Stutter => {
+                self.sickness = Some(Sickness::stutter(self.nodes()?, self.plan.stop_length));
+            }
+            FaultKind::Lossy => self.sickness = Some(Sickness::lossy(self.plan.loss_percent)?),
+            FaultKind::StillSick => {}
+            FaultKind::Cure => self.sickness = None,
             FaultKind::Restart | FaultKind::Roll => {
                 self.process.signal(Signal::TERM);
                 let has_ended = || self.process.ended().context("it still runs");
@@ -154,7 +148,7 @@ impl Drop for DrillServer<'_> {
     }
 }
 
-fn signal_all(processes: &[Process], signal: Signal) {
+pub fn signal_all(processes: &[Process], signal: Signal) {
     for pid in processes.iter().filter_map(|process| Pid::from_raw(process.pid)) {
         // A process may have ended since it was listed.
         _ = kill_process(pid, signal);

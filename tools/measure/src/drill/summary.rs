@@ -1,5 +1,7 @@
 //! A drill's figures as text.
 
+use bench::PROMPT_WITHIN;
+
 use super::counters::Counter;
 use super::digest;
 use super::messages::MessageCounts;
@@ -93,7 +95,7 @@ fn row(outcome: &DrillOutcome, span: &Span) -> String {
 /// Every interval of the traffic, as CSV.
 pub fn timeline(outcome: &DrillOutcome) -> String {
     let mut text =
-        "second,act,reads,writes,refused,given_up,read_p50_ms,read_p99_ms,write_p99_ms,longest_ms,unsent_ms\n"
+        "second,act,reads,writes,late,refused,given_up,read_p50_ms,read_p99_ms,write_p99_ms,longest_ms,unsent_ms\n"
             .to_owned();
     for (index, stats) in outcome.traffic.timeline.iter().enumerate() {
         let since_start_ms = index as u64 * INTERVAL_MS;
@@ -102,12 +104,15 @@ pub fn timeline(outcome: &DrillOutcome) -> String {
         let act = acts.find(|act| (act.from_unix_ms..act.to_unix_ms).contains(&middle));
         let reads = stats.reads.percentiles();
         let writes = stats.writes.percentiles();
+        let prompt =
+            stats.reads.count_within(PROMPT_WITHIN) + stats.writes.count_within(PROMPT_WITHIN);
         text += &format!(
-            "{:.1},{},{},{},{},{},{:.1},{:.1},{:.1},{:.0},{:.0}\n",
+            "{:.1},{},{},{},{},{},{},{:.1},{:.1},{:.1},{:.0},{:.0}\n",
             since_start_ms as f64 / 1e3,
             act.map_or(String::new(), |act| act.name.replace(',', "")),
             reads.count,
             writes.count,
+            reads.count + writes.count - prompt,
             stats.dropped,
             stats.unanswered,
             reads.p50_us / 1e3,

@@ -21,7 +21,7 @@ const COLUMNS: [&str; 11] = [
     "result",
     "limit",
     "servers done: half, 90%, last (s)",
-    "read, write, echo: p50 / p99 (ms)",
+    "read, write, echo: p50 / p99 / p99.9 (ms)",
     "late: requests, echoes (%)",
     "cores: nodes, tunnel, other, stolen, disk, idle (%)",
     "loops: computing, kernel, queued, asleep (%)",
@@ -46,7 +46,7 @@ fn row(outcome: &DrillOutcome, phase: &Phase) -> [String; COLUMNS.len()] {
         let bound = |share| Some(rounded(sum.bound_us(bucket, share)? / 1e3));
         bound(0.5).zip(bound(0.99)).map_or("-".to_owned(), |(p50, p99)| format!("{p50} / {p99}"))
     };
-    let latencies = [&phase.stats.reads, &phase.stats.writes, &phase.echoes].map(median_and_p99);
+    let latencies = [&phase.stats.reads, &phase.stats.writes, &phase.echoes].map(percentiles_ms);
     let traffic = [
         sum.per_second(Counter::SentBytes) / 1e6,
         sum.per_second(Counter::SentPackets),
@@ -102,7 +102,7 @@ fn result_and_limit(outcome: &DrillOutcome, phase: &Phase) -> (String, String) {
             let mut result = format!("{answered} of {} a second", rounded(act.rate));
             if let Some(cooler) = outcome.cooler_traffic.as_ref().filter(|_| act.zipf > 0.0) {
                 let cooler = stats_of_act(cooler, act);
-                let [reads, writes] = [&cooler.reads, &cooler.writes].map(median_and_p99);
+                let [reads, writes] = [&cooler.reads, &cooler.writes].map(percentiles_ms);
                 result += &format!("; the cooler keys' reads took {reads}, and writes {writes}");
             }
             (result, format!("{} a second", rounded(all_links / sent_per_request)))
@@ -142,11 +142,13 @@ fn finishes(phase: &Phase) -> String {
     }
 }
 
-fn median_and_p99(latencies: &LatencyRecorder) -> String {
+fn percentiles_ms(latencies: &LatencyRecorder) -> String {
     let percentiles = latencies.percentiles();
     match percentiles.count {
         0 => "-".to_owned(),
-        _ => [percentiles.p50_us, percentiles.p99_us].map(|us| rounded(us / 1e3)).join(" / "),
+        _ => [percentiles.p50_us, percentiles.p99_us, percentiles.p999_us]
+            .map(|us| rounded(us / 1e3))
+            .join(" / "),
     }
 }
 
@@ -198,8 +200,12 @@ fn last_servers(phase: &Phase) -> String {
                 &format!("; {:.0}% of the late requests", 100.0 * late(&last) / late(&all).max(1.0))
         }
         PhaseKind::Fault => {
-            let mut pods = phase.to_victims;
+            let mut pods = HostCounts::default();
             phase.servers.iter().for_each(|part| pods.add(&part.counts));
+            let [victims, others] =
+                [phase.to_victims, pods].map(|it| rounded(100.0 * it.late_share()));
+            text += &format!(". Late: {victims}% at the victims, {others}% at their neighbours");
+            pods.add(&phase.to_victims);
             if phase.to_other_pods.requests.ended() > 0 {
                 let [here, elsewhere] =
                     [pods, phase.to_other_pods].map(|it| rounded(100.0 * it.late_share()));
