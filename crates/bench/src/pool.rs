@@ -32,6 +32,9 @@ pub(crate) struct ConnPool<'a> {
     pub stalled: bool,
     heard: Instant,
     next_dial: Instant,
+    /// How many connections may be opening at once. A timeout cuts this to one, and each answered greeting adds
+    /// one. Otherwise a node that is behind would get a handshake for each request that it had kept waiting.
+    max_greetings: usize,
     /// Whether some connections have yet to be dialled, because too many are opening.
     pub is_filling: bool,
 }
@@ -50,6 +53,7 @@ impl<'a> ConnPool<'a> {
             stalled: false,
             heard: now,
             next_dial: now,
+            max_greetings: MAX_GREETINGS,
             is_filling: false,
         }
     }
@@ -107,8 +111,12 @@ impl<'a> ConnPool<'a> {
     pub fn handle_ready(&mut self, index: usize, verifier: &mut ReplyVerifier) {
         let Some(connection) = &mut self.connections[index] else { return };
         let (was_idle, silent_since) = (connection.is_idle(), connection.silent_since);
+        let was_greeted = connection.is_greeted();
         if connection.handle_ready(verifier).is_err() {
             return self.close(index, "connection lost", verifier);
+        }
+        if !was_greeted && connection.is_greeted() {
+            self.max_greetings = MAX_GREETINGS.min(self.max_greetings + 1);
         }
         if connection.silent_since != silent_since {
             self.heard = connection.silent_since;
@@ -132,6 +140,7 @@ impl<'a> ConnPool<'a> {
                 self.close(index, "node replaced", verifier);
             } else if !connection.is_idle() && now - connection.silent_since > self.plan.timeout {
                 self.close(index, "timeout", verifier);
+                self.max_greetings = 1;
             }
         }
         if self.in_map && now >= self.next_dial {
@@ -157,9 +166,9 @@ impl<'a> ConnPool<'a> {
     fn dial(&mut self, registry: &Registry, verifier: &mut ReplyVerifier, now: Instant) {
         self.next_dial = now + REDIAL_DELAY;
         let greeting = self.connections.iter().flatten().filter(|it| !it.is_greeted()).count();
-        let room = MAX_GREETINGS.saturating_sub(greeting);
+        let room = self.max_greetings.saturating_sub(greeting);
         self.is_filling = self.connections.iter().filter(|it| it.is_none()).count() > room;
-        if self.is_filling {
+        if self.is_filling && self.max_greetings == MAX_GREETINGS {
             self.next_dial = now;
         }
         let missing = self.connections.iter_mut().enumerate().filter(|it| it.1.is_none());
