@@ -96,6 +96,9 @@ pub(crate) struct DataArgs {
     /// Rewrite a key with noise of its old length instead of a new one
     #[arg(long)]
     pub keep_size: bool,
+    /// Each value is --min-bytes long and begins with a count, to which a write adds 1. Instances may then share a --prefix
+    #[arg(long, conflicts_with_all = ["values", "values_from", "expiry", "expire_at"])]
+    pub counters: bool,
     /// Every write expires this long after it is made
     #[arg(long, value_parser = parse_duration)]
     pub expiry: Option<Duration>,
@@ -163,6 +166,9 @@ pub(crate) struct ClientArgs {
     /// In open loop, send reads and writes on the same connections, as applications do
     #[arg(long)]
     pub share_connections: bool,
+    /// In open loop, send what has come due only this often, as a client does that pipelines by itself
+    #[arg(long, value_parser = parse_duration, requires = "rate")]
+    pub linger: Option<Duration>,
     /// A write counts only once WAIT says that this many replicas hold it
     #[arg(long, value_name = "REPLICAS")]
     pub wait: Option<u32>,

@@ -8,6 +8,7 @@
 
 mod args;
 mod connection;
+mod counters;
 mod dataset;
 mod dial;
 mod driver;

@@ -36,6 +36,8 @@ pub(crate) struct PhasePlan {
     pub busy_connections: Option<usize>,
     pub pipeline: usize,
     shares_connections: bool,
+    /// The least time between a thread's turns of sending.
+    pub linger: Duration,
     /// A sweep visits keys this far apart. With the same stride each time, rewrites would free
     /// memory in the order in which it was filled, which flatters any allocator.
     pub stride: u64,
@@ -82,6 +84,7 @@ impl PhasePlan {
             busy_connections: client.busy.map(|busy| busy.get().div_ceil(threads).min(connections)),
             pipeline,
             shares_connections: client.share_connections,
+            linger: client.linger.filter(|_| phase == BenchPhase::Run).unwrap_or_default(),
             stride: coprime_to(args.data.keys.get().into()),
             sweep_limit: client.sweep_for.filter(|_| mode == LoadMode::Sweep),
             timeout: client.timeout,

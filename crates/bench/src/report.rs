@@ -64,6 +64,8 @@ pub struct RequestStats {
     pub found: u64,
     /// The bytes of those keys and values. In the verify phase, this is the raw data.
     pub found_bytes: u64,
+    /// With `--counters`, the highest count that an answer showed.
+    pub highest_count: u64,
     /// Failed attempts by kind: the server's in capitals, and the client's own in lower case.
     pub errors: BTreeMap<String, u64>,
     /// Requests that were given up.
@@ -183,6 +185,7 @@ impl RequestStats {
         self.unsent_ms = self.unsent_ms.max(other.unsent_ms);
         self.found += other.found;
         self.found_bytes += other.found_bytes;
+        self.highest_count = self.highest_count.max(other.highest_count);
         other.errors.iter().for_each(|(kind, &errors)| self.count_errors(kind, errors));
         self.unanswered += other.unanswered;
         self.dropped += other.dropped;

@@ -44,6 +44,8 @@ pub(crate) struct BenchRequest {
 pub(crate) enum SentRequest {
     Read(BenchRequest, MinVersion),
     Write(BenchRequest, PendingWrite),
+    /// A read or a write of a counter, with the highest count that had been seen when it was sent.
+    Counter(BenchRequest, u64),
 }
 
 /// A request that needs another attempt.
@@ -105,7 +107,7 @@ impl<'a> ReplyVerifier<'a> {
         now: Instant,
         out: &mut Vec<u8>,
     ) -> SentRequest {
-        let Workload { dataset, oracle, expiry, .. } = self.workload;
+        let Workload { dataset, oracle, counters, expiry, .. } = self.workload;
         if request.failures == 0 && self.times_from_sending {
             request.due = now;
         } else if request.failures == 0 {
@@ -114,6 +116,10 @@ impl<'a> ReplyVerifier<'a> {
         }
         let key = request.key;
         let name = dataset.name(key, &mut self.name);
+        if let Some(counters) = counters {
+            counters.encode(request.operation, name, out);
+            return SentRequest::Counter(request, counters.highest_seen(key));
+        }
         let begin_write = |until| request.asked_write.unwrap_or_else(|| oracle.begin(key, until));
         match request.operation {
             Operation::Get => {
@@ -152,6 +158,14 @@ impl<'a> ReplyVerifier<'a> {
                         | (Operation::Delete, RespReply::Integer(0 | 1))
                 );
                 (request, if sound { Ok(()) } else { Err(WrongAnswer::Corrupt) })
+            }
+            SentRequest::Counter(request, floor) => {
+                let counters = self.workload.counters.as_ref().expect("it made the request");
+                let count = counters.judge(&request, floor, reply);
+                (
+                    request,
+                    count.map(|it| self.stats.highest_count = self.stats.highest_count.max(it)),
+                )
             }
         };
         if let Err(wrong) = verdict {
@@ -220,7 +234,9 @@ impl<'a> ReplyVerifier<'a> {
         kind: &str,
         moved_to: Option<NodeAddress>,
     ) {
-        let (SentRequest::Read(mut request, _) | SentRequest::Write(mut request, _)) = attempt;
+        let (SentRequest::Read(mut request, _)
+        | SentRequest::Write(mut request, _)
+        | SentRequest::Counter(mut request, _)) = attempt;
         request.needs_asking = kind == "ASK";
         request.asked_write = None;
         match attempt {
@@ -230,7 +246,7 @@ impl<'a> ReplyVerifier<'a> {
             SentRequest::Write(_, write) => {
                 self.workload.oracle.settle(request.key, write, outcome)
             }
-            SentRequest::Read(..) => {}
+            SentRequest::Read(..) | SentRequest::Counter(..) => {}
         }
         self.stats.count_errors(kind, 1);
         if self.drops_overloaded && kind == "OVERLOADED" {

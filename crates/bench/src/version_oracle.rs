@@ -68,6 +68,8 @@ pub(crate) enum WrongAnswer {
     Stale { found: WriteVersion, floor: WriteVersion },
     #[error("missing, though it was saved and cannot have expired")]
     Missing,
+    #[error("stale: the count came to {count}, where {floor} had been seen")]
+    CountFell { count: u64, floor: u64 },
 }
 
 pub(crate) struct VersionOracle {

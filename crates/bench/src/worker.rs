@@ -90,6 +90,7 @@ impl<'a> Worker<'a> {
         out: &Sender<IntervalStats>,
     ) -> io::Result<()> {
         let mut index = 0;
+        let mut next_send = start;
         loop {
             let now = Instant::now();
             if now >= self.next_tick {
@@ -104,7 +105,11 @@ impl<'a> Worker<'a> {
             let whole_batches =
                 self.plan.mode == LoadMode::ClosedLoop && pause != PauseReason::Done;
             let least = if whole_batches { self.plan.pipeline } else { 1 };
-            self.router.send(least, &mut self.verifier, now);
+            let is_lingering = now < next_send;
+            if !is_lingering {
+                self.router.send(least, &mut self.verifier, now);
+                next_send = now + self.plan.linger;
+            }
 
             let finished = pause == PauseReason::Done && self.verifier.open == 0;
             let current = (now - start).div_duration_f64(self.plan.interval) as usize;
@@ -114,6 +119,7 @@ impl<'a> Worker<'a> {
             }
             match pause {
                 _ if finished => return Ok(()),
+                _ if is_lingering => self.spin()?,
                 PauseReason::Until(due) if due - now < SPIN_BELOW => self.spin()?,
                 PauseReason::Until(due) => self.receive(TICK.min(due - now - SPIN_BELOW / 2))?,
                 PauseReason::WindowFull if self.plan.spins => self.spin()?,

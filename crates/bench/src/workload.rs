@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use crate::args::BenchArgs;
+use crate::args::{BenchArgs, BenchPhase};
+use crate::counters::SharedCounters;
 use crate::dataset::{Dataset, KeyRank};
 use crate::popularity::{Instance, Popularity};
 use crate::version_oracle::{Millis, VersionOracle};
@@ -16,6 +17,8 @@ const MAX_CLOCK_SKEW: Duration = Duration::from_millis(250);
 pub(crate) struct Workload {
     pub dataset: Dataset,
     pub oracle: VersionOracle,
+    /// With `--counters`, these take the place of the dataset's values and of the oracle.
+    pub counters: Option<SharedCounters>,
     pub expiry: ExpiryPolicy,
     pub popularity: Popularity,
     /// The law of each of `--steps`.
@@ -46,7 +49,14 @@ impl ExpiryPolicy {
 }
 
 impl Workload {
-    pub fn new(BenchArgs { data, traffic, .. }: &BenchArgs) -> anyhow::Result<Self> {
+    pub fn new(
+        BenchArgs { data, traffic, phases, client, .. }: &BenchArgs,
+    ) -> anyhow::Result<Self> {
+        let has_other_uses = phases.contains(&BenchPhase::Delete) || client.wait.is_some();
+        anyhow::ensure!(
+            !(data.counters && has_other_uses),
+            "--counters takes no delete phase, and no --wait"
+        );
         let keys = data.keys.get();
         let expiry = match (data.expiry, data.expire_at) {
             (Some(life), _) => {
@@ -67,6 +77,7 @@ impl Workload {
                 keys,
                 if data.loaded { Millis::FOREVER } else { Millis::START },
             ),
+            counters: data.counters.then(|| SharedCounters::new(keys, data.min_bytes)),
             expiry,
             popularity: law(None)?,
             step_popularities: traffic

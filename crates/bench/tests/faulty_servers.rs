@@ -22,6 +22,8 @@ enum ServerFault {
     AppliesAndHangsUp,
     /// Answers no `GET` until [`HELD_READS`] of them are waiting on its connection.
     HoldsReads,
+    /// Answers nothing once it has had a few writes.
+    FallsSilent,
 }
 
 const HELD_READS: usize = 200;
@@ -37,6 +39,7 @@ impl FaultyServer {
     /// `None` closes the connection.
     fn answer(&mut self, words: &[&[u8]], mut out: ReplyWriter) -> Option<()> {
         match *words {
+            _ if matches!(self.fault, ServerFault::FallsSilent) && self.sets >= 10 => {}
             [b"CLUSTER", b"SLOTS"] => {
                 let slots = format!("*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n+\r\n:{}\r\n", self.port);
                 out.raw(slots.as_bytes());
@@ -44,16 +47,27 @@ impl FaultyServer {
             [b"GET", key] => out.optional_bulk(self.values.get(key)),
             [b"DEL", key] => out.count(self.values.remove(key).iter().len()),
             [b"SET", key, value] => self.set(key.to_vec(), value.to_vec(), out)?,
+            [b"BITFIELD", key, ..] => self.count(key, out),
             _ => out.ok(),
         }
         Some(())
+    }
+
+    fn count(&mut self, key: &[u8], mut out: ReplyWriter) {
+        let mut value = self.values.get(key).cloned().unwrap_or(vec![0; 100]);
+        let count = u64::from_be_bytes(*value.first_chunk().unwrap()) + 1;
+        value[..8].copy_from_slice(&count.to_be_bytes());
+        self.set(key.to_vec(), value, ReplyWriter::new(&mut Vec::new(), RespVersion::default()));
+        out.raw(format!("*2\r\n:{count}\r\n:0\r\n").as_bytes());
     }
 
     fn set(&mut self, key: Vec<u8>, mut value: Vec<u8>, mut out: ReplyWriter) -> Option<()> {
         self.sets += 1;
         let is_due = self.sets.is_multiple_of(10) || matches!(self.fault, ServerFault::IsFull);
         match if is_due { self.fault } else { ServerFault::None } {
-            ServerFault::None | ServerFault::HoldsReads => _ = self.values.insert(key, value),
+            ServerFault::None | ServerFault::HoldsReads | ServerFault::FallsSilent => {
+                _ = self.values.insert(key, value)
+            }
             ServerFault::AcknowledgesAndDrops => {}
             ServerFault::FlipsABit => {
                 value[50] ^= 1;
@@ -117,7 +131,8 @@ fn bench(fault: ServerFault, flags: &str) -> RequestStats {
         }
     });
     let flags = if flags.contains("--keys") { flags.into() } else { format!("--keys 100 {flags}") };
-    let line = format!("bench --at {at} --threads 2 --connections 4 {flags}");
+    let connections = if flags.contains("--connections") { "" } else { " --connections 4" };
+    let line = format!("bench --at {at} --threads 2{connections} {flags}");
     let report = stripewell_bench::report(&TestCli::parse_from(line.split(' ')).args).unwrap();
     report.phases.last().unwrap().total.clone()
 }
@@ -140,6 +155,14 @@ fn an_open_loop_keeps_sending_while_earlier_requests_are_unanswered() {
 }
 
 #[test]
+fn a_node_that_has_fallen_silent_is_not_dialled_by_every_connection_again() {
+    let flags = "--phases run --rate 5000 --duration 1s --timeout 100ms --give-up-after 100ms";
+    let run = bench(ServerFault::FallsSilent, &format!("{flags} --connections 256"));
+    // Each of the 256 may time out on its first greeting. After that, four pools have one each in 100 ms.
+    assert!(run.errors["cannot connect"] < 400, "{:?}", run.errors);
+}
+
+#[test]
 fn deleted_keys_are_not_missed() {
     let verify = bench(ServerFault::None, "--phases load,delete,verify");
     assert!((30..70).contains(&verify.found) && verify.wrong == 0);
@@ -152,6 +175,15 @@ fn a_dropped_write_is_caught() {
 
     let verify = bench(ServerFault::AcknowledgesAndDrops, "--phases load,load,verify");
     assert_eq!(verify.wrong, 10, "a key that missed the second load is stale");
+}
+
+#[test]
+fn a_counter_that_falls_back_or_is_damaged_is_caught() {
+    let flags = "--keys 1 --counters --phases run --rate 5000 --linger 1ms --duration 300ms";
+    let run = bench(ServerFault::None, flags);
+    assert_eq!((run.wrong, run.highest_count), (0, run.writes.count()), "{:?}", run.wrong_examples);
+    assert!(bench(ServerFault::AcknowledgesAndDrops, flags).wrong_examples[0].contains("stale"));
+    assert!(bench(ServerFault::FlipsABit, flags).wrong_examples[0].contains("corrupt"));
 }
 
 #[test]

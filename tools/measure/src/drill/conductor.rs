@@ -12,7 +12,7 @@ use tempfile::TempDir;
 use testkit::{ChildProcess, TEST_TIMEOUT, wait_for};
 
 use super::cluster_status::DrillStatus;
-use super::cues::{CUES_BESIDE_FAULTS, CueGiver, CueTaker};
+use super::cues::{CueGiver, CueTaker};
 use super::plan::{
     ABSENCE, CLIENT_PORT, CONTROLLER_PORT, DrillPlan, Fault, FaultKind, INTERVAL_MS, ONSET,
 };
@@ -39,9 +39,7 @@ pub fn play(plan: &DrillPlan, index: usize, record: &mut MachineRecord) -> anyho
         controller = Some(start(controller_command(plan, &dir), LOG_NAME)?);
     }
     if index > 0 {
-        let mut cues = CueTaker::join(plan)?;
-        let count = CUES_BESIDE_FAULTS + plan.strikes().count();
-        return (0..count).try_for_each(|_| cues.take().map(drop));
+        return CueTaker::join(plan)?.take_the_rest(plan);
     }
     let cues = CueGiver::gather(plan)?;
     let controller = ProcessGroup::of(controller.as_ref().map(ChildProcess::id).as_slice())?;

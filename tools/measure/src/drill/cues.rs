@@ -22,7 +22,9 @@ const CUE_PORT: u16 = 6990;
 const GATHERING_TIMEOUT: Duration = Duration::from_secs(300);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The cues before the first fault's, and those after the last fault's.
-pub const CUES_BESIDE_FAULTS: usize = 8;
+const CUES_BESIDE_FAULTS: usize = 8;
+/// The last of these says that the cluster has formed.
+const CUES_UNTIL_FORMED: usize = 3;
 
 #[derive(Serialize, Deserialize)]
 pub struct Cue {
@@ -59,7 +61,9 @@ struct CuedMachine {
 
 impl CueGiver {
     pub fn gather(plan: &DrillPlan) -> anyhow::Result<Self> {
-        let others = plan.controllers.len() + plan.servers.len() + plan.loaders.len() - 1;
+        let DrillPlan { controllers, servers, loaders, gateways, fans, .. } = plan;
+        let others =
+            [controllers, servers, loaders, gateways, fans].map(Vec::len).iter().sum::<usize>() - 1;
         let listener = TcpListener::bind((plan.listen_ip(), CUE_PORT))?;
         listener.set_nonblocking(true)?;
         let mut machines = Vec::new();
@@ -142,6 +146,7 @@ impl CuedMachine {
 /// Every other machine's end.
 pub struct CueTaker {
     stream: BufReader<TcpStream>,
+    cues_taken: usize,
     is_loader: bool,
 }
 
@@ -149,12 +154,26 @@ impl CueTaker {
     pub fn join(plan: &DrillPlan) -> anyhow::Result<Self> {
         let dial = || Ok(TcpStream::connect((plan.controllers[0].as_str(), CUE_PORT))?);
         let stream = BufReader::new(wait_for("the conductor", GATHERING_TIMEOUT, dial)?);
-        Ok(Self { stream, is_loader: plan.loaders.contains(&plan.me) })
+        Ok(Self { stream, cues_taken: 0, is_loader: plan.loaders.contains(&plan.me) })
+    }
+
+    pub fn take_until_formed(&mut self) -> anyhow::Result<()> {
+        self.take_until(CUES_UNTIL_FORMED)
+    }
+
+    /// Returns at the end of the cluster.
+    pub fn take_the_rest(&mut self, plan: &DrillPlan) -> anyhow::Result<()> {
+        self.take_until(CUES_BESIDE_FAULTS + plan.strikes().count())
+    }
+
+    fn take_until(&mut self, count: usize) -> anyhow::Result<()> {
+        (self.cues_taken..count).try_for_each(|_| self.take().map(drop))
     }
 
     /// Says that this machine is ready, and returns the next cue as soon as it is given.
     pub fn take(&mut self) -> anyhow::Result<Cue> {
         self.stream.get_mut().write_all(&[self.is_loader.into()])?;
+        self.cues_taken += 1;
         let mut line = String::new();
         self.stream.read_line(&mut line)?;
         serde_json::from_str(&line).ok().context("the conductor has left the drill")

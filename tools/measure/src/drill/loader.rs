@@ -27,9 +27,7 @@ struct BenchCommand {
 
 pub fn play(plan: &DrillPlan, index: usize, record: &mut MachineRecord) -> anyhow::Result<()> {
     let mut cues = CueTaker::join(plan)?;
-    let _link_test = cues.take()?;
-    let _start_of_cluster = cues.take()?;
-    let _formed = cues.take()?;
+    cues.take_until_formed()?;
 
     let benchmark = Benchmark::new(&bench_args(plan, index, "")?)?;
     let echoes = EchoCaller::start(plan, index);
@@ -188,5 +186,9 @@ fn bench_args(plan: &DrillPlan, index: usize, flags: &str) -> anyhow::Result<Ben
     if plan.one_law {
         words += &format!(" --instance {}/{loaders}", index + 1);
     }
+    parse_bench_args(&words)
+}
+
+pub fn parse_bench_args(words: &str) -> anyhow::Result<BenchArgs> {
     Ok(BenchCommand::try_parse_from(words.split_whitespace())?.args)
 }

@@ -9,6 +9,7 @@ mod counters;
 mod cues;
 mod digest;
 mod echoes;
+mod event;
 mod link_test;
 mod loader;
 mod messages;
@@ -72,7 +73,8 @@ impl DrillCommand {
                 return Ok(());
             }
         };
-        print!("{}\n{}", time_table::text(&outcome), summary::text(&outcome));
+        print!("{}\n{}", time_table::text(&outcome), event::table(&outcome));
+        print!("{}", summary::text(&outcome));
         ensure!(outcome.wrong_answers() == 0, "some answers were wrong");
         Ok(())
     }
@@ -91,6 +93,8 @@ fn play(plan: &DrillPlan) -> anyhow::Result<()> {
         Role::Controller(index) => conductor::play(plan, index, &mut record),
         Role::Server(index) => server::play(plan, index, &mut record),
         Role::Loader(index) => loader::play(plan, index, &mut record),
+        Role::Gateway(index) => event::play_gateway(plan, index),
+        Role::Fan(index) => event::play_fan(plan, index, &mut record),
     };
     record.samples = sampler.finish();
     record.save(&dir)?;

@@ -25,6 +25,8 @@ pub struct DrillOutcome {
     /// Under one Zipf law, the traffic of all loaders but the first tenth, which have the hottest keys.
     pub cooler_traffic: Option<PhaseReport>,
     pub read_back: RequestStats,
+    /// The traffic of the fans, if there were any.
+    pub event: Option<PhaseReport>,
     pub complaints: Vec<Complaint>,
 }
 
@@ -38,16 +40,18 @@ impl DrillOutcome {
         let conductor = machines.remove(conductor.context("the conductor's record is missing")?);
 
         machines.sort_by_key(|it| it.role);
+        let merge = |mut sum: PhaseReport, other| {
+            sum.merge(other);
+            sum
+        };
+        let fans = machines.iter_mut().filter(|it| matches!(it.role, Role::Fan(_)));
+        let event = fans.flat_map(|it| std::mem::take(&mut it.phases)).reduce(merge);
         let phases =
             Vec::from_iter(machines.iter_mut().flat_map(|it| std::mem::take(&mut it.phases)));
         let total =
             |phase| phases.iter().filter(|it| it.phase == phase).map(|it| &it.total).collect();
         let (loading, read_back) = (total(BenchPhase::Load), total(BenchPhase::Verify));
         let mut runs = Vec::from_iter(phases.into_iter().filter(|it| it.phase == BenchPhase::Run));
-        let merge = |mut sum: PhaseReport, other| {
-            sum.merge(other);
-            sum
-        };
         let hot_loaders =
             if conductor.setting.one_law { runs.len().div_ceil(10) } else { runs.len() };
         let cooler_traffic = runs.split_off(hot_loaders).into_iter().reduce(merge);
@@ -58,7 +62,16 @@ impl DrillOutcome {
         let end = conductor.acts.last().map_or(0, |act| act.to_unix_ms);
         let complaints = dirs.iter().flat_map(|dir| Complaint::read_all(&dir.join(LOG_NAME)));
         let complaints = complaints.filter(|it| it.unix_ms < end).collect();
-        Ok(Self { conductor, machines, loading, traffic, cooler_traffic, read_back, complaints })
+        Ok(Self {
+            conductor,
+            machines,
+            loading,
+            traffic,
+            cooler_traffic,
+            read_back,
+            event,
+            complaints,
+        })
     }
 
     /// Wrong answers, and keys that were not read back at the end, unless that was a sample.
@@ -66,7 +79,8 @@ impl DrillOutcome {
         let DrillSetting { keys, is_read_back_a_sample, .. } = self.conductor.setting;
         let due = if is_read_back_a_sample { 1 } else { keys as u64 };
         let unread = due.saturating_sub(self.read_back.answered());
-        self.loading.wrong + self.traffic.total.wrong + self.read_back.wrong + unread
+        let of_event = self.event.as_ref().map_or(0, |it| it.total.wrong);
+        of_event + self.loading.wrong + self.traffic.total.wrong + self.read_back.wrong + unread
     }
 
     pub fn servers(&self) -> impl Iterator<Item = &MachineRecord> {

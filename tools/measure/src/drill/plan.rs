@@ -35,6 +35,12 @@ pub struct DrillPlan {
     /// Each makes load as `stripewell bench` does. Nobody dials these names, so one machine may play several
     #[arg(long, required = true, value_delimiter = ',', value_name = "NAME")]
     pub loaders: Vec<String>,
+    /// Each takes part in a live event, whose fans all read and count on one key of 200 bytes
+    #[arg(long, value_delimiter = ',', value_name = "NAME")]
+    pub fans: Vec<String>,
+    /// Each runs `stripewell gateway` for some of the fans [default: fans go to the nodes]
+    #[arg(long, value_delimiter = ',', value_name = "HOST", requires = "fans")]
+    pub gateways: Vec<String>,
     /// Where each machine makes a directory for its record and its logs
     #[arg(long, value_name = "DIR")]
     pub records: PathBuf,
@@ -90,6 +96,18 @@ pub struct DrillPlan {
     /// Multiples of --rate to offer before the faults, such as 0.5x10s,2x15s. With @EXPONENT, a step has a --zipf of its own
     #[arg(long, value_delimiter = ',', value_name = "FACTORxTIME[@EXPONENT]")]
     pub steps: Vec<RateStep>,
+    /// The event's requests a second, of which one in 41 is a write
+    #[arg(long, default_value_t = 2_050_000)]
+    pub event_rate: usize,
+    /// The multiple of --event-rate in each of --steps [default: 1]
+    #[arg(long, value_delimiter = ',', value_name = "FACTOR")]
+    pub event_steps: Vec<f64>,
+    /// How long a fan gathers requests, which it then sends together
+    #[arg(long, default_value = "200us", value_parser = humantime::parse_duration, value_name = "TIME")]
+    pub fan_linger: Duration,
+    /// Connections from each fan to each node, or to its gateway
+    #[arg(long, default_value_t = 16)]
+    pub fan_connections: usize,
     /// Faults, each once the last has healed: kill, crash, pause, death, replace, restart, roll, stutter or lossy. Servers count from 0, or are each `any` of the healthiest pod, and roll takes a number of rounds. With @TIME the drill goes on then, healed or not. The last two kinds need a @TIME, and last that long
     #[arg(long, value_delimiter = ',', value_name = "KIND:SERVER[+SERVER][@TIME]")]
     pub faults: Vec<Fault>,
@@ -110,6 +128,8 @@ pub enum Role {
     Controller(usize),
     Server(usize),
     Loader(usize),
+    Gateway(usize),
+    Fan(usize),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -201,7 +221,9 @@ impl DrillPlan {
         (find(&self.controllers).map(Role::Controller))
             .or(find(&self.servers).map(Role::Server))
             .or(find(&self.loaders).map(Role::Loader))
-            .context("--me must be one of --controllers, --servers or --loaders")
+            .or(find(&self.gateways).map(Role::Gateway))
+            .or(find(&self.fans).map(Role::Fan))
+            .context("--me must be in one of the lists of machines")
     }
 
     pub fn record_dir(&self) -> PathBuf {

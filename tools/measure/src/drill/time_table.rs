@@ -142,7 +142,7 @@ fn finishes(phase: &Phase) -> String {
     }
 }
 
-fn percentiles_ms(latencies: &LatencyRecorder) -> String {
+pub fn percentiles_ms(latencies: &LatencyRecorder) -> String {
     let percentiles = latencies.percentiles();
     match percentiles.count {
         0 => "-".to_owned(),
