@@ -5,6 +5,8 @@ const { Cluster, Redis } = require("ioredis");
 /** @type {(addresses: string[]) => Cluster} */
 exports.toCluster = (addresses) =>
   new Cluster(addresses, {
+    // ioredis would dial the seeds by their addresses, which a certificate seldom has.
+    dnsLookup: (name, callback) => callback(null, name),
     retryDelayOnFailover: 0,
     slotsRefreshInterval: 1000,
     slotsRefreshTimeout: 500,

@@ -13,6 +13,12 @@ const { Try } = require("./tries.js");
 /** @typedef {import("./tries.js").Command} Command */
 
 const DEFAULTS = { connectTimeout: CONNECT_TIMEOUT_MS };
+/** @type {Pick<ioredis.ClusterOptions, "slotsRefreshTimeout" | "dnsLookup">} */
+const CLUSTER_DEFAULTS = {
+  slotsRefreshTimeout: 500,
+  // ioredis would dial the seeds by their addresses, which a certificate seldom has.
+  dnsLookup: (name, callback) => callback(null, name),
+};
 // ioredis would resend the tail of a transaction by itself, and refuse one whose watch may be lost.
 const REQUIRED = /** @type {const} */ ({ autoResendUnfulfilledCommands: false, maintNotifications: "disabled" });
 
@@ -144,7 +150,7 @@ class Cluster extends ioredis.Cluster {
     const redisOptions = { ...DEFAULTS, ...options.redisOptions, ...REQUIRED };
     // With these delays at 0, a pipeline that has failed here is not sent again by ioredis.
     const delays = { retryDelayOnFailover: 0, retryDelayOnClusterDown: 0 };
-    super(startupNodes, { slotsRefreshTimeout: 500, ...options, ...delays, redisOptions });
+    super(startupNodes, { ...CLUSTER_DEFAULTS, ...options, ...delays, redisOptions });
   }
 
   /** @type {ioredis.Cluster["sendCommand"]} */

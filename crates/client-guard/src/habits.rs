@@ -25,6 +25,9 @@ pub enum Habit {
     KeepsMapAfterError,
     /// It fails its commands in flight to any node that `CLUSTER SLOTS` leaves out.
     DropsUnlistedNodes,
+    /// Its scan of the cluster keeps track of slots. It scans a node again if `cluster_my_epoch` has changed meanwhile, or
+    /// after `CLUSTERDOWN`. Any other error ends the scan.
+    ScansByEpoch,
 }
 
 impl Habit {
@@ -40,6 +43,7 @@ impl Habit {
             Self::RefreshesMapAfterAsk => &["go-redis", "Lettuce"],
             Self::KeepsMapAfterError => &["redis-py", "valkey-py"],
             Self::DropsUnlistedNodes => &["node-redis"],
+            Self::ScansByEpoch => &["Glide"],
         };
         prefixes.iter().any(|prefix| library.starts_with(prefix))
     }

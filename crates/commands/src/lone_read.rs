@@ -59,6 +59,7 @@ impl ClientSession {
             last_exec: _,
             sweep_warnings: _,
             has_kept_old_map: _,
+            scans_by_epoch: _,
             shown_masters: _,
             request_bytes: _,
             random_seed: _,

@@ -45,6 +45,8 @@ pub struct OwnershipLog {
     last_move: Option<(OwnershipStamp, MonoTime)>,
     /// The last of them that may have taken a slot from this node, and the count of moves with it.
     last_loss: (OwnershipStamp, u64),
+    /// The last map that may have changed which slots are shown at this node, which may be its first.
+    last_own_move: Option<(MapVersion, MonoTime)>,
     /// The last of them that took a slot from a node that is away, and so cannot send its clients on.
     last_failover: Option<(OwnershipStamp, MonoTime)>,
     /// When the process got its first map, unless it has lost a lane since, and when it last woke from a long pause.
@@ -147,6 +149,7 @@ impl OwnershipLog {
         let is_reshaped = self.has_other_slots_than(map);
         let mut has_moved = is_reshaped && known.is_some();
         let mut has_lost = is_reshaped && self.follow_slots(map, id);
+        let mut has_gained = is_reshaped;
 
         // The route of a halted stripe also depends on the members.
         let changed = map.stripes_with_ids().filter(|(_, it)| Some(it.epoch) > known || it.halted);
@@ -182,6 +185,7 @@ impl OwnershipLog {
             }
             // A version that was missed may have shown the lane here.
             has_lost |= is_elsewhere && (was_shown_at == Some(id) || !has_missed_none);
+            has_gained |= is_elsewhere && shown_at == Some(id);
             has_moved |= match before {
                 Some(_) => is_elsewhere,
                 // A first map does not say how long ago its lanes moved.
@@ -213,6 +217,9 @@ impl OwnershipLog {
         }
         if has_lost {
             self.last_loss = (stamp, self.move_count);
+        }
+        if has_lost || has_gained {
+            self.last_own_move = Some((map.version(), now));
         }
     }
 
@@ -266,6 +273,8 @@ impl OwnershipLog {
             calm: self.last_move.map_or(Duration::MAX, |(_, at)| now - at),
             is_connection_older: self.last_move.is_some_and(|(stamp, _)| connected < stamp),
             count_at_last_loss: if connected < self.last_loss.0 { self.last_loss.1 } else { 0 },
+            own_epoch: self.last_own_move.map_or(0, |(version, _)| version.0),
+            own_calm: self.last_own_move.map_or(Duration::MAX, |(_, at)| now - at),
         }
     }
 }
@@ -350,6 +359,24 @@ mod tests {
             }
         }
         log.may_be_late(LANE, connected, false)
+    }
+
+    #[test]
+    fn the_own_epoch_rises_only_when_this_node_gains_or_loses_a_lane() {
+        let (mut map, mut log) = (samples::map(9, 1), OwnershipLog::default());
+        map.stripes[0].places[0].as_mut().unwrap().node = node_id(6);
+        let address = samples::member(HERE).profile.client_address;
+        log.handle_map(&map, node_id(HERE), &address, MonoTime(0));
+        let rises = [7, HERE, 7, 6].map(|owner| {
+            let version = MapVersion(map.version().0 + 1);
+            map.history = map.history.continued(&[], version).unwrap();
+            map.stripes[0].epoch = version;
+            let holder = map.stripes[0].places[0].as_mut().unwrap();
+            (holder.node, holder.incarnation, holder.origin) = (node_id(owner), version, version);
+            log.handle_map(&map, node_id(HERE), &address, MonoTime(0));
+            log.moves(log.latest(), MonoTime(0)).own_epoch == version.0
+        });
+        assert_eq!(rises, [false, true, true, false]);
     }
 
     #[test]

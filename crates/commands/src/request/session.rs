@@ -55,6 +55,8 @@ pub struct ClientSession {
     pub sweep_warnings: SweepWarnings,
     /// Whether the last warning was one after which this client's library does not refresh its map.
     pub has_kept_old_map: bool,
+    /// Whether the client [guards its own scans](client_guard::Habit::ScansByEpoch), and has read the epoch to do so.
+    pub scans_by_epoch: bool,
     /// The nodes with slots in the last map that the connection was given.
     pub shown_masters: Option<MasterAddresses>,
     /// How often the request under way has run out of time, and been given another attempt.

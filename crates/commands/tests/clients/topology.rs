@@ -208,6 +208,33 @@ fn a_cursor_from_before_a_move_or_from_another_process_is_refused_on_any_connect
 }
 
 #[test]
+fn glide_is_left_to_judge_its_scan_by_the_epoch_once_it_has_read_that() {
+    let mut clients = filled(100);
+    clients.ask("client setinfo lib-name GlidePySync");
+    note_move(&mut clients, SWEEP_BLACKOUT / 2, true);
+    assert_contains(clients.ask("scan 0"), "ERR slots have moved");
+
+    let mut epoch_at = |versions: u64, own_calm| {
+        let own_epoch = 1_800_000_000_000_000 + versions;
+        clients.host.moves = LaneMoves { own_epoch, own_calm, ..clients.host.moves };
+        let info = clients.ask("cluster info");
+        let rest = info.split("cluster_my_epoch:").nth(1).unwrap();
+        rest.split(|it: char| !it.is_ascii_digit()).next().unwrap().parse::<i64>().unwrap()
+    };
+    let settled = epoch_at(6, SWEEP_BLACKOUT);
+    assert_eq!(epoch_at(6, SWEEP_WARNING_PERIOD), settled);
+    let calms = [Duration::ZERO, Duration::from_millis(1), SWEEP_BLACKOUT];
+    let [first, second, third] = calms.map(|calm| epoch_at(7, calm));
+    assert!(settled < first && first < second && second < third);
+
+    let first = clients.ask("scan 0 count 5");
+    let next = format!("scan {}", first[1..].split(' ').next().unwrap());
+    note_move(&mut clients, SWEEP_BLACKOUT / 2, true);
+    assert!(clients.ask(&next).starts_with('['));
+    assert_contains(clients.ask("keys *"), "ERR slots have moved");
+}
+
+#[test]
 fn a_sweep_fails_if_a_lane_moves_while_it_waits() {
     for (request, error) in SWEEPS {
         let (mut clients, mut input) = (filled(100), Vec::new());
