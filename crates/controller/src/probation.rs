@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cluster::timeouts::{PROBATION_PERIOD, RELAPSE_MEMORY, SLOWNESS_WINDOW};
+use cluster::timeouts::{HOST_HICCUP_MEMORY, PROBATION_PERIOD, RELAPSE_MEMORY, SLOWNESS_WINDOW};
 use cluster::{MonoTime, NodeId, PodId};
 
 /// Why a node is on probation. Relapses are counted for each distinct value.
@@ -26,9 +26,8 @@ const MAX_UNREACHABLE_DOUBLINGS: u32 = 3;
 const PROMPT_PERIOD: Duration = PROBATION_PERIOD.saturating_mul(4);
 /// Its stay doubles from that to 512 s. It is used anyway if protection needs it.
 const MAX_SLOW_DOUBLINGS: u32 = 7;
-/// A host that is slow again this soon after its release is probably slow only under load, which no probe can show.
-const PAROLE_PERIOD: Duration = Duration::from_secs(20);
-/// Each trial costs its pod a second or two of late writes. So such a relapse counts as this many.
+/// A host that is slow again while on parole is probably slow only under load, which no probe can show. Each trial
+/// costs its pod some late writes, so such a relapse counts as this many.
 const RELAPSES_ON_PAROLE: u32 = 3;
 
 #[derive(Debug, Default)]
@@ -47,13 +46,17 @@ impl Probations {
     }
 
     pub fn begin_for_slow_host(&mut self, pod: PodId, host: &str, now: MonoTime) {
-        let is_on_parole = self.released_at.remove(host).is_some_and(|at| now - at < PAROLE_PERIOD);
-        let least = if is_on_parole { RELAPSES_ON_PAROLE } else { 0 };
+        let least = if self.is_on_parole(host, now) { RELAPSES_ON_PAROLE } else { 0 };
         self.count_relapse(ProbationCause::Slow(pod), least, now);
     }
 
+    /// Whether the host has been released so lately that its pod would still remember a hiccup.
+    pub fn is_on_parole(&self, host: &str, now: MonoTime) -> bool {
+        self.released_at.get(host).is_some_and(|&at| now - at < HOST_HICCUP_MEMORY)
+    }
+
     pub fn release_slow_host(&mut self, host: &str, now: MonoTime) {
-        self.released_at.retain(|_, &mut at| now - at < PAROLE_PERIOD);
+        self.released_at.retain(|_, &mut at| now - at < HOST_HICCUP_MEMORY);
         self.released_at.insert(host.to_owned(), now);
     }
 

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cluster::timeouts::{HEARTBEAT_TIMEOUT, SLOWNESS_WINDOW};
-use cluster::{ClusterMap, MonoTime, NodeId, PodId};
+use cluster::{ClusterMap, MonoTime, NodeId, PodId, Stripe, StripeId};
 
 use crate::evidence::Evidence;
 
@@ -36,7 +36,8 @@ impl TransferRun {
 impl Transfers {
     pub fn handle_new_map(&mut self, map: &ClusterMap) {
         self.filling.clear();
-        for stripe in map.stripes.iter().filter(|it| it.is_repairing() && !it.halted) {
+        let repairing = map.stripes_with_ids().filter(|(_, it)| it.is_repairing() && !it.halted);
+        for (_, stripe) in repairing.filter(|&(id, it)| !only_waits_for_slow_hosts(map, id, it)) {
             for (_, holder) in stripe.holders() {
                 let absentees = self.filling.entry(map.members[&holder.node].pod).or_default();
                 absentees.extend(stripe.layers.iter().map(|layer| layer.node));
@@ -60,8 +61,18 @@ impl Transfers {
         }
     }
 
+    /// The former holders of the stripes that the pod is repairing.
+    pub fn replaced_nodes(&self, pod: PodId) -> impl Iterator<Item = NodeId> {
+        self.filling.get(&pod).into_iter().flatten().copied()
+    }
+
     /// The transfers that could be behind the delays that the pod's nodes now report.
     pub fn run(&self, pod: PodId) -> Option<&TransferRun> {
         self.runs.get(&pod)
     }
+}
+
+/// Such a stripe's heirs are not whole, and yet fetch nothing.
+fn only_waits_for_slow_hosts(map: &ClusterMap, id: StripeId, stripe: &Stripe) -> bool {
+    map.awaits_return(id) && stripe.layers.iter().all(|it| map.members[&it.node].is_waited_for())
 }

@@ -19,7 +19,8 @@ fn troubled_cluster() -> String {
         MemoryStatus { ratio: Some(1.5), ratio_is_meaningful: true, ..MemoryStatus::default() };
     let mut map = samples::troubled(samples::map(8, 8), 1);
     let slow = map.members.values_mut().last().unwrap();
-    slow.slowness = Some(Slowness { wait_ms: 100, part: SlowPart::Network });
+    slow.slowness =
+        Some(Slowness { wait_ms: 100, part: SlowPart::Network, stage: Default::default() });
     let status = ClusterStatus {
         memory,
         backup: Some(BackupStatus {

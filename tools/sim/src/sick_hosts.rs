@@ -207,7 +207,7 @@ impl World {
         is_new
     }
 
-    fn harm_network(&mut self, host: &SickHost, span: Duration) {
+    pub fn harm_network(&mut self, host: &SickHost, span: Duration) {
         let nodes = host.nodes.clone();
         match host.sickness {
             Sickness::Delay(delay) => {
@@ -221,7 +221,7 @@ impl World {
         }
     }
 
-    fn stop_if_due(&mut self, host: &mut SickHost, map: &ClusterMap) {
+    pub fn stop_if_due(&mut self, host: &mut SickHost, map: &ClusterMap) {
         if self.network.now < host.next_stop {
             return;
         }

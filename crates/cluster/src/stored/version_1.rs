@@ -275,7 +275,7 @@ impl Slowness {
             SlowPart::Host => crate::SlowPart::Host,
             SlowPart::Network => crate::SlowPart::Network,
         };
-        crate::Slowness { wait_ms: self.wait_ms, part }
+        crate::Slowness { wait_ms: self.wait_ms, part, stage: crate::ProbationStage::Final }
     }
 }
 

@@ -19,7 +19,7 @@ const MAX_PENDING_BYTES: u64 = 8 << 20;
 const FREE_PENDING_BYTES: u64 = 128 << 10;
 /// A node takes its lanes back in about so many rounds. It has missed what its link carried in its absence, so that
 /// keeps each round short on a slow link too, whose speed the controller does not know.
-const ROUNDS: usize = 12;
+pub(super) const ROUNDS: usize = 12;
 
 /// What the returning holders on one node are taking in.
 #[derive(Clone, Copy, Default)]

@@ -19,8 +19,7 @@ const MIN_MISSES: u32 = 18;
 const MIN_LATE_TICKS: u32 = 9;
 /// Half as many misses will do if they are in this many of the window's 40 ticks. Short stops miss few deadlines each.
 const MOST_TICKS: u32 = 24;
-/// A host that hardly runs is late sooner: with this many misses, in this many ticks of the last second.
-const BURST_MISSES: u32 = 24;
+/// A host that hardly runs is late sooner: with its misses in this many ticks of the last second.
 const BURST_TICKS: u32 = 7;
 const BURST_SPAN: Duration = Duration::from_secs(1);
 /// The last miss must be this recent, or the spell may be over.
@@ -42,16 +41,20 @@ pub(super) struct Lateness {
     pub is_erratic: bool,
     /// Its nodes that have missed at least half as many deadlines as its worst.
     pub accused: Vec<NodeId>,
+    /// Whether it has only just been released. Half of the evidence then shows a relapse, which is still more than one stop.
+    pub is_on_parole: bool,
 }
 
 impl Lateness {
     /// Whether the host is late, counting only the ticks of the last `span`.
     pub fn is_late_within(&self, span: Duration) -> bool {
         let late_ticks = self.late_ticks_within(span);
-        let has_missed_enough = (self.misses >= MIN_MISSES && late_ticks >= MIN_LATE_TICKS)
+        let weight = if self.is_on_parole { 2 } else { 1 };
+        let has_missed_enough = (weight * self.misses >= MIN_MISSES
+            && weight * late_ticks >= MIN_LATE_TICKS)
             || (2 * self.misses >= MIN_MISSES && late_ticks >= MOST_TICKS)
             || (self.is_erratic
-                && self.misses >= BURST_MISSES
+                && self.misses >= MIN_MISSES
                 && self.late_ticks_within(span.min(BURST_SPAN)) >= BURST_TICKS);
         has_missed_enough && self.late_ticks_within(LAST_MISS_AGE) > 0
     }
@@ -86,6 +89,7 @@ impl Lateness {
             wait: worst[(worst.len() - 1) / 2].longest_wait,
             is_erratic: 2 * worst.iter().filter(|it| it.is_erratic).count() > worst.len(),
             accused: accused.collect(),
+            is_on_parole: false,
         }
     }
 }

@@ -86,7 +86,7 @@ fn a_node_that_is_late_for_its_own_timers_is_told_from_one_with_a_slow_network()
         cluster.run(ms(500));
         assert_eq!(
             cluster.map().members[&NodeId(3)].slowness,
-            Some(Slowness { wait_ms: 100, part })
+            Some(Slowness { wait_ms: 100, part, stage: ProbationStage::Final })
         );
     }
 }
@@ -426,4 +426,36 @@ fn known_bug_a_host_that_turns_lossy_during_a_rebuild_is_not_named_until_that_en
     cluster.report_erratic(4..7, 3, ms(200));
     cluster.run(ms(5000));
     assert_eq!(cluster.slow_nodes(), [3], "it is not named");
+}
+
+/// On twelve real servers, a healthy host was named 0.3 s after another had died (journal/2852).
+#[test]
+fn the_storm_after_a_death_does_not_complete_the_evidence_against_another_host() {
+    let mut cluster = TestCluster::of(12);
+    cluster.hold_rebuilds(true);
+    let always = LatePeer::always_late(cluster.nodes[3].id, ms(100));
+    let in_doubt = LatePeer { ticks: 0b10_1010_1010, is_erratic: true, ..always };
+    cluster.nodes[4..7].iter_mut().for_each(|it| it.late_peers.push(in_doubt));
+    cluster.run(ms(1000));
+    cluster.set([0], Killed);
+    cluster.run(ms(500));
+    cluster.speed_up();
+    cluster.report_erratic(4..7, 3, ms(100));
+    cluster.run(ms(5000));
+    assert_eq!(cluster.slow_nodes(), [0; 0]);
+}
+
+#[test]
+fn a_host_whose_probation_has_ended_with_its_process_is_not_on_parole() {
+    let mut cluster = TestCluster::of(8);
+    cluster.slow_down(3);
+    cluster.until("it is named", |cluster| cluster.slow_nodes() == [3]);
+    cluster.speed_up();
+    cluster.set([3], Killed);
+    let restarted = cluster.restart(3);
+    cluster.until("it has been dropped", |cluster| cluster.slow_nodes().is_empty());
+    cluster.slow_down(restarted);
+    cluster.until("it is named again", |cluster| !cluster.slow_nodes().is_empty());
+    cluster.speed_up();
+    assert_eq!(cluster.until("it is well", |it| it.slow_nodes().is_empty()).as_secs(), 8);
 }

@@ -22,6 +22,7 @@ use probes::{RarePath, reach};
 
 use super::conn::PREAMBLE_TIMEOUT;
 use super::detour_message::{DetourId, DetourMessage, DetourSignal};
+use super::relay_search::is_on_probation;
 use super::{Outbox, PeerMessage, Transport};
 use crate::io::ActionQueue;
 use crate::{CloseReason, ConnId};
@@ -54,6 +55,8 @@ struct Detour {
     announced: u64,
     /// When bytes last arrived, or else when the detour was opened.
     active_at: MonoTime,
+    /// Whether the relay is on probation. A search takes such a relay if no other answers.
+    has_slow_relay: bool,
 }
 
 impl Detours {
@@ -62,7 +65,15 @@ impl Detours {
         self.open.is_empty()
     }
 
-    fn insert(&mut self, id: DetourId, conn: ConnId, peer: NodeId, relay: NodeId, now: MonoTime) {
+    fn insert(
+        &mut self,
+        id: DetourId,
+        conn: ConnId,
+        peer: NodeId,
+        relay: NodeId,
+        map: &ClusterMap,
+        now: MonoTime,
+    ) {
         assert!(conn.is_detour() && peer != relay);
         let detour = Detour {
             conn,
@@ -74,6 +85,7 @@ impl Detours {
             received: 0,
             announced: 0,
             active_at: now,
+            has_slow_relay: is_on_probation(relay, map),
         };
         self.open.insert(id, detour);
     }
@@ -112,7 +124,7 @@ impl Transport {
             DetourSignal::Data { id, offset, bytes } => {
                 if offset == 0 && id.opener == from && !self.detours.open.contains_key(&id) {
                     let conn = actions.next_detour_id();
-                    self.detours.insert(id, conn, from, sender, self.now);
+                    self.detours.insert(id, conn, from, sender, map, self.now);
                     self.handle_accept(conn);
                 }
                 // A relay that has dropped some bytes may pass later ones on, before their sender has heard of that.
@@ -167,7 +179,7 @@ impl Transport {
         tracing::info!("the peer at {peer_name} answers only through {relay_name}");
         let conn = actions.next_detour_id();
         let id = DetourId { opener: self.local, number: conn.0 };
-        self.detours.insert(id, conn, peer, relay, self.now);
+        self.detours.insert(id, conn, peer, relay, map, self.now);
         self.greet(conn, peer, map, outbox, actions);
     }
 
@@ -201,6 +213,44 @@ impl Transport {
         };
         let unused = self.detours.open.values().filter(is_unused).map(|detour| detour.conn);
         for conn in Vec::from_iter(unused) {
+            self.handle_close(conn, CloseReason::Broken, outbox, actions);
+        }
+    }
+
+    /// A late answer through a relay may be the relay's doing. So that relay is timed too, and while it is late, the peer is
+    /// not. Nothing else would time a relay that holds no lane of this node's stripes.
+    pub fn time_relays(&mut self, map: &ClusterMap, outbox: &mut Outbox) {
+        for (peer, relay) in
+            Vec::from_iter(self.detours.open.values().map(|it| (it.peer, it.relay)))
+        {
+            outbox.forget_longest_wait(peer);
+            let is_late = |node| {
+                self.links.contains_key(&node)
+                    && outbox.queue(node).stream.answers.lateness(node, self.now).is_some()
+            };
+            let (is_peer_late, is_relay_late) = (is_late(peer), is_late(relay));
+            if is_peer_late && is_relay_late {
+                outbox.queue_mut(peer).stream.answers.pardon();
+            }
+            if is_peer_late || is_relay_late {
+                self.probe(relay, map, outbox);
+            }
+        }
+    }
+
+    /// Ends each detour whose relay has been put on probation since it was opened. The link searches again at once.
+    pub(super) fn leave_slow_relays(
+        &mut self,
+        map: &ClusterMap,
+        outbox: &mut Outbox,
+        actions: &mut ActionQueue,
+    ) {
+        let slow = self.detours.open.values_mut().filter_map(|detour| {
+            let is_slow = is_on_probation(detour.relay, map);
+            let was_slow = std::mem::replace(&mut detour.has_slow_relay, is_slow);
+            (is_slow && !was_slow).then_some(detour.conn)
+        });
+        for conn in Vec::from_iter(slow) {
             self.handle_close(conn, CloseReason::Broken, outbox, actions);
         }
     }

@@ -245,7 +245,8 @@ impl Transport {
             (is_at_end, stripe::xxh3(&(node.0 ^ local.0 ^ peer.0).to_le_bytes()))
         };
         let mut relays = relays.get(&member.pod).cloned().unwrap_or_default();
-        relays.retain(|&relay| relay != peer);
+        // A relay on probation may well answer first, so it is asked only once the others have had two rounds.
+        relays.retain(|&relay| relay != peer && (round > 1 || !is_on_probation(relay, map)));
         relays.sort_by_cached_key(rank);
         let first = (round * RELAYS_PER_ROUND) % relays.len().max(1);
         for &relay in relays.iter().cycle().skip(first).take(RELAYS_PER_ROUND.min(relays.len())) {
@@ -264,6 +265,10 @@ impl Transport {
             }
         }
     }
+}
+
+pub(super) fn is_on_probation(node: NodeId, map: &ClusterMap) -> bool {
+    map.members.get(&node).is_some_and(|member| member.slowness.is_some())
 }
 
 fn host_of(node: NodeId, map: &ClusterMap) -> &str {

@@ -12,6 +12,7 @@ use crate::clients::LoadLevel;
 use crate::direct_client::DirectClient;
 use crate::faults::Fault;
 use crate::network::MachineState;
+use crate::sick_hosts::Sickness;
 use crate::time::millis;
 use crate::world::World;
 
@@ -233,6 +234,35 @@ fn a_node_that_only_pauses_causes_no_detour() {
         world.wait(ms + 500);
     }
     assert_eq!(world.count_of(RarePath::DetourTaken), 0);
+}
+
+#[test]
+fn a_sick_relay_is_put_aside_and_left_and_the_hosts_that_it_joined_are_not() {
+    for choice in 0..4 {
+        let mut world = busy_pod("4+2", 9, None);
+        for cut_off in [0, 1] {
+            world.cut(&world.nodes_on([cut_off]), &world.nodes_on(2..6), 20_000);
+        }
+        world.write_beside(&mut [], millis(4000)).unwrap();
+        let relays = |world: &mut World| {
+            let (map, layout) = (world.map(), world.scenario.layout);
+            let nodes = world.processes.nodes.values_mut();
+            let links = nodes.flat_map(|it| it.node.stats().broken_links);
+            let relays = links.map(|(_, relay)| NodeAddress::of(relay, &map));
+            Vec::from_iter(relays.map(|relay| (layout.host(relay), relay)))
+        };
+        let (host, relay) = relays(&mut world)[choice];
+        let mut sick = [world.sick_host(relay, Sickness::Stops(0.4, millis(50)))];
+        for _ in 0..16 {
+            world.write_beside(&mut sick, millis(500)).unwrap();
+            let map = world.map();
+            let mut slow = map.members.iter().filter(|(_, it)| it.slowness.is_some());
+            let host_of = |&node| world.scenario.layout.host(NodeAddress::of(node, &map));
+            assert!(slow.all(|(node, _)| host_of(node) == host), "a sound host is put aside");
+        }
+        assert!(relays(&mut world).iter().all(|&(it, _)| it != host));
+        assert!(world.write_beside(&mut sick, millis(2000)).unwrap().is_prompt());
+    }
 }
 
 /// Fills every node's link for two seconds. Returns the share of good writes from ten seconds after that, and the

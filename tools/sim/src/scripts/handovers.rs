@@ -145,7 +145,7 @@ fn the_heirs_of_a_node_that_stays_away_rebuild_as_soon_as_after_a_crash() {
     world.terminate(node);
     world.await_end(node);
     let ended_at = world.network.now;
-    world.wait_until(|it| !it.map().awaits_restart(cluster::StripeId(0)));
+    world.wait_until(|it| !it.map().awaits_return(cluster::StripeId(0)));
     assert!(world.network.now - ended_at < RESTART_TIMEOUT + millis(100));
     world.wait_until(|it| it.is_whole(0));
     world.assert_heals();
@@ -160,7 +160,7 @@ fn a_failure_beside_a_stopping_node_starts_both_rebuilds_at_once() {
     let failed = world.holder(1);
     world.end_all(&[failed], MachineState::PoweredOff);
     world.wait_until(|it| it.holder(1) != failed);
-    assert!(!world.map().awaits_restart(cluster::StripeId(0)));
+    assert!(!world.map().awaits_return(cluster::StripeId(0)));
     assert_eq!(world.network.machine_state(node), MachineState::Running);
     world.assert_heals();
 }

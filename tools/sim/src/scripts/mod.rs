@@ -22,6 +22,7 @@ mod halts;
 mod handovers;
 mod import;
 mod kept_reads;
+mod large_sick_hosts;
 mod lasting_gaps;
 mod late_changes;
 mod left_writes;

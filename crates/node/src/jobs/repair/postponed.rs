@@ -7,8 +7,8 @@ use cluster::{ClusterMap, LaneId, MemberState, MonoTime, NodeId, Stripe, StripeI
 
 #[derive(Default)]
 pub struct PostponedRepairs {
-    /// This node's stripes that [await a restart](ClusterMap::awaits_restart). Their heirs decode only on demand.
-    restarting: BTreeSet<StripeId>,
+    /// This node's stripes that [await a former holder](ClusterMap::awaits_return). Their heirs decode only on demand.
+    awaiting: BTreeSet<StripeId>,
     /// When each of this node's new parities may begin its fill. A parity is replaced on little evidence,
     /// and most such alarms are over within moments.
     fills_begin_at: BTreeMap<LaneId, MonoTime>,
@@ -19,8 +19,8 @@ impl PostponedRepairs {
         let is_held = |stripe: &Stripe| stripe.holders().any(|(_, it)| it.node == node);
         let layered = map.stripes_with_ids().filter(|(_, it)| !it.layers.is_empty() && is_held(it));
         let layered = Vec::from_iter(layered);
-        self.restarting =
-            layered.iter().map(|&(id, _)| id).filter(|&id| map.awaits_restart(id)).collect();
+        self.awaiting =
+            layered.iter().map(|&(id, _)| id).filter(|&id| map.awaits_return(id)).collect();
 
         let earlier = std::mem::take(&mut self.fills_begin_at);
         for (id, stripe) in layered {
@@ -45,7 +45,7 @@ impl PostponedRepairs {
     }
 
     pub fn contains(&self, lane: LaneId, now: MonoTime) -> bool {
-        self.restarting.contains(&lane.stripe)
+        self.awaiting.contains(&lane.stripe)
             || self.fills_begin_at.get(&lane).is_some_and(|&begins_at| now < begins_at)
     }
 }
