@@ -1,0 +1,55 @@
+# 3100 A cure no dearer than the illness
+
+Subject: failures. State: current.
+
+A slow host loses only its parities at first, to heirs that fetch nothing. Every remedy that copies bytes waits until the illness has lasted as long as that remedy would.
+
+## The problem
+
+[On twelve real servers](2852-twelve-servers-again.md), a host that lost a third of its time to the hypervisor was put on probation three times, and let off 6 to 16 s later. Each time all its 97 data lanes, 3.3 GB, were taken over at once.
+The pod was congested 0.7 s after the verdict, and served 74 to 79% of its requests in time for 40 s. The release before, which did nothing, had served them all.
+
+The background rebuild was not the cause, since it yields to clients. The reads of cold keys were: each costs k more, and nothing paces them. And the takeover bought little. It is the parities that make other hosts wait, while a data lane delays only its own keys.
+
+A healthy host was also named 0.3 s after another's death. It had been in doubt before, so the rebuild that began later was no excuse, and the dead host's cold reads completed the evidence.
+
+## The rule
+
+Nobody knows how long a host will stay late. That is the problem of renting or buying skis, whose answer is to buy once the rent has cost as much as the pair. The *price* of a host is the time to copy its lanes at 64 MiB a second, or at `repair-rate` if that is less, and 20 s at most.
+
+|stage|begins|costs|
+|---|---|---|
+|waiting: its parities get heirs, which hold only the changes|at once|nothing but the catch-up when it returns|
+|moving: those heirs are filled, and its data lanes leave by planned moves|after the price|background traffic, which yields to clients|
+|final: an erratic host's data lanes are also taken over, a twelfth at a time|after twice the price|a twelfth of the host's keys are cold|
+
+It takes a second to name a host, so one of up to 64 MiB is at the last stage at once, as before. A host goes on to a dearer stage only while it would still be named, or once it has waited 20 s.
+
+The rule holds both ways. A host that is waited for gets back the data lanes that a roll call or a short silence has taken. It also keeps, or gets back, its parity in a stripe that must be rebuilt for another host, since that stripe would otherwise have no slack and be repaired whatever that costs clients.
+While an absent host's lanes are being rebuilt, only a host whose own timers show stops is named.
+
+**Protection is not lowered meanwhile.** The host's pages and its heir's changes add up to the parity, so any m failures lose nothing. But each such stripe has one more host that can fail, the pod has no roll calls, and `status` says `repairing`. That, and the changes that the host must take in, are why no stage outlasts 20 s.
+
+## The options
+
+|option|verdict|
+|---|---|
+|Never take over: only move.|A move reads through the fault, and has no floor. From a host that loses 30% of its packets it may never end.|
+|Take over as before, but a twelfth at a time.|Not built alone. It bounds the cold keys, but a spell of seconds would still begin to copy six times the bytes that a move does.|
+|Tell a robbed host from a lossy one better.|The robbed host's time went in its tunnel, which its nodes' timers did not show. No such guess is safe if a wrong one overloads the pod. The kind of fault now only decides whether the last stage has takeovers.|
+|Let the heirs time their own wait, as they do for 0.25 s after a roll call.|No change of the map, but an heir knows neither the host's size nor whether it is still late.|
+|**Stages by price, in the map.**|Built. At cluster version 3 the map has no stage, so fills and moves begin at once, and only the takeovers are paced.|
+
+## The results
+
+In the simulator, twelve hosts at 4+2 had links that reads alone filled by over half. One host was stopped for 40% of four seconds.
+
+|the host is taken for|reads over 0.5 s or refused, of 22,400|cold lanes|bytes copied|
+|---|---|---|---|
+|small, which is what every host was before|1,469|2, all that it has|612,352|
+|large|0|0|0|
+
+## Wrong guesses
+
+- **That the evidence which keeps a host on probation could also advance it.** A host that keeps its keys keeps its queues too, and 22 peers that ping it see every one. One that was working off the backlog of its spell had its lanes moved, which kept it late.
+- **That a miniature link can be as thin as one likes.** At 80 KB a second, a node's statistics alone made its answers late.
