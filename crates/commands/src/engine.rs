@@ -118,6 +118,8 @@ impl CommandEngine {
         observers.long.locks.set_sender(client, None);
         observers.long.forget_request(client);
         observers.long.suspended.remove(&client);
+        observers.monitor.remove(client);
+        self.shared.census.forget(client);
         self.shared.observers.tracker.disable(client);
         self.shared.end_wait(client);
         self.shared.observers.pubsub.subscriptions.remove_client(client);

@@ -29,6 +29,7 @@ pub struct ForkRun {
     /// The coroutine's own observers, whose notes the node's take over.
     pub tracker: InvalidationTracker,
     pub stats: RequestStats,
+    pub calls: crate::monitor::NestedCalls,
     pub denials: DenialLog,
     pub scripts: ScriptCache,
 }

@@ -6,7 +6,7 @@
 //!
 //! The modules form layers. Each uses only those that come later in this list:
 //!
-//! 1. `screening`, `route`, `unblocking`, `late_write`, `dry_run`, `lone_read`, `refusal`, `dispatch`,
+//! 1. `screening`, `route`, `unblocking`, `late_write`, `dry_run`, `lone_read`, `refusal`, `inspection`, `dispatch`,
 //!    `dropped_request`, `engine`, `acl_file`, `lookahead` and `manual`: the entry
 //!    points.
 //! 2. `long_script` runs a script on a fork of its lane, and `groups` has the commands themselves, and the table of them all.
@@ -14,6 +14,7 @@
 //! 4. `request`: what a command is, and what it is given to work on.
 //! 5. `entry_reply`, `list_search`,
 //!    `typed_keyspace`, `observers`, `long_plan`, `fork_outcome`, `runaways`, `acl`, `key_locks`, `tracking`, `change_log`, `pubsub`, `statistics`,
+//!    `latency`, `monitor`, `census`, `client_report`,
 //!    `script_cache`, `script_source`,
 //!    `sweep_guard`, `scan_progress`, `cluster_cursor`, `blocked`, `relayed_reads`, `watch`, `lost_watches`, `slowlog`, `cost`, `topology`, `glob`,
 //!    `hot_keys`, `slot_traffic`, `score`, `scratch_bytes` and `long_double`: state and algorithms that know of no command.
@@ -26,8 +27,10 @@ mod acl_file;
 mod arg;
 mod blocked;
 mod category;
+mod census;
 mod change_log;
 mod client_id;
+mod client_report;
 mod cluster_cursor;
 mod coroutine;
 mod cost;
@@ -44,8 +47,10 @@ mod glob;
 mod groups;
 mod host;
 mod hot_keys;
+mod inspection;
 mod key_locks;
 mod late_write;
+mod latency;
 mod list_search;
 mod lone_read;
 mod long_double;
@@ -56,6 +61,7 @@ mod lookahead;
 mod lost_watches;
 mod manual;
 mod meter;
+mod monitor;
 mod observers;
 mod pubsub;
 mod random;
@@ -92,6 +98,7 @@ pub use client_guard::{
     AbandonedWrites, AppliedWrites, Fingerprint, MIN_PATIENCE, ResendingLibrary,
 };
 pub use client_id::ClientId;
+pub use client_report::{ClientFilter, ClientReport, ConnTraffic, SessionCounts};
 pub use cluster_cursor::plain_cursor;
 pub use dispatch::StepResult;
 pub use dropped_request::DroppedRequest;
@@ -113,6 +120,7 @@ pub use lone_read::LoneReadHost;
 pub use lookahead::PeekedKey;
 pub use lost_watches::{LOST_WATCH_ERROR, LostWatches, MarkUpdate, can_lose_watch};
 pub use manual::manual;
+pub use monitor::MonitorOutput;
 pub use pubsub::{
     InterestChange, KEYEVENT_PREFIX, Message, MessageOrigin, PubSubAction, Subscriptions,
     TopicKind, TopicMatch, TopicName, TopicTable,

@@ -62,6 +62,7 @@ impl ClientSession {
             scans_by_epoch: _,
             shown_masters: _,
             request_bytes: _,
+            requests: _,
             random_seed: _,
             recent_runs: _,
             latest_command: _,
@@ -144,7 +145,7 @@ impl CommandEngine {
         session.progress = ParseProgress::default();
         session.latest_us = host.unix_us();
         session.latest_command = command.name;
-        session.random_seed = session.random_seed.wrapping_add(1);
+        session.requests += 1;
         observers.stats.record_lone_read(command.id, is_miss);
         shared.slot_traffic.record_request(slot, length, reply.mark() - start);
         if shared.hot_keys.is_sample_due() {

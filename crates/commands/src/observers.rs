@@ -4,6 +4,7 @@ use crate::blocked::BlockedClients;
 use crate::change_log::ChangeLogs;
 use crate::failure::{CommandFailure, CommandResult};
 use crate::long_plan::LongRequestState;
+use crate::monitor::MonitorFeed;
 use crate::pubsub::PubSubState;
 use crate::statistics::RequestStats;
 use crate::tracking::InvalidationTracker;
@@ -17,6 +18,7 @@ pub struct TxnObservers {
     pub tracker: InvalidationTracker,
     pub pubsub: PubSubState,
     pub stats: RequestStats,
+    pub monitor: MonitorFeed,
     pub changes: ChangeLogs,
     pub long: LongRequestState,
 }
@@ -30,6 +32,7 @@ impl TxnObservers {
             tracker: self.tracker.for_fork(),
             pubsub: self.pubsub.for_fork(),
             stats: RequestStats::new(self.stats.commands.len()),
+            monitor: self.monitor.for_fork(),
             changes: ChangeLogs::default(),
             long: LongRequestState::default(),
         }
@@ -53,6 +56,7 @@ impl TxnObservers {
         self.tracker.roll_back();
         self.pubsub.roll_back();
         self.stats.roll_back();
+        self.monitor.roll_back();
     }
 
     /// The transaction has committed, on `lane` if it had keys.
@@ -64,5 +68,6 @@ impl TxnObservers {
             self.pubsub.commit(lane);
         }
         self.stats.commit();
+        self.monitor.commit();
     }
 }

@@ -67,6 +67,7 @@ impl CommandEngine {
             count += 1;
         }
         if count > 0 {
+            session.requests += u64::from(count);
             shared.observers.stats.record_errors(terms.error, count.into());
             shared.errors += u64::from(count);
         }

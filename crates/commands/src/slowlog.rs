@@ -5,16 +5,18 @@ use std::rc::Rc;
 
 use resp::{ReplyWriter, RequestArgs};
 
-pub const THRESHOLD_US: u64 = 10_000;
-pub const MAX_ENTRIES: usize = 128;
+/// With a lower threshold than this, an operator wants to see `Fast` commands too.
+const SLOWEST_FAST_COMMAND_US: u64 = 1000;
 const MAX_WORDS: usize = 32;
 const MAX_WORD_BYTES: usize = 128;
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct SlowLog {
     /// The newest first.
     pub entries: VecDeque<Rc<SlowCommand>>,
     next_id: u64,
+    threshold_us: u64,
+    max_entries: usize,
 }
 
 pub struct SlowCommand {
@@ -26,7 +28,27 @@ pub struct SlowCommand {
     name: String,
 }
 
+impl Default for SlowLog {
+    fn default() -> Self {
+        let mut log =
+            Self { entries: VecDeque::new(), next_id: 0, threshold_us: 0, max_entries: 0 };
+        let config = cluster::ClusterConfig::default();
+        log.configure(config.slowlog_threshold_us, config.slowlog_entries as usize);
+        log
+    }
+}
+
 impl SlowLog {
+    pub fn configure(&mut self, threshold_us: Option<u64>, max_entries: usize) {
+        self.threshold_us = threshold_us.filter(|_| max_entries > 0).unwrap_or(u64::MAX);
+        self.max_entries = max_entries;
+        self.entries.truncate(max_entries);
+    }
+
+    pub fn wants_fast_commands(&self) -> bool {
+        self.threshold_us < SLOWEST_FAST_COMMAND_US
+    }
+
     pub fn record_if_slow(
         &mut self,
         args: RequestArgs<'_>,
@@ -35,10 +57,10 @@ impl SlowLog {
         client_address: &str,
         client_name: &str,
     ) {
-        if took_us < THRESHOLD_US {
+        if took_us < self.threshold_us {
             return;
         }
-        self.entries.truncate(MAX_ENTRIES - 1);
+        self.entries.truncate(self.max_entries - 1);
         self.entries.push_front(Rc::new(SlowCommand {
             id: self.next_id,
             unix_s: unix_us / 1_000_000,

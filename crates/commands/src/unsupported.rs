@@ -55,7 +55,7 @@ pub const ABSENT_FEATURES: &[AbsentFeature] = &[
     AbsentFeature {
         name: "commands to debug or stop a server",
         advice: "see `stripewell status`, SLOWLOG and INFO, and stop a node with SIGTERM",
-        commands: "debug latency lolwut monitor pfdebug pfselftest shutdown",
+        commands: "debug lolwut pfdebug pfselftest shutdown",
     },
 ];
 

@@ -16,6 +16,8 @@ bitflags::bitflags! {
         const KEY_EVENTS = 1 << 2;
         /// A long script may have locked a slot, or have left memory to free.
         const LONG_SCRIPT = 1 << 3;
+        /// Some client may be running `MONITOR`.
+        const MONITORED = 1 << 11;
 
         /// The connection has not logged in, or its user lacks some right.
         const RESTRICTED = 1 << 4;

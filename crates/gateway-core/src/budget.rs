@@ -76,6 +76,17 @@ impl Account {
         self.is_evicted.get()
     }
 
+    /// Has the client closed. Returns whether that is news.
+    pub fn evict(&self) -> bool {
+        let is_news = !self.is_evicted.replace(true);
+        self.session.get().filter(|_| is_news).into_iter().for_each(Waker::wake_by_ref);
+        is_news
+    }
+
+    pub fn charged_bytes(&self) -> usize {
+        self.charged_bytes.get()
+    }
+
     pub fn wake_at_eviction(&self, session: &Waker) {
         self.session.get_or_init(|| session.clone());
     }
@@ -106,9 +117,8 @@ impl Account {
             budget.used_bytes.fetch_add(due_bytes - charged_bytes, Relaxed);
             let share_bytes = (budget.limit_bytes / budget.clients()).max(STEP_BYTES);
             let is_over = budget.used_bytes() > budget.limit_bytes && due_bytes > share_bytes;
-            if is_over && !self.is_evicted.replace(true) {
+            if is_over && self.evict() {
                 budget.evictions.fetch_add(1, Relaxed);
-                self.session.get().into_iter().for_each(Waker::wake_by_ref);
                 tracing::warn!("closed a client with large buffers, to stay within --buffers");
             }
         }

@@ -131,6 +131,10 @@ impl ClientIo {
         Ref::map(self.socket.input(), |input| &input[..self.input_bytes])
     }
 
+    pub fn activity(&self) -> &crate::socket::Activity {
+        &self.socket.state().activity
+    }
+
     pub fn has_input(&self) -> bool {
         self.input_bytes > 0
     }

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use cluster::{HashSlot, MonoTime};
-use commands::ResendingLibrary;
+use commands::{ClientFilter, ResendingLibrary};
 use resp::{RequestArgs, RespVersion};
 
 use crate::budget::Account;
@@ -18,6 +18,7 @@ use crate::link::{Identity, LinkFailure};
 use crate::nodes::{NO_NODE, Nodes};
 use crate::part::Part;
 use crate::resends::ForwardedWrites;
+use crate::roster::{ClientEntry, ClientLabels, Survey};
 
 pub const NO_AUTH: &str = "NOAUTH Authentication required.";
 const EXPOSED: &str = "DENIED this gateway listens beyond loopback, and its cluster needs no password. Give the \
@@ -35,11 +36,11 @@ pub struct Connection {
     status: Rc<ClientStatus>,
     pub forwarded: Rc<ForwardedWrites>,
     origin: ClientOrigin,
-    id: u64,
-    opened_at: MonoTime,
+    pub entry: Rc<ClientEntry>,
     name: Option<Vec<u8>>,
     /// What the client has called its library, if anything.
     library: String,
+    library_version: String,
     /// There is none until the client has logged in, or has been found not to need to.
     pub caller: Option<Caller>,
 }
@@ -54,16 +55,19 @@ impl Connection {
         let forwarded =
             Rc::new(ForwardedWrites::new(nodes.gateway.repeats.clone(), nodes.clock.clone()));
         let id = nodes.gateway.connections.fetch_add(1, Ordering::Relaxed) + 1;
+        let (socket, now) = (status.socket.clone(), nodes.clock.now());
+        let entry = Rc::new(ClientEntry::new(id, origin.peer, socket, account.clone(), now));
+        nodes.roster.add(entry.clone());
         Self {
-            opened_at: nodes.clock.now(),
             nodes,
             account,
             status,
             forwarded,
             origin,
-            id,
+            entry,
             name: None,
             library: String::new(),
+            library_version: String::new(),
             caller: None,
         }
     }
@@ -79,7 +83,8 @@ impl Connection {
     /// When the client has connected, if it may send a transaction on another connection than its `WATCH`. `args` are
     /// those of either.
     pub fn marked_since(&self, args: RequestArgs<'_>) -> Option<MonoTime> {
-        commands::can_lose_watch(&self.library, self.protocol(), &args[0]).then_some(self.opened_at)
+        commands::can_lose_watch(&self.library, self.protocol(), &args[0])
+            .then_some(self.entry.opened_at)
     }
 
     pub fn reset(&mut self) {
@@ -127,7 +132,7 @@ impl Connection {
                     account,
                     self.status.clone(),
                     self.forwarded.clone(),
-                    self.id.cast_signed(),
+                    self.entry.id.cast_signed(),
                 ));
             }
         }
@@ -204,7 +209,7 @@ impl Connection {
             }
             for (field, number) in [
                 ("proto", if self.protocol() == RespVersion::Resp3 { 3 } else { 2 }),
-                ("id", self.id),
+                ("id", self.entry.id),
             ] {
                 reply.bulk(field);
                 reply.integer(number.cast_signed());
@@ -240,9 +245,9 @@ impl Connection {
     }
 
     /// Runs the subcommand of `CLIENT` that has this full `name`.
-    pub fn client(&mut self, name: &str, args: RequestArgs<'_>) -> Bytes {
+    pub async fn client(&mut self, name: &str, args: RequestArgs<'_>) -> Bytes {
         match name {
-            "client|id" => frames::integer(self.id.cast_signed()),
+            "client|id" => frames::integer(self.entry.id.cast_signed()),
             "client|getname" => {
                 frames::reply(self.protocol(), |reply| reply.optional_bulk(self.name.as_deref()))
             }
@@ -258,16 +263,68 @@ impl Connection {
                 );
                 frames::OK
             }
+            "client|setinfo" if args[2].eq_ignore_ascii_case(b"lib-ver") => {
+                self.library_version = label(&args[3]);
+                frames::OK
+            }
             "client|setinfo" | "client|no-evict" => frames::OK,
             "client|info" => {
-                let name = self.name.as_deref().unwrap_or_default().escape_ascii();
-                frames::reply(self.protocol(), |reply| {
-                    reply.verbatim(&format!("id={} name={name} db=0\n", self.id))
-                })
+                let line = self.entry.with_report(self.nodes.clock.now(), |it| it.to_string());
+                frames::reply(self.protocol(), |reply| reply.verbatim(&line))
             }
+            "client|list" | "client|kill" => self.survey(name == "client|kill", args).await,
             _ => unsupported(name),
         }
     }
+
+    /// Lists the gateway's clients that match, or `kills` them.
+    async fn survey(&mut self, kills: bool, args: RequestArgs<'_>) -> Bytes {
+        let caller = self.caller.as_mut().expect("the client has logged in");
+        if let Some(denial) = caller.denial_of(None, &[&args[0], &args[1], b""]).await {
+            return denial;
+        }
+        let filter = match ClientFilter::parse(args) {
+            Ok(filter) => filter,
+            Err(error) => return frames::error(&error),
+        };
+        let is_bare_address = filter.is_bare_address;
+        let survey = Survey { filter, caller: self.entry.id, kills };
+        match self.nodes.roster.ask(survey, &self.nodes.clock).await {
+            None => frames::error("ERR some thread of the gateway has not answered"),
+            Some(lines) if is_bare_address && lines.is_empty() => {
+                frames::error("ERR No such client")
+            }
+            Some(_) if is_bare_address => frames::OK,
+            Some(lines) if kills => frames::integer(lines.len() as i64),
+            Some(lines) => frames::reply(self.protocol(), |reply| reply.verbatim(&lines.concat())),
+        }
+    }
+
+    /// Call this after each change of who the client is.
+    pub fn update_labels(&self) {
+        self.entry.labels.replace(ClientLabels {
+            name: label(self.name.as_deref().unwrap_or_default()),
+            user: match &self.identity().login[..] {
+                [user, _] => Some(label(user)),
+                _ => None,
+            },
+            protocol: self.protocol(),
+            library: label(self.library.as_bytes()),
+            library_version: self.library_version.clone(),
+        });
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.nodes.roster.remove(self.entry.id);
+    }
+}
+
+/// A space or a line break would let a client forge fields of `CLIENT LIST`.
+fn label(word: &[u8]) -> String {
+    let shown = |&byte: &u8| if byte.is_ascii_graphic() { char::from(byte) } else { '?' };
+    word.iter().take(MAX_NAME_BYTES).map(shown).collect()
 }
 
 /// An empty name removes the name.

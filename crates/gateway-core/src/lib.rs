@@ -15,7 +15,8 @@
 //!    `pacing` and `retries` when.
 //!    `resends` finds the writes that a client's library sends again. `stray_messages` and `deliveries` keep its
 //!    messages in order. `left_writes` keeps what it has left behind a long request ahead of its later writes.
-//! 4. `nodes` has the map and the pools of `link`s, and `scripts` the bodies of scripts. `shared` joins the threads.
+//! 4. `nodes` has the map and the pools of `link`s, and `scripts` the bodies of scripts. `shared` joins the threads,
+//!    and `roster` lists the clients of them all.
 //! 5. `frames` and `budget`: replies as bytes, and the memory that they take. `process` notices a pause or a stop.
 //! 6. `tasks`, `clock`, `socket`, `client_path` and `random` stand in for a runtime.
 
@@ -41,6 +42,7 @@ mod process;
 mod random;
 mod resends;
 mod retries;
+mod roster;
 mod scripts;
 mod session;
 mod shared;
@@ -91,6 +93,8 @@ impl GatewayCore {
         let (short_way, own) = (Rc::<ShortWay>::default(), nodes.clone());
         let admission = Admission::new(short_way.clone());
         nodes.spawner.spawn(async move { short_way.run(&own).await });
+        let own = nodes.clone();
+        nodes.spawner.spawn(async move { own.roster.serve(&own.clock).await });
         let executor = Executor::new(nodes.spawner.clone());
         Self { executor, nodes, admission }
     }
@@ -125,7 +129,7 @@ impl GatewayCore {
 
     /// Bytes have arrived.
     pub fn handle_bytes(&mut self, conn: ConnId, bytes: &[u8]) {
-        self.with_socket(conn, |socket| socket.handle_bytes(bytes));
+        self.with_socket(conn, |socket| socket.handle_bytes(bytes, self.nodes.clock.now()));
     }
 
     /// No more will arrive.

@@ -55,6 +55,7 @@ pub struct Nodes {
     pub random: RandomNumbers,
     pub pauses: Rc<Pauses>,
     pub stop: Stop,
+    pub roster: crate::roster::Roster,
     pub ticket_clock: TicketClock,
     owners: RefCell<Vec<Option<Address>>>,
     /// The nodes that had slots when the map was last read.
@@ -109,6 +110,7 @@ impl Nodes {
     pub fn start(gateway: Arc<Gateway>, seed: [u8; 16], now: MonoTime) -> Rc<Self> {
         let random = RandomNumbers::new(seed);
         let nodes = Rc::new(Self {
+            roster: crate::roster::Roster::new(gateway.surveys.clone()),
             gateway,
             clock: Clock::new(now),
             spawner: Spawner::default(),

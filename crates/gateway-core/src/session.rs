@@ -299,7 +299,19 @@ impl Session {
                 self.io.push(frames::error(&refused_exec_error(&error)));
             }
             NextStep::RunAlone(route, args) => {
-                Box::pin(self.run_alone(&route, args.as_args())).await?
+                let entry = self.commands.connection.entry.clone();
+                entry.is_blocked.set(route.may_block);
+                Box::pin(self.run_alone(&route, args.as_args())).await?;
+                entry.is_blocked.set(false);
+                entry.is_subscriber.set(self.subscriber.is_some());
+                entry.is_queueing.set(self.commands.transaction.is_open());
+                self.is_closing |= entry.must_close.get();
+                if matches!(
+                    route.name,
+                    "auth" | "hello" | "reset" | "client|setname" | "client|setinfo"
+                ) {
+                    self.commands.connection.update_labels();
+                }
             }
         }
         self.handle_step_end();
@@ -398,6 +410,8 @@ impl Session {
             let request = &input[used..used + length];
             used += length;
             self.pipeline_requests += 1;
+            io.activity().count_request();
+            io.activity().command.set(route.as_ref().ok().map(|route| route.name));
             let route = match route {
                 Ok(route) if is_forwarded(&route) => route,
                 Ok(route) => {
@@ -643,6 +657,7 @@ fn runs_alone(route: &Route) -> bool {
                 | "memory"
                 | "object"
                 | "slowlog"
+                | "latency"
                 | "acl"
                 | "stripewell"
                 | "clusterscan"
@@ -700,7 +715,7 @@ impl SessionCommands {
                 return reply;
             }
             "cluster" => return connection.cluster(route.name, args).await,
-            "client" => return connection.client(route.name, args),
+            "client" => return connection.client(route.name, args).await,
             _ => {}
         }
         let marked_since = connection.marked_since(args).filter(|_| ticket.is_none());

@@ -8,6 +8,7 @@ use crate::cluster_view::Endpoint;
 use crate::left_writes::LongWaiters;
 use crate::random::RandomNumbers;
 use crate::resends::ExpectedRepeats;
+use crate::roster::SurveyBoard;
 use crate::scripts::ScriptBodies;
 use crate::split::Dividing;
 
@@ -31,6 +32,7 @@ pub struct Gateway {
     pub(crate) scripts: ScriptBodies,
     pub(crate) repeats: Arc<ExpectedRepeats>,
     pub(crate) long_waiters: Arc<LongWaiters>,
+    pub(crate) surveys: Arc<SurveyBoard>,
     pub(crate) connections: AtomicU64,
     /// These two go into each [`commands::PublisherStamp`].
     pub(crate) id: i64,
@@ -47,6 +49,7 @@ impl Gateway {
             scripts: ScriptBodies::default(),
             repeats: ExpectedRepeats::new(random.draw()).into(),
             long_waiters: Arc::default(),
+            surveys: Arc::default(),
             connections: AtomicU64::default(),
             id: random.draw().cast_signed(),
             stamps: AtomicI64::default(),

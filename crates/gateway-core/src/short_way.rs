@@ -221,6 +221,7 @@ impl LentClient {
             self.forwarded.iter().for_each(|it| it.handle_input(request.len()));
         }
         self.heard_at.set(Some(now));
+        socket.state().activity.command.set(Some(route.name));
         // Each client must get a sample of its own.
         if route.is_repeatable && !route.name.contains("rand") {
             match self.queue.reads.borrow_mut().board(self, &request, now) {
@@ -294,6 +295,7 @@ impl LentClient {
     }
 
     fn finish_request(&self) {
+        self.socket.state().activity.count_request();
         self.socket.end_exchange();
         self.forwarded.iter().for_each(|it| it.handle_pipeline_end());
     }

@@ -10,6 +10,8 @@ use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
 use bytes::{Buf, Bytes, BytesMut};
+use cluster::MonoTime;
+use commands::ConnTraffic;
 
 use crate::client_path::ClientPath;
 
@@ -81,6 +83,23 @@ pub struct SocketState {
     reports_flush: Cell<bool>,
     task: RefCell<Option<Waker>>,
     taker: RefCell<Option<Rc<dyn InputTaker>>>,
+    pub activity: Activity,
+}
+
+/// What `CLIENT LIST` shows of a client's requests. It is kept here, since the short way touches nothing of a session.
+#[derive(Default)]
+pub struct Activity {
+    read_bytes: Cell<u64>,
+    pub heard_at: Cell<MonoTime>,
+    pub requests: Cell<u64>,
+    pub command: Cell<Option<&'static str>>,
+}
+
+impl Activity {
+    #[inline]
+    pub fn count_request(&self) {
+        self.requests.update(|count| count + 1);
+    }
 }
 
 /// Is told of a connection's input, in place of its task.
@@ -130,7 +149,9 @@ impl SocketState {
         if self.input_end.get().is_some() { 0 } else { self.room_bytes.get() }
     }
 
-    pub fn handle_bytes(&self, bytes: &[u8]) {
+    pub fn handle_bytes(&self, bytes: &[u8], now: MonoTime) {
+        self.activity.read_bytes.update(|count| count + bytes.len() as u64);
+        self.activity.heard_at.set(now);
         self.room_bytes.update(|room| room.saturating_sub(bytes.len()));
         self.input.borrow_mut().extend_from_slice(bytes);
         match &*self.taker.borrow() {
@@ -187,6 +208,16 @@ impl SocketState {
         self.output.take();
         self.tail.take();
         self.output_bytes.set(0);
+    }
+
+    pub fn traffic(&self) -> ConnTraffic {
+        ConnTraffic {
+            input_bytes: self.input.borrow().len(),
+            output_bytes: self.output_bytes.get(),
+            held_bytes: 0,
+            read_bytes: self.activity.read_bytes.get(),
+            written_bytes: self.written_bytes.get(),
+        }
     }
 
     /// The input, if all of it has arrived.

@@ -3,7 +3,10 @@
 use std::process::ExitCode;
 
 use anyhow::Context;
-use cluster::{CompressionMode, KeyEventScope, ProtocolVersion, RecordingLimit};
+use clap::ValueEnum;
+use cluster::{
+    ClusterConfig, CompressionMode, ConfigChange, KeyEventScope, ProtocolVersion, RecordingLimit,
+};
 use controller::AdminRequest;
 use runtime::settings::values;
 use status::format;
@@ -15,6 +18,7 @@ use crate::{TargetArgs, print_line, reshape};
 pub struct SetArgs {
     setting: SettingName,
     /// Such as 10+2 for the code, auto for the stripes, 200MiB for the rate, tight for compression, cluster for key events, 2 for the version, or rebuild for a lost rack
+    #[arg(allow_negative_numbers = true)]
     value: String,
     /// Return once a change of the code or the stripes has begun, instead of following it
     #[arg(long)]
@@ -41,6 +45,12 @@ enum SettingName {
     ClusterVersion,
     /// What to do when a rack or zone is lost and too few are left for a stripe: record what it misses, record-all whatever the memory, wait, or rebuild in the others
     LostRack,
+    /// The seconds after which a node closes an idle client, or 0 for never
+    Timeout,
+    /// The microseconds from which a command goes into SLOWLOG, or -1 for never
+    SlowlogLogSlowerThan,
+    /// How many entries each node's SLOWLOG keeps
+    SlowlogMaxLen,
 }
 
 pub async fn run(
@@ -103,6 +113,13 @@ pub async fn run(
                 }
             };
             (AdminRequest::SetKeyEventScope(scope), effect.to_owned())
+        }
+        SettingName::Timeout | SettingName::SlowlogLogSlowerThan | SettingName::SlowlogMaxLen => {
+            let name = setting.to_possible_value().expect("none is hidden").get_name().to_owned();
+            ClusterConfig::default().set(&name, &value).map_err(anyhow::Error::msg)?;
+            let confirmation = format!("`{name}` is now `{value}` on every node.");
+            let change = ConfigChange { values: vec![(name, value)], revision: None };
+            (AdminRequest::ChangeConfig(change), confirmation)
         }
         SettingName::ClusterVersion => {
             let version = value.parse().context("write the version as a number, such as 2")?;

@@ -145,11 +145,13 @@ fn declare(commands: &RespReply<'_>, signatures: &mut Vec<Signature>) -> Option<
 
 impl Signature {
     /// Whether each request is answered once and promptly, as the fuzzer's clients demand. A change of
-    /// subscriptions gets a reply for each channel, `CLIENT REPLY` stops replies, and `CLIENT PAUSE` holds them.
+    /// subscriptions gets a reply for each channel, `MONITOR` one for each command, `CLIENT REPLY` stops replies, and
+    /// `CLIENT PAUSE` holds them.
     /// [`crate::modes`] sends those.
     fn gets_one_reply(&self) -> bool {
         let name = self.name.join(" ");
-        !name.ends_with("subscribe") && !matches!(&*name, "client reply" | "client pause")
+        !name.ends_with("subscribe")
+            && !matches!(&*name, "client reply" | "client pause" | "monitor")
     }
 
     /// Takes the command's arguments from [`COLLECTION_GRAMMARS`], and returns whether it is there.

@@ -222,6 +222,7 @@ impl ClusterSettings {
             unverified_stripes: BTreeSet::new(),
             rebuilds_lost_racks: false,
             recording_limit: Default::default(),
+            config: Default::default(),
             idle_retentions_s: None,
             shelved_restore: None,
             least_counted_bytes: Default::default(),

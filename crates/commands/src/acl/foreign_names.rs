@@ -22,7 +22,8 @@ const SUBCOMMANDS: &[(&str, &str)] = &[
          syncslots",
     ),
     ("command", "getkeysandflags"),
-    ("config", "resetstat rewrite"),
+    ("config", "rewrite"),
+    ("latency", "doctor graph history latest reset"),
     ("memory", "doctor malloc-stats purge stats"),
     ("script", "debug show"),
 ];

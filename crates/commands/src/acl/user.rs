@@ -65,6 +65,11 @@ impl AclUser {
         Ok(false)
     }
 
+    /// Whether the user may run a command that has no keys.
+    pub(crate) fn may_run(&self, id: CommandId) -> bool {
+        self.is_unrestricted || self.all_rights().any(|rights| rights.may_run(id))
+    }
+
     /// Whether the user's rights cover all of a client's subscriptions.
     pub fn may_keep_topics(&self, subscriptions: &Subscriptions, client: ClientId) -> bool {
         let may_listen_to = |kind, name: &[u8]| {

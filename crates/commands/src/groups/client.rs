@@ -1,25 +1,21 @@
 //! `CLIENT`: who is connected.
 
-use std::collections::BTreeSet;
-
 use client_guard::{RequestNote, ResendingLibrary};
-use resp::{RequestArgs, parse_integer};
+use resp::RequestArgs;
 
 use super::introspection::help;
-use super::kill::ClientType;
-use super::{blocking, kill, pause, tracking};
+use super::{blocking, client_list, pause, tracking};
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, SYNTAX, exceed, fail};
-use crate::pubsub::TopicKind;
 use crate::request::CommandFlag::{Fast, NoMulti, Unrestricted};
-use crate::request::{
-    ClientId, ClientSession, CommandSpec, ReplyMode, RequestContext, container, node,
-};
-use crate::tracking::TrackingMode;
+use crate::request::{ClientSession, CommandSpec, ReplyMode, RequestContext, container, node};
 
 pub const COMMANDS: &[CommandSpec] = &[container("client", SUBCOMMANDS, "Describes connections.")];
 
-const NO_BUFFERS: &str = "Lacks the fields on buffers and descriptors.";
+const FIELDS: &str =
+    "Has [Valkey's fields](../diagnosing.md#clients), but for those on descriptors and spare room.";
+const FILTERS: &str =
+    "Has [Valkey's filters](../diagnosing.md#clients), but for `LADDR`, `DB` and `CAPA`.";
 
 const SUBCOMMANDS: &[CommandSpec] = &[
     node("client|id", 2, &[], id, "Returns the connection's number."),
@@ -28,13 +24,13 @@ const SUBCOMMANDS: &[CommandSpec] = &[
     node("client|getname", 2, &[], getname, "Returns the connection's name."),
     node("client|setinfo", 4, &[Unrestricted], setinfo, "Notes the client's library.")
         .with_difference("From Redis 7.2. Every user may send it, since a node must know some libraries to keep them from applying writes twice."),
-    node("client|info", 2, &[], info, "Describes the connection.").with_difference(NO_BUFFERS),
-    node("client|list", -2, &[], list, "Describes this node's connections.")
+    node("client|info", 2, &[], client_list::info, "Describes the connection.").with_difference(FIELDS),
+    node("client|list", -2, &[], client_list::list, "Describes this node's connections.")
         .admin()
-        .with_difference(NO_BUFFERS),
-    node("client|kill", -3, &[NoMulti], kill::kill, "Closes this node's connections that match.")
+        .with_difference(FILTERS),
+    node("client|kill", -3, &[NoMulti], client_list::kill, "Closes this node's connections that match.")
         .admin()
-        .with_difference("Has no `LADDR`. `MAXAGE` is from Redis 7.4."),
+        .with_difference(FILTERS),
     node("client|pause", -3, &[NoMulti], pause::pause, "Holds this node's requests, or only its writes, for a time.")
         .admin()
         .with_difference("It covers one node, so a lane that moves leaves the pause behind, and a stop of the node ends it. Keys go on expiring. `AUTH` and `HELLO` are not held. `CLIENT UNPAUSE` takes effect within 0.1 s."),
@@ -132,66 +128,4 @@ pub fn withhold_reply(session: &mut ClientSession, out: &mut Vec<u8>, start: usi
 fn no_evict(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     context.reply.ok();
     if args[2].is_keyword("on") || args[2].is_keyword("off") { Ok(()) } else { fail(SYNTAX) }
-}
-
-fn info(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
-    write_lines(context, [context.client].into())
-}
-
-fn list(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
-    let everyone = context.shared.sessions.keys().copied();
-    let clients = match args.len() {
-        2 => everyone.collect(),
-        4 if args[2].is_keyword("type") => {
-            let wanted = ClientType::parse(&args[3])?;
-            everyone.filter(|&client| ClientType::of(client, context) == wanted).collect()
-        }
-        4.. if args[2].is_keyword("id") => {
-            let ids = args.skip(3).iter().map(|id| Some(ClientId(parse_integer(id)? as u64)));
-            ids.collect::<Option<_>>().ok_or("ERR Invalid client ID")?
-        }
-        _ => return fail(SYNTAX),
-    };
-    write_lines(context, clients)
-}
-
-fn write_lines(context: &mut RequestContext, clients: BTreeSet<ClientId>) -> CommandResult {
-    let mut lines = String::new();
-    for client in clients {
-        let Some(session) = context.shared.sessions.get(&client) else { continue };
-        let line = line(client, session, context);
-        context.meter.charge_memory(line.len())?;
-        lines += &line;
-    }
-    context.reply.verbatim(&lines);
-    Ok(())
-}
-
-fn line(client: ClientId, session: &ClientSession, context: &RequestContext) -> String {
-    let ClientSession { address, name, latest_command, library, library_version, .. } = session;
-    let [age, idle] = [session.opened_us, session.latest_us]
-        .map(|then| context.now_us.saturating_sub(then) / 1_000_000);
-    let queued = session.queue.as_ref().map_or(-1, |queue| queue.len() as i64);
-    let tracking = context.shared.observers.tracker.client(client).map(|it| it.mode);
-    let subscriptions = &context.shared.observers.pubsub.subscriptions;
-    let [channels, patterns, shard_channels] =
-        TopicKind::ALL.map(|kind| subscriptions.count_of(client, kind));
-    let flags = [
-        (subscriptions.is_subscriber(client), 'P'),
-        (queued >= 0, 'x'),
-        (context.shared.observers.blocked.contains(client), 'b'),
-        (tracking.is_some(), 't'),
-        (tracking == Some(TrackingMode::Broadcast), 'B'),
-    ];
-    let flags: String =
-        flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag)).collect();
-    let flags = if flags.is_empty() { "N" } else { &flags };
-    format!(
-        "id={} addr={address} name={name} age={age} idle={idle} flags={flags} db=0 \
-         sub={channels} psub={patterns} ssub={shard_channels} multi={queued} \
-         cmd={latest_command} user={} resp={} lib-name={library} lib-ver={library_version}\n",
-        client.0,
-        session.user_name(),
-        session.protocol as u8,
-    )
 }

@@ -13,7 +13,7 @@ use crate::request::{
 };
 use crate::settings::REDIS_VERSION;
 
-// AUTH and HELLO carry the password. The `Fast` flag keeps them out of the slow log.
+// AUTH and HELLO carry the password. The flags `Fast` and `NoAuth` together keep them out of the slow log.
 pub const COMMANDS: &[CommandSpec] = &[
     node("auth", -2, &[Fast, NoAuth], auth, "Gives a password, and perhaps a user's name.")
         .with_difference(
@@ -165,6 +165,7 @@ fn reset(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
     context.shared.end_transaction(context.client);
     context.shared.observers.tracker.disable(context.client);
     context.shared.observers.pubsub.subscriptions.remove_client(context.client);
+    context.shared.observers.monitor.remove(context.client);
     let user = context.shared.access.users.anonymous().cloned();
     let session = context.session();
     session.user = user;

@@ -19,12 +19,12 @@ use crate::topology::{node_name, split_address};
 pub const COMMANDS: &[CommandSpec] = &[node("info", -1, &[], info, "Describes the node.")
     .dangerous()
     .tips(&["request_policy:all_shards", "response_policy:special"])
-    .with_difference("Has fewer fields. Times in `INFO commandstats` are sampled for commands flagged `fast`, and leave out waiting for parities. `INFO memory` adds the node's records, index, holes, parity and buffers, and `mem_warning` if its data cannot stay under 1.7x.")];
+    .with_difference("Has fewer fields. See [what is timed](../diagnosing.md#latency) for `commandstats` and `latencystats`. `INFO memory` adds the node's records, index, holes, parity and buffers, and `mem_warning` if its data cannot stay under 1.7x.")];
 
 type SectionFn = fn(&mut InfoWriter, &RequestContext, &NodeStats);
 
-/// The one section that is left out unless it is asked for.
-const COMMANDSTATS: &str = "Commandstats";
+/// These are left out unless they are asked for.
+const LONG_SECTIONS: [&str; 2] = ["Commandstats", "Latencystats"];
 const SECTIONS: &[(&str, SectionFn)] = &[
     ("Server", server),
     ("Clients", clients),
@@ -33,8 +33,9 @@ const SECTIONS: &[(&str, SectionFn)] = &[
     ("Stats", stats),
     ("Replication", replication),
     ("CPU", cpu),
-    (COMMANDSTATS, commandstats),
+    ("Commandstats", commandstats),
     ("Errorstats", errorstats),
+    ("Latencystats", latencystats),
     ("Cluster", cluster),
     ("Keyspace", keyspace),
 ];
@@ -57,7 +58,8 @@ fn info(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     let asked = |name: &str| args.skip(1).iter().any(|word| word.is_keyword(name));
     let (everything, usual) =
         (asked("all") || asked("everything"), args.len() == 1 || asked("default"));
-    let is_wanted = |title| everything || usual && title != COMMANDSTATS || asked(title);
+    let is_wanted =
+        |title| everything || (usual && !LONG_SECTIONS.contains(&title)) || asked(title);
     let (stats, mut report) = (context.host.stats(), InfoWriter::default());
     for (title, fill) in SECTIONS.iter().filter(|(title, _)| is_wanted(title)) {
         report.heading(title);
@@ -85,6 +87,10 @@ fn server(report: &mut InfoWriter, context: &RequestContext, stats: &NodeStats) 
 fn clients(report: &mut InfoWriter, context: &RequestContext, _: &NodeStats) {
     report.field("connected_clients", context.shared.sessions.len());
     report.field("maxclients", context.host.counters().max_clients);
+    let [input_bytes, output_bytes] = context.host.counters().largest_buffer_bytes;
+    report.field("client_recent_max_input_buffer", input_bytes);
+    report.field("client_recent_max_output_buffer", output_bytes);
+    report.field("monitor_clients", context.shared.observers.monitor.monitors().len());
     let blocked = &context.shared.observers.blocked;
     report.field("blocked_clients", blocked.len());
     report.field("total_blocking_keys", blocked.key_count(|_| true));
@@ -149,15 +155,20 @@ fn stats(report: &mut InfoWriter, context: &RequestContext, stats: &NodeStats) {
     let (counters, TxnObservers { stats: requests, tracker, .. }) =
         (context.host.counters(), &context.shared.observers);
     let [_, tracked_reads, tracked_prefixes] = tracker.counts();
-    report.field("total_connections_received", context.shared.connections);
+    let (before, [calls_per_s, input_per_s, output_per_s]) =
+        (&context.shared.baseline, context.shared.rates.per_second);
+    report.field("total_connections_received", context.shared.connections - before.connections);
+    report.field("total_commands_processed", requests.calls());
+    report.field("instantaneous_ops_per_sec", calls_per_s.round());
+    report.field("total_net_input_bytes", counters.input_bytes - before.host.input_bytes);
+    report.field("total_net_output_bytes", counters.output_bytes - before.host.output_bytes);
+    report.field("instantaneous_input_kbps", format_args!("{:.2}", input_per_s / 1024.0));
+    report.field("instantaneous_output_kbps", format_args!("{:.2}", output_per_s / 1024.0));
     report.field(
-        "total_commands_processed",
-        requests.commands.iter().map(|it| it.calls).sum::<u64>(),
+        "rejected_connections",
+        counters.rejected_connections - before.host.rejected_connections,
     );
-    report.field("total_net_input_bytes", counters.input_bytes);
-    report.field("total_net_output_bytes", counters.output_bytes);
-    report.field("rejected_connections", counters.rejected_connections);
-    report.field("expired_keys", counters.expired_keys);
+    report.field("expired_keys", counters.expired_keys.saturating_sub(before.host.expired_keys));
     report.field("evicted_keys", 0);
     report.field("keyspace_hits", requests.lookups.keys - requests.lookups.misses);
     report.field("keyspace_misses", requests.lookups.misses);
@@ -174,6 +185,7 @@ fn stats(report: &mut InfoWriter, context: &RequestContext, stats: &NodeStats) {
     {
         report.field(&format!("acl_access_denied_{reason}"), count);
     }
+    report.field("monitor_dropped_lines", context.shared.observers.monitor.dropped_lines);
     report.field("key_reads", stats.reads.count());
     report.field("key_writes", stats.writes.count());
     report.field("key_refusals", stats.refusals);
@@ -209,6 +221,20 @@ fn commandstats(report: &mut InfoWriter, context: &RequestContext, _: &NodeStats
                  rejected_calls={rejected_calls},failed_calls={failed_calls}"
             ),
         );
+    }
+}
+
+fn latencystats(report: &mut InfoWriter, context: &RequestContext, _: &NodeStats) {
+    let latencies = &context.shared.observers.stats.latencies;
+    for (command, times) in context.shared.table.all_with_subcommands().zip(latencies) {
+        if let [Some(p50), Some(p99), Some(p999)] =
+            [50.0, 99.0, 99.9].map(|it| times.percentile_us(it))
+        {
+            report.field(
+                &format!("latency_percentiles_usec_{}", command.name),
+                format_args!("p50={p50}.000,p99={p99}.000,p99.9={p999}.000"),
+            );
+        }
     }
 }
 

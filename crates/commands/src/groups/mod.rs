@@ -5,11 +5,14 @@ mod bitfield;
 mod bits;
 mod blocking;
 mod client;
+mod client_list;
 mod cluster;
 mod cluster_scan;
 mod collections;
+mod config;
 mod connection;
 mod counters;
+mod diagnosis;
 mod dump;
 mod expiry;
 mod gateway;
@@ -18,7 +21,6 @@ mod import;
 mod info;
 mod introspection;
 mod keys;
-mod kill;
 mod lcs;
 mod lists;
 mod lone_reads;
@@ -109,6 +111,13 @@ static GROUPS: &[CommandGroup] = &[
     CommandGroup {
         title: "The node",
         group: "server",
-        parts: &[server::COMMANDS, acl::COMMANDS, info::COMMANDS, introspection::COMMANDS],
+        parts: &[
+            server::COMMANDS,
+            config::COMMANDS,
+            diagnosis::COMMANDS,
+            acl::COMMANDS,
+            info::COMMANDS,
+            introspection::COMMANDS,
+        ],
     },
 ];

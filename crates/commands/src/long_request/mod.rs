@@ -201,9 +201,8 @@ pub fn record_call(
     took_us: u64,
 ) {
     let shared = &mut *context.shared;
-    let stats = shared.observers.stats.of(command.id);
-    stats.calls += 1;
-    stats.total_us += took_us;
+    shared.observers.stats.of(command.id).calls += 1;
+    shared.observers.stats.record_time(command.id, took_us);
     shared.slot_traffic.record_time(slot, took_us);
     let session = &shared.sessions[&context.client];
     shared.slowlog.record_if_slow(args, took_us, context.now_us, &session.address, &session.name);

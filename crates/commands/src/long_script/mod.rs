@@ -418,6 +418,7 @@ impl LongScript {
             shared.observers.changes.clear();
         }
         shared.observers.stats.add_calls(&outcome.run.stats);
+        shared.observers.monitor.add_committed(outcome.run.calls.clone());
         shared.access.denials.get_mut().add_all(&outcome.run.denials);
         shared.scripts.get_mut().add_newly_used(&outcome.run.scripts, context.meter);
         if result.is_ok() && outcome.is_reply_withheld.get() {

@@ -159,6 +159,7 @@ impl Program {
                 messages: self.observers.pubsub.take_uncommitted(),
                 tracker: self.observers.tracker,
                 stats: self.observers.stats,
+                calls: self.observers.monitor.take_uncommitted(),
                 denials: self.access.denials.into_inner(),
                 scripts: self.scripts.into_inner(),
             })),

@@ -63,7 +63,9 @@ pub struct ClientSession {
     pub retries: u8,
     /// The length of the request that last had to wait, or the least that it will take if it was incomplete.
     pub request_bytes: u32,
-    /// Advanced when a request has been answered. It seeds the next one's random numbers.
+    /// How many requests have been answered.
+    pub requests: u64,
+    /// With that number, it seeds the next request's random numbers.
     pub random_seed: u64,
     pub recent_runs: RecentRuns,
     pub latest_command: &'static str,

@@ -322,6 +322,11 @@ impl CommandSpec {
             || (self.keys == KeySpec::SCRIPT && !self.has_flag(CommandFlag::Read))
     }
 
+    /// As in Redis, `MONITOR` leaves operators' commands out. It leaves out Stripewell's own too.
+    pub fn is_shown_to_monitors(&self) -> bool {
+        !self.categories.contains(Category::Admin) && !self.name.starts_with("stripewell|")
+    }
+
     /// Whether a ticket makes any difference to the command.
     #[inline]
     pub fn heeds_ticket(&self) -> bool {

@@ -66,6 +66,11 @@ fn read_alone(test: &mut TestClients, request: &[u8]) -> Option<Vec<u8>> {
     consumed.map(|_| reply)
 }
 
+/// The general way times a node's first reads. After these, a dozen in a row are not timed.
+fn pass_timed_reads(test: &mut TestClients) {
+    (0..2500).for_each(|_| _ = test.other_asks("GET key"));
+}
+
 /// Two nodes that get the same requests. Only one of them tries the short way.
 struct Twins([TestClients; 2]);
 
@@ -104,6 +109,7 @@ fn a_client_that_has_not_logged_in_or_has_rules_reads_nothing_alone() {
     let mut test = TestClients::with_users(UserTable::new(Some(rules), &[]).unwrap());
     test.other_asks("AUTH secret");
     test.other_asks("SET key value");
+    pass_timed_reads(&mut test);
     for login in ["PING", "AUTH guest guest"] {
         test.ask(login);
         assert_eq!(read_alone(&mut test, &encode("GET key")), None);
@@ -118,6 +124,7 @@ fn a_tracking_client_closes_the_short_way_only_for_itself_and_for_its_prefixes()
     let mut test = TestClients::new();
     test.ask("MSET {a}cached 1 {a}plain 2; HELLO 3");
     test.other_asks("HELLO 3");
+    pass_timed_reads(&mut test);
     // The general way times a sample of the reads.
     let is_ever_read_alone = |test: &mut TestClients, key: &str| {
         let request = encode(&format!("GET {key}"));

@@ -7,6 +7,7 @@ mod clocks;
 mod cluster_scan;
 mod collections;
 mod damaged_values;
+mod diagnosis;
 mod differential;
 mod dry_runs;
 mod dump;

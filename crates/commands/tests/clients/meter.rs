@@ -231,13 +231,17 @@ fn a_wait_for_a_core_gives_an_endless_script_no_further_attempt() {
 }
 
 #[test]
-fn a_small_request_reads_no_clock() {
-    let unread = || panic!("a clock was read");
-    let mut clients =
-        TestClients::with_clocks(cluster::WorkClocks { stopwatch_us: unread, cpu_time_us: unread });
-    assert_eq!(clients.ask("set k v; incr {k}n; hset {k}h f v; mget k {k}n; get k"), "v");
-    clients.host.reruns = true;
-    assert_eq!(clients.ask("mget k {k}n; strlen k"), "1");
+fn a_small_request_reads_no_clock_unless_it_is_a_sample() {
+    const REQUESTS: &str = "set k v; incr {k}n; hset {k}h f v; mget k {k}n; get k; strlen k";
+    for reruns in [false, true] {
+        // A command's first calls are timed more often.
+        let mut clients = timed(|clients| (0..3000).for_each(|_| _ = clients.ask(REQUESTS)));
+        clients.host.reruns = reruns;
+        let began_us = clocks::cpu_time_us();
+        (0..251).for_each(|_| assert_eq!(clients.ask(REQUESTS), "1"));
+        // Each of the six commands has had one sample, which takes two readings.
+        assert_eq!(clocks::cpu_time_us() - began_us, 12 * STEP_US);
+    }
 }
 
 #[test]

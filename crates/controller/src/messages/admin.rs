@@ -126,6 +126,8 @@ pub enum AdminRequest {
     CancelPendingRestores(#[serde(with = "cluster::wire::AddedVariant::<3>")] ()),
     /// Has the places of a lost rack recorded, within this limit, and never rebuilt in the other racks.
     RecordLostRacks(#[serde(with = "cluster::wire::AddedVariant::<4>")] cluster::RecordingLimit),
+    /// Changes some of the settings that go by Redis's names.
+    ChangeConfig(#[serde(with = "cluster::wire::AddedVariant::<4>")] cluster::ConfigChange),
 }
 
 /// What the command that asks for a restore has seen.

@@ -23,6 +23,10 @@ impl Receipt {
         self.latest_exec_bytes = self.written_bytes + unwritten_bytes as u64;
     }
 
+    pub fn written_bytes(&self) -> u64 {
+        self.written_bytes
+    }
+
     #[inline]
     pub fn handle_written(&mut self, bytes: usize) {
         self.written_bytes += bytes as u64;

@@ -8,6 +8,7 @@ mod caching;
 mod compression;
 mod control_plane;
 mod credentials;
+mod diagnosis;
 mod documents;
 mod exactly_once;
 mod exporter;

@@ -58,6 +58,7 @@ impl NodeView for RequestAttempt<'_, '_, '_> {
             rejected_connections: self.stats.rejected_connections,
             input_bytes: self.stats.input_bytes,
             output_bytes: self.stats.output_bytes,
+            largest_buffer_bytes: self.stats.largest_buffer_bytes,
             expired_keys: self.node.lanes.expired_key_count(),
             cpu: (self.node.settings.cpu_times)(),
         }
