@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -83,7 +84,7 @@ type worker struct {
 
 func (w *worker) run() error {
 	for number := range w.counters {
-		key := fmt.Sprintf("go-redis:%s:%d", w.name, number)
+		key := fmt.Sprintf("%sgo-redis:%s:%d", os.Getenv("KEY_PREFIX"), w.name, number)
 		values, err := w.work(context.Background(), w.cluster, key)
 		if err != nil {
 			return fmt.Errorf("%s: %w", key, err)
@@ -101,6 +102,9 @@ func runWorkload(addresses []string) {
 	works := map[string]work{"command": command, "script": script, "pipeline": pipeline, "transaction": transaction, "watch": watch}
 	var all []*worker
 	for name, work := range works {
+		if chosen := os.Getenv("WORKS"); chosen != "" && !strings.Contains(chosen, name) {
+			continue
+		}
 		cluster := redis.NewClusterClient(&redis.ClusterOptions{Addrs: addresses, ClusterStateReloadInterval: time.Second})
 		for number := range workers {
 			all = append(all, &worker{name: fmt.Sprintf("%s:%d", name, number), cluster: cluster, work: work})

@@ -20,6 +20,8 @@ import redis.clients.jedis.exceptions.JedisMovedDataException;
 public class Workload {
   static final int WORKERS = 3;
   static final int KEYS = 30;
+  static final String KEY_PREFIX = System.getenv().getOrDefault("KEY_PREFIX", "");
+  static final String WORKS = System.getenv().getOrDefault("WORKS", "");
   static final String SCRIPT = "return redis.call('INCR', KEYS[1])";
   static final Map<String, Long> COUNTERS = new ConcurrentHashMap<>();
 
@@ -77,7 +79,7 @@ public class Workload {
 
   static void run(String prefix, Work work, boolean isCalm) {
     for (int number = 0; number < KEYS; number++) {
-      var key = prefix + ":" + number;
+      var key = KEY_PREFIX + prefix + ":" + number;
       var values = work.apply(key);
       for (long value : isCalm ? values : values.stream().sorted().toList()) {
         long expected = COUNTERS.merge(key, 1L, Long::sum);
@@ -96,6 +98,9 @@ public class Workload {
       var isCalm = lines.nextLine().equals("calm");
       var runs = new ArrayList<CompletableFuture<Void>>();
       for (var work : works.entrySet()) {
+        if (!WORKS.isEmpty() && !WORKS.contains(work.getKey())) {
+          continue;
+        }
         for (int worker = 0; worker < WORKERS; worker++) {
           var prefix = library + ":" + work.getKey() + ":" + worker;
           runs.add(CompletableFuture.runAsync(() -> run(prefix, work.getValue(), isCalm), pool));

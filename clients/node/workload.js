@@ -6,6 +6,7 @@ const { createCluster } = require("redis");
 
 const WORKERS = 3;
 const KEYS = 30;
+const { KEY_PREFIX = "", WORKS } = process.env;
 const SCRIPT = "return redis.call('INCR', KEYS[1])";
 const [library, address] = process.argv.slice(2);
 
@@ -63,7 +64,7 @@ const counters = new Map();
  */
 async function run(prefix, work, maySwap) {
   for (let number = 0; number < KEYS; number++) {
-    const key = `${prefix}:${number}`;
+    const key = `${KEY_PREFIX}${prefix}:${number}`;
     const values = await work(key);
     if (maySwap) values.sort((one, other) => Number(one) - Number(other));
     for (const value of values) {
@@ -75,7 +76,8 @@ async function run(prefix, work, maySwap) {
 }
 
 async function main() {
-  const works = Object.entries(await (library === "ioredis" ? withIoredis() : withNodeRedis()));
+  const known = Object.entries(await (library === "ioredis" ? withIoredis() : withNodeRedis()));
+  const works = known.filter(([name]) => !WORKS || WORKS.includes(name));
   for await (const line of readline.createInterface({ input: process.stdin })) {
     /** @param {string} name */
     const maySwap = (name) => library === "node-redis" && name === "pipeline" && line !== "calm";

@@ -1,5 +1,6 @@
 """redis-py's part of the test of planned operations: see planned_operations.rs."""
 
+import os
 import sys
 import threading
 from collections import Counter
@@ -14,6 +15,8 @@ from redis.retry import Retry
 
 WORKERS = 3
 KEYS = 30
+KEY_PREFIX = os.environ.get("KEY_PREFIX", "")
+WORKS = os.environ.get("WORKS") or "command,script,pipeline,transaction,watch"
 
 # Raises a counter, and returns the values that it went through.
 Work = Callable[[Any, str], list[int]]
@@ -67,7 +70,7 @@ def watch(cluster: Any, key: str) -> list[int]:
 
 
 def run(cluster: Any, work: Work, worker: int) -> None:
-    for key in (f"redis-py:{work.__name__}:{worker}:{number}" for number in range(KEYS)):
+    for key in (f"{KEY_PREFIX}redis-py:{work.__name__}:{worker}:{number}" for number in range(KEYS)):
         values = work(cluster, key)
         for value in values:
             counters[key] += 1
@@ -84,7 +87,7 @@ def connect() -> RedisCluster:
 routing = threading.local()
 trace_routing()
 counters: Counter[str] = Counter()
-clusters = {work: connect() for work in (command, script, pipeline, transaction, watch)}
+clusters = {work: connect() for work in (command, script, pipeline, transaction, watch) if work.__name__ in WORKS}
 with ThreadPoolExecutor(WORKERS * len(clusters)) as pool:
     for _ in sys.stdin:
         runs = [

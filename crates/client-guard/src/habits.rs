@@ -19,6 +19,8 @@ pub enum Habit {
     /// connections, where identical requests hide each other's answers. Both would send applied writes again if a close
     /// cut their pipeline.
     AlwaysAnswersAsk,
+    /// It follows `MOVED` for any one request of a pipeline.
+    RedirectsEachOfPipeline,
     /// It asks for the map after an `ASK`.
     RefreshesMapAfterAsk,
     /// In a round of `SCAN`, `KEYS` or flushes, it asks for the map only after `CLUSTERDOWN`.
@@ -40,6 +42,9 @@ impl Habit {
             Self::FollowsNoRedirectOfExec => return ["valkey", "rueidis"].contains(&library),
             Self::RepeatsWithoutAsking => &["jedis"],
             Self::AlwaysAnswersAsk => &["redis-py", "valkey-py", "go-redis"],
+            Self::RedirectsEachOfPipeline => {
+                &["go-redis", "redis-py", "valkey", "rueidis", "Lettuce"]
+            }
             Self::RefreshesMapAfterAsk => &["go-redis", "Lettuce"],
             Self::KeepsMapAfterError => &["redis-py", "valkey-py"],
             Self::DropsUnlistedNodes => &["node-redis"],

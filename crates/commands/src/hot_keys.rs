@@ -7,8 +7,9 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use cluster::{HashSlot, HotKey, MonoTime};
-use twox_hash::XxHash3_64;
 
+use crate::client_id::ClientId;
+use crate::crowds::{Crowd, CrowdFinder, KeyHash, SampledRead};
 use crate::random::SplitMix64;
 use crate::slot::slot_of;
 
@@ -24,7 +25,7 @@ const MAX_KEYS_PER_SAMPLE: usize = 16;
 const MAX_NAME_BYTES: usize = 64;
 
 struct Counter {
-    hash: u64,
+    hash: KeyHash,
     slot: HashSlot,
     name: [u8; MAX_NAME_BYTES],
     key_bytes: usize,
@@ -36,6 +37,9 @@ struct Counter {
 /// The busiest keys of a node.
 pub struct HotKeys {
     requests_until_sample: u32,
+    /// What that was after the last sample.
+    gap: u32,
+    crowds: CrowdFinder,
     random: SplitMix64,
     counters: Vec<Counter>,
     counted_since: MonoTime,
@@ -45,6 +49,8 @@ impl HotKeys {
     pub(crate) fn new(seed: u64) -> Self {
         Self {
             requests_until_sample: MEAN_REQUESTS_PER_SAMPLE,
+            gap: MEAN_REQUESTS_PER_SAMPLE,
+            crowds: CrowdFinder::default(),
             random: SplitMix64(seed),
             counters: Vec::with_capacity(COUNTERS),
             counted_since: MonoTime::default(),
@@ -58,15 +64,41 @@ impl HotKeys {
         self.requests_until_sample == 0
     }
 
+    /// If the request only reads, `reader` is its client and the length of its reply.
     #[cold]
-    pub(crate) fn sample<'a>(&mut self, keys: impl Iterator<Item = &'a [u8]>) {
+    pub(crate) fn sample<'a>(
+        &mut self,
+        keys: impl Iterator<Item = &'a [u8]>,
+        reader: Option<(ClientId, usize)>,
+        unix_us: u64,
+    ) {
+        let mut keys = keys.take(MAX_KEYS_PER_SAMPLE).peekable();
+        let read = keys.peek().zip(reader).map(|(key, (client, reply_bytes))| SampledRead {
+            key: KeyHash::of(key),
+            slot: slot_of(key),
+            client,
+            reply_bytes,
+        });
+        self.crowds.record(read, self.gap, unix_us);
         let longest_gap = 2 * MEAN_REQUESTS_PER_SAMPLE as usize - 1;
-        self.requests_until_sample = 1 + self.random.below(longest_gap) as u32;
-        keys.take(MAX_KEYS_PER_SAMPLE).for_each(|key| self.count(key));
+        self.gap = 1 + self.random.below(longest_gap) as u32;
+        self.requests_until_sample = self.gap;
+        keys.for_each(|key| self.count(key));
+    }
+
+    /// Has [`Self::poll_crowd`] name the keys that get so many short reads a second, or none if that is 0.
+    pub fn look_for_crowds(&mut self, min_reads_per_s: u64) {
+        self.crowds.min_reads_per_s = min_reads_per_s;
+    }
+
+    /// A key that a crowd has just been reading.
+    #[inline]
+    pub fn poll_crowd(&mut self) -> Option<Crowd> {
+        self.crowds.found.take()
     }
 
     fn count(&mut self, key: &[u8]) {
-        let hash = XxHash3_64::oneshot(key);
+        let hash = KeyHash::of(key);
         if let Some(counter) = self.counters.iter_mut().find(|counter| counter.hash == hash) {
             counter.samples += 1;
             return;
@@ -117,6 +149,7 @@ impl Counter {
             name: format!("{name}{rest}"),
             slot: self.slot,
             requests_per_s: (requests / elapsed.as_secs_f64()) as u64,
+            fronts: 0,
         })
     }
 }
@@ -133,7 +166,7 @@ mod tests {
     ) -> Vec<HotKey> {
         for request in 0..requests {
             if hot_keys.is_sample_due() {
-                hot_keys.sample([key_of(request).as_bytes()].into_iter());
+                hot_keys.sample([key_of(request).as_bytes()].into_iter(), None, 0);
             }
         }
         let end = hot_keys.counted_since + PERIOD;

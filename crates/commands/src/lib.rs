@@ -6,7 +6,7 @@
 //!
 //! The modules form layers. Each uses only those that come later in this list:
 //!
-//! 1. `screening`, `route`, `unblocking`, `late_write`, `dry_run`, `lone_read`, `refusal`, `inspection`, `dispatch`,
+//! 1. `screening`, `forwarding`, `route`, `unblocking`, `late_write`, `dry_run`, `lone_read`, `refusal`, `inspection`, `dispatch`,
 //!    `dropped_request`, `engine`, `acl_file`, `lookahead` and `manual`: the entry
 //!    points.
 //! 2. `long_script` runs a script on a fork of its lane, and `groups` has the commands themselves, and the table of them all.
@@ -17,7 +17,7 @@
 //!    `latency`, `monitor`, `census`, `client_report`,
 //!    `script_cache`, `script_source`,
 //!    `sweep_guard`, `scan_progress`, `cluster_cursor`, `blocked`, `relayed_reads`, `watch`, `lost_watches`, `slowlog`, `cost`, `topology`, `glob`,
-//!    `hot_keys`, `slot_traffic`, `score`, `scratch_bytes` and `long_double`: state and algorithms that know of no command.
+//!    `hot_keys`, `crowds`, `slot_traffic`, `score`, `scratch_bytes` and `long_double`: state and algorithms that know of no command.
 //! 6. `meter`, `fork_link` and `coroutine`: the time and memory of the running request, and how it is suspended.
 //! 7. `unsupported`, `arg`, `failure`, `host`, `settings`, `category`, `client_id`, `gateway_link`, `ticket`, `unusual`, `slot` and
 //!    `random`: the basic types.
@@ -34,6 +34,7 @@ mod client_report;
 mod cluster_cursor;
 mod coroutine;
 mod cost;
+mod crowds;
 mod dispatch;
 mod dropped_request;
 mod dry_run;
@@ -42,6 +43,7 @@ mod entry_reply;
 mod failure;
 mod fork_link;
 mod fork_outcome;
+mod forwarding;
 mod gateway_link;
 mod glob;
 mod groups;
@@ -100,11 +102,13 @@ pub use client_guard::{
 pub use client_id::ClientId;
 pub use client_report::{ClientFilter, ClientReport, ConnTraffic, SessionCounts};
 pub use cluster_cursor::plain_cursor;
+pub use crowds::{Crowd, KeyHash, load_of};
 pub use dispatch::StepResult;
 pub use dropped_request::DroppedRequest;
 pub use dry_run::{DryRunCursor, DryRunFn};
 pub use engine::CommandEngine;
 pub use failure::{CROSS_SLOT, NOTHING_POPPED, refused_exec_error};
+pub use forwarding::{Forwardable, ForwardedLogin};
 pub use gateway_link::{
     GatewayLinkId, MAX_KEPT_READ_BYTES, PublisherStamp, Refusal, SCRIPT_ERROR_PREFIX, UNKEPT, UNRUN,
 };

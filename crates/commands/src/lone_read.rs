@@ -149,7 +149,8 @@ impl CommandEngine {
         observers.stats.record_lone_read(command.id, is_miss);
         shared.slot_traffic.record_request(slot, length, reply.mark() - start);
         if shared.hot_keys.is_sample_due() {
-            shared.hot_keys.sample([key.bytes()].into_iter());
+            let reader = Some((client, reply.mark() - start));
+            shared.hot_keys.sample([key.bytes()].into_iter(), reader, session.latest_us);
         }
         lookahead.advance(&mut session.preparsed_requests);
         Some(length)

@@ -27,6 +27,13 @@ pub struct Route {
     pub is_plain: bool,
 }
 
+impl Route {
+    /// Whether one reply may answer all who send the request. Each client must get a random sample of its own.
+    pub fn is_shareable(&self) -> bool {
+        self.is_repeatable && !self.name.contains("rand")
+    }
+}
+
 /// The route of a request, or the error that any node would give it.
 pub fn route(args: RequestArgs<'_>) -> Result<Route, String> {
     let command = COMMAND_TABLE.resolve(args).map_err(|failure| match failure {

@@ -18,6 +18,8 @@ bitflags::bitflags! {
         const LONG_SCRIPT = 1 << 3;
         /// Some client may be running `MONITOR`.
         const MONITORED = 1 << 11;
+        /// The node owns a slot that has fronts, and steers its readers to them.
+        const HAS_FRONTS = 1 << 12;
 
         /// The connection has not logged in, or its user lacks some right.
         const RESTRICTED = 1 << 4;

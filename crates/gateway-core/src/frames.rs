@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use commands::GatewayLinkId;
 use resp::{
-    BadReply, ParseLimits, ParseProgress, ParsedRequest, ReplyWriter, RequestArgs, RequestParser,
-    RespReply, RespVersion, encode_request, parse_integer,
+    ParseLimits, ParseProgress, ParsedRequest, ReplyFramer, ReplyWriter, RequestArgs,
+    RequestParser, RespReply, RespVersion, encode_request,
 };
 
 use crate::random::RandomNumbers;
@@ -66,42 +66,6 @@ pub fn write_gateway_request(out: &mut Vec<u8>, verb: &str, numbers: &[i64], las
     ["STRIPEWELL", "GATEWAY", verb].into_iter().for_each(|word| request.bulk(word));
     numbers.iter().for_each(|&number| request.bulk(itoa::Buffer::new().format(number)));
     last.into_iter().for_each(|word| request.bulk(word));
-}
-
-/// Finds the end of a reply that arrives in parts, and looks at each byte once at most.
-#[derive(Default)]
-pub struct ReplyFramer {
-    offset: usize,
-    /// How many items are missing besides the one at `offset`.
-    later_items: usize,
-}
-
-impl ReplyFramer {
-    /// The length of the first reply in `input`, once that is complete. Until then, `input` may only grow.
-    pub fn next(&mut self, input: &[u8]) -> Result<Option<usize>, BadReply> {
-        loop {
-            let rest = &input[self.offset..];
-            let Some(line_end) = memchr::memchr(b'\n', rest) else { return Ok(None) };
-            let number =
-                || rest.get(1..line_end.saturating_sub(1)).and_then(parse_integer).ok_or(BadReply);
-            let count = || Ok(usize::try_from(number()?).unwrap_or(0));
-            let (body_bytes, items) = match rest[0] {
-                b'$' | b'=' => (usize::try_from(number()?).map_or(0, |length| length + 2), 0),
-                b'*' | b'~' | b'>' => (0, count()?),
-                b'%' => (0, count()?.saturating_mul(2)),
-                b'+' | b'-' | b':' | b',' | b'#' | b'_' | b'(' => (0, 0),
-                _ => return Err(BadReply),
-            };
-            if rest.len() - line_end <= body_bytes {
-                return Ok(None);
-            }
-            self.offset += line_end + 1 + body_bytes;
-            match self.later_items.saturating_add(items).checked_sub(1) {
-                Some(later_items) => self.later_items = later_items,
-                None => return Ok(Some(std::mem::take(self).offset)),
-            }
-        }
-    }
 }
 
 /// The items of a whole reply, if it is an array.
@@ -182,6 +146,6 @@ mod tests {
             assert_eq!(framer.next(reply), Ok(Some(reply.len())));
         }
         assert_eq!(items(&Bytes::from_static(replies[4])).map(|items| items.len()), Some(3));
-        assert_eq!(ReplyFramer::default().next(b"HTTP/1.1 400\r\n"), Err(BadReply));
+        assert_eq!(ReplyFramer::default().next(b"HTTP/1.1 400\r\n"), Err(resp::BadReply));
     }
 }

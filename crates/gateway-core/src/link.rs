@@ -11,13 +11,13 @@ use std::time::Duration;
 use bytes::{Buf, Bytes, BytesMut};
 use cluster::MonoTime;
 use commands::GatewayLinkId;
-use resp::RespVersion;
+use resp::{ReplyFramer, RespVersion};
 use smallvec::SmallVec;
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::budget::{Account, Holding};
 use crate::clock::Clock;
-use crate::frames::{self, OwnPing, ReplyFramer};
+use crate::frames::{self, OwnPing};
 use crate::nodes::Nodes;
 use crate::process::Pauses;
 use crate::socket::{COPIED_BYTES, InputEnd, Socket};

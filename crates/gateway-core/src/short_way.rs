@@ -222,8 +222,7 @@ impl LentClient {
         }
         self.heard_at.set(Some(now));
         socket.state().activity.command.set(Some(route.name));
-        // Each client must get a sample of its own.
-        if route.is_repeatable && !route.name.contains("rand") {
+        if route.is_shareable() {
             match self.queue.reads.borrow_mut().board(self, &request, now) {
                 Boarding::Send(key) => flight = key,
                 boarding => {

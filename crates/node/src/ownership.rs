@@ -105,7 +105,7 @@ impl OwnershipLog {
 
     /// Whether `lane` has been this node's for as long as a connection with this stamp has been open.
     pub fn has_owned_since(&self, lane: LaneId, connected: OwnershipStamp) -> bool {
-        let index = usize::from(lane.stripe.0) * self.lanes_per_stripe + usize::from(lane.place);
+        let index = self.index_of(lane);
         match self.lanes.get(index).map(|it| it.tenure) {
             Some(Tenure::First { since, .. } | Tenure::Returned(since)) => {
                 since.max(self.absence) <= connected
@@ -248,6 +248,28 @@ impl OwnershipLog {
         has_lost
     }
 
+    /// This node forwards requests for a slot of `lane`. To its clients, that is as if the lane had come here.
+    pub fn begin_fronting(&mut self, lane: LaneId) {
+        let (stamp, index) = (self.latest.next(), self.index_of(lane));
+        let tenure = &mut self.lanes[index].tenure;
+        *tenure = match *tenure {
+            Tenure::First { .. } | Tenure::Returned(_) => return,
+            Tenure::Never => Tenure::First { since: stamp, succession: self.succession },
+            Tenure::Predecessor | Tenure::Left => Tenure::Returned(stamp),
+        };
+        self.latest = stamp;
+    }
+
+    pub fn end_fronting(&mut self, lane: LaneId) {
+        let index = self.index_of(lane);
+        self.lanes[index].tenure = Tenure::Left;
+    }
+
+    #[inline]
+    fn index_of(&self, lane: LaneId) -> usize {
+        usize::from(lane.stripe.0) * self.lanes_per_stripe + usize::from(lane.place)
+    }
+
     /// Whether a write to `lane` may be one that its client has given up on, and has sent again elsewhere.
     /// [refuse-late-writes]
     #[inline]
@@ -255,7 +277,7 @@ impl OwnershipLog {
         if connected == self.latest || !follows_rule(Rule::RefuseLateWrites) {
             return false;
         }
-        let index = usize::from(lane.stripe.0) * self.lanes_per_stripe + usize::from(lane.place);
+        let index = self.index_of(lane);
         connected < self.absence
             || match self.lanes.get(index).map(|it| it.tenure) {
                 Some(Tenure::Returned(since)) => connected < since,

@@ -17,7 +17,8 @@ pub struct NodeSettings {
     pub seed: u64,
     /// Confirms each request with the other holders of its stripe, and so trusts no clock.
     pub confirm_reads: bool,
-    /// Checks the pages of reads against their checksums, as is always done for writes. Without it, old
+    /// A key gets fronts once it has so many short reads a second. With 0, none of this node's keys does.
+    pub hot_key_reads_per_s: u64,
     /// The most client connections.
     pub max_clients: usize,
     /// The settings of the command engine.

@@ -4,6 +4,7 @@
 //! [`encode_request`] and reads with [`RespReply::parse`].
 
 mod args;
+mod framer;
 mod inline;
 mod integer;
 mod reply;
@@ -12,6 +13,7 @@ mod skipper;
 mod writer;
 
 pub use args::{ArgPositions, OwnedArgs, RequestArgs};
+pub use framer::ReplyFramer;
 pub use integer::parse_integer;
 pub use reply::{BadReply, RespReply};
 pub use request::{BadRequest, ParseLimits, ParseProgress, ParsedRequest, RequestParser};

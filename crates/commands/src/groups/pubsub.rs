@@ -123,6 +123,8 @@ fn subscribe(context: &mut RequestContext, args: RequestArgs, kind: TopicKind) -
         if kind == Pattern { GlobPattern::new(name).map(drop) } else { check_channel(name) }?;
     }
     match command.slot(args)? {
+        // Few libraries follow a redirection of a subscriber, and any node can carry a channel.
+        Some(slot) if context.host.is_front_of(slot) => {}
         // An empty transaction sends the client to the slot's owner.
         slot @ Some(_) => context.transact(slot, |_| Ok(()))?,
         None => context.await_map()?,

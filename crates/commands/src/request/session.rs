@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use client_guard::Fingerprint;
-use cluster::HashSlot;
+use cluster::{ClientHost, HashSlot};
 use resp::{OwnedArgs, ParseProgress, RequestArgs, RespVersion};
 
 use super::CommandSpec;
@@ -184,6 +184,12 @@ impl ClientSession {
         // A gateway's client may come back through a gateway on another host.
         let host = if self.gateway_link.is_some() { "" } else { split_address(&self.address).0 };
         Fingerprint::of([host, self.user_name(), &self.name, &self.library].map(str::as_bytes)).0
+    }
+
+    /// The client's machine, unless it is a gateway or a node. Those share their reads themselves, and go to the owner.
+    pub fn host(&self) -> Option<ClientHost> {
+        let is_client = self.gateway_link.is_none() && !self.is_relayed;
+        is_client.then(|| ClientHost::at(split_address(&self.address).0))
     }
 
     pub fn fingerprint_in(&self, slot: HashSlot) -> u64 {

@@ -128,6 +128,8 @@ pub enum AdminRequest {
     RecordLostRacks(#[serde(with = "cluster::wire::AddedVariant::<4>")] cluster::RecordingLimit),
     /// Changes some of the settings that go by Redis's names.
     ChangeConfig(#[serde(with = "cluster::wire::AddedVariant::<4>")] cluster::ConfigChange),
+    /// Changes the fronts of a hot slot.
+    ChangeFronts(#[serde(with = "cluster::wire::AddedVariant::<4>")] cluster::FrontsChange),
 }
 
 /// What the command that asks for a restore has seen.

@@ -144,7 +144,8 @@ impl ClientConns {
         };
         admission.tick(reading, now);
         stats.overload = admission.stats();
-        if let Some(hot_keys) = self.runner.engine.hot_keys_mut().poll_report(now) {
+        if let Some(mut hot_keys) = self.runner.engine.hot_keys_mut().poll_report(now) {
+            self.runner.fronts.add_to_report(&mut hot_keys);
             stats.hot_keys = hot_keys;
         }
         if admission.are_links_full() {

@@ -7,17 +7,19 @@ use cluster::{MonoTime, NodeId};
 use commands::RelayedRead;
 
 use super::host::next_node_after;
-use crate::transport::{PeerMessage, RelayMessage};
-use crate::{ConnKind, Node};
+use crate::transport::{BatchReplies, PeerMessage, RelayMessage};
+use crate::{ConnId, ConnKind, Node};
 
 /// A link between nodes carries no longer reply. Its reader gets an error, with the ids to read on from.
 const MAX_REPLY_BYTES: usize = 16 << 20;
 const TOO_LONG_ERROR: &[u8] = b"-ERR the reply is too long to relay\r\n";
 
-/// Where the one reply of a connection with no socket goes.
-pub struct RelayOrigin {
-    node: NodeId,
-    id: (u64, u64),
+/// What a connection with no socket runs.
+pub enum RelayOrigin {
+    /// One read, whose reply goes to this node.
+    Reader { node: NodeId, id: (u64, u64) },
+    /// A front's batch, of which nothing may begin from this time on.
+    Front { expires_at: MonoTime },
 }
 
 impl Node {
@@ -32,8 +34,8 @@ impl Node {
             }
         }
         while let Some(conn) = self.clients.answered_relays.pop() {
-            let origin = self.clients.conns.get_mut(&conn).and_then(|it| it.relay_origin.take());
-            let Some(RelayOrigin { node, id }) = origin.map(|it| *it) else { continue };
+            let origin = self.clients.conns.get(&conn).and_then(|it| it.relay_origin.as_deref());
+            let Some(&RelayOrigin::Reader { node, id }) = origin else { continue };
             let output = self.clients.output(conn);
             let reply =
                 if output.len() > MAX_REPLY_BYTES { TOO_LONG_ERROR } else { output }.to_vec();
@@ -63,7 +65,7 @@ impl Node {
     }
 
     #[cold]
-    fn send_relay_message(&mut self, to: NodeId, message: RelayMessage) {
+    pub(super) fn send_relay_message(&mut self, to: NodeId, message: RelayMessage) {
         if let Some(map) = self.membership.map() {
             self.transport.link_for_messages(to, map, self.lanes.outbox_mut());
             self.lanes.outbox_mut().send(to, &PeerMessage::Relay(message));
@@ -78,19 +80,35 @@ impl Node {
             RelayMessage::Place(place) => {
                 self.clients.runner.engine.await_reader(place, self.now.instant)
             }
-            RelayMessage::Read { .. } if self.client_headroom() == 0 => {}
             RelayMessage::Read { id, is_resp3, request } => {
-                let member = self.membership.map().and_then(|map| map.members.get(&peer));
-                let Some(address) = member.map(|it| it.profile.peer_address.clone()) else {
+                let Some(conn) = self.accept_relay(peer, RelayOrigin::Reader { node: peer, id })
+                else {
                     return;
                 };
-                let conn = self.handle_accept(ConnKind::Client, &address, self.now);
                 let (clients, mut context, actions) = self.split_borrows();
-                let client_conn = clients.conns.get_mut(&conn).expect("it has just been accepted");
-                client_conn.relay_origin = Some(Box::new(RelayOrigin { node: peer, id }));
+                let client_conn = clients.conns.get(&conn).expect("it has just been accepted");
                 clients.runner.engine.admit_relayed_read(client_conn.pipeline.client, is_resp3);
                 clients.handle_bytes(conn, &request, &mut context, actions);
             }
+            RelayMessage::Forward(batch) => self.handle_forwarded_batch(peer, batch),
+            RelayMessage::Replies(BatchReplies { id, replies, end }) => {
+                self.clients.runner.fronts.batches.handle_replies(peer, id, replies, end);
+                self.clients.wake_riders();
+            }
+            RelayMessage::Fronting((slot, load)) => {
+                self.clients.runner.fronts.heat.handle_report((slot, peer), load, self.now.instant)
+            }
         }
+    }
+
+    /// Opens a connection with no socket for a member's requests, if there is room for one.
+    pub(super) fn accept_relay(&mut self, peer: NodeId, origin: RelayOrigin) -> Option<ConnId> {
+        let member =
+            self.membership.map()?.members.get(&peer).filter(|_| self.client_headroom() > 0)?;
+        let conn =
+            self.handle_accept(ConnKind::Client, &member.profile.peer_address.clone(), self.now);
+        let client_conn = self.clients.conns.get_mut(&conn).expect("it has just been accepted");
+        client_conn.relay_origin = Some(origin.into());
+        Some(conn)
     }
 }

@@ -138,6 +138,7 @@ mod tests {
             controllers: Vec::new(),
             seed: 0,
             confirm_reads: false,
+            hot_key_reads_per_s: 0,
             max_clients: 1,
             commands: commands::CommandSettings {
                 limits: commands::RequestLimits::MAX,

@@ -16,6 +16,7 @@ mod failover;
 mod fixture;
 mod flood;
 mod formation;
+mod fronts;
 mod full_reshapes;
 mod gateway;
 mod grafana;

@@ -4,6 +4,7 @@
 //! transactions and watches, as far as its library has them. Each of those has a client of its own, so that
 //! each meets old connections. Every counter has one writer, which checks each value that it is given. The
 //! program prints `OK`, or `ERROR` and what went wrong.
+//! Its keys begin with any `KEY_PREFIX` in its environment, and `WORKS` can name the kinds of work to do.
 //!
 //! The order within a pipeline is checked too. But node-redis and Lettuce route and redirect each command by itself, so
 //! theirs is checked only if the line is `calm`, which says that the client's map is up to date. A refresh can also
@@ -119,13 +120,13 @@ fn sees_no_restart(command: &mut Command) -> Result<()> {
     cluster.check_alive()
 }
 
-fn run_round(client: &mut StockClient, state: &str) -> Result<()> {
+pub fn run_round(client: &mut StockClient, state: &str) -> Result<()> {
     let reply = client.ask(state)?;
     ensure!(reply == "OK", "while the cluster was {state}: {reply}");
     Ok(())
 }
 
-fn under_load(client: &mut StockClient, operation: impl FnOnce() -> Result<()>) -> Result<()> {
+pub fn under_load(client: &mut StockClient, operation: impl FnOnce() -> Result<()>) -> Result<()> {
     let is_over = AtomicBool::new(false);
     thread::scope(|scope| {
         let load = scope.spawn(|| {

@@ -17,6 +17,7 @@ mod damage;
 mod expiry;
 mod fewest_holders;
 mod forgetful_store;
+mod fronts;
 mod full_queue;
 mod halts;
 mod handovers;

@@ -13,10 +13,18 @@ use crate::world::World;
 
 const READERS: usize = 12;
 
-struct Reader {
+pub struct Reader {
     client: DirectClient,
     /// While it waits, the highest count that anybody had been told when it asked.
     floor: Option<u64>,
+}
+
+impl Reader {
+    /// Readers at a gateway or a front.
+    pub fn crowd_at(world: &mut World, server: ActorId) -> Vec<Self> {
+        let connect = |_| DirectClient::connect_to(world, server);
+        (0..READERS).map(connect).map(|client| Self { client, floor: None }).collect()
+    }
 }
 
 fn cluster_with_readers() -> (World, String, Vec<Reader>) {
@@ -25,23 +33,28 @@ fn cluster_with_readers() -> (World, String, Vec<Reader>) {
     world.add_gateway();
     let key = world.key_at(0);
     assert_eq!(DirectClient::connect(&mut world, &key).ask(&mut world, &["INCR", &key]), ":1\r\n");
-    let connect = |_| DirectClient::connect_to(&mut world, ActorId::GATEWAY);
-    let readers = (0..READERS).map(connect).map(|client| Reader { client, floor: None }).collect();
+    let readers = Reader::crowd_at(&mut world, ActorId::GATEWAY);
     (world, key, readers)
 }
 
-fn draw_fault(world: &World, rng: &mut SimRng) -> Fault {
-    let (owner, gateway) = (world.holder(0), ActorId::GATEWAY);
+fn draw_fault(world: &World, server: ActorId, rng: &mut SimRng) -> Fault {
+    let owner = world.holder(0);
     match rng.between(0, 3) {
-        0 => Fault::Reset(gateway, owner),
-        1 => Fault::Stall(vec![owner], vec![gateway], rng.millis(5, 80)),
+        0 => Fault::Reset(server, owner),
+        1 => Fault::Stall(vec![owner], vec![server], rng.millis(5, 80)),
         2 => Fault::Pause(vec![owner], rng.millis(5, 600)),
-        _ => Fault::Pause(vec![gateway], rng.millis(5, 600)),
+        _ => Fault::Pause(vec![server], rng.millis(5, 600)),
     }
 }
 
 /// Returns how many reads have been answered.
-fn play(world: &mut World, key: &str, readers: &mut [Reader], seed: u64, has_faults: bool) -> u64 {
+pub fn play(
+    world: &mut World,
+    key: &str,
+    readers: &mut [Reader],
+    seed: u64,
+    has_faults: bool,
+) -> u64 {
     let (mut rng, mut highest, mut answers) = (SimRng::new(seed), 1, 0);
     let mut writer = DirectClient::connect(world, key);
     for step in 0..6000 {
@@ -50,7 +63,7 @@ fn play(world: &mut World, key: &str, readers: &mut [Reader], seed: u64, has_fau
             _ if has_faults && (step == 3100) => {
                 world.end_all(&[world.holder(0)], MachineState::Stopped)
             }
-            500 if has_faults => world.inject(draw_fault(world, &mut rng)),
+            500 if has_faults => world.inject(draw_fault(world, readers[0].client.owner, &mut rng)),
             // The key's owner may have changed.
             0 | 250 | 750 => writer = DirectClient::connect(world, key),
             _ => {}
@@ -85,6 +98,13 @@ fn play(world: &mut World, key: &str, readers: &mut [Reader], seed: u64, has_fau
     answers
 }
 
+/// How many reads the owner of `key` has run.
+pub fn reads_run(world: &mut World, key: &str) -> u64 {
+    let info = DirectClient::connect(world, key).ask(world, &["INFO", "commandstats"]);
+    let calls = info.split_once("cmdstat_get:calls=").and_then(|(_, rest)| rest.split_once(','));
+    calls.expect(&info).0.parse().unwrap()
+}
+
 #[test]
 fn no_shared_read_is_stale_or_left_unanswered_through_faults() {
     play_seeds(0..6, |seed| {
@@ -97,9 +117,7 @@ fn no_shared_read_is_stale_or_left_unanswered_through_faults() {
 fn a_node_runs_far_fewer_reads_of_a_hot_key_than_a_gateway_answers() {
     let (mut world, key, mut readers) = cluster_with_readers();
     let answers = play(&mut world, &key, &mut readers, 0, false);
-    let info = DirectClient::connect(&mut world, &key).ask(&mut world, &["INFO", "commandstats"]);
-    let calls = info.split_once("cmdstat_get:calls=").and_then(|(_, rest)| rest.split_once(','));
-    let runs: u64 = calls.expect(&info).0.parse().unwrap();
+    let runs = reads_run(&mut world, &key);
     assert!(3 * runs < answers, "{runs} runs for {answers} answers");
 }
 

@@ -3,6 +3,7 @@
 
 mod denials;
 mod errors;
+mod front;
 mod guards;
 mod scheduler;
 mod view;
@@ -17,12 +18,14 @@ use rustc_hash::FxHashSet;
 pub use self::denials::next_node_after;
 pub use self::errors::OVERLOADED_ERROR;
 use self::errors::*;
+pub use self::front::FrontRoute;
 use super::messaging::Messaging;
 use super::overload::AdmissionCheck;
 use super::stuck_lanes::{StuckLanes, look_back_behind};
 use super::{ClientStats, StopPhase, WakeCondition};
 use crate::NodeSettings;
 use crate::control::ControllerConns;
+use crate::fronts::Fronts;
 use crate::holding::Holding;
 use crate::jobs::{Jobs, SwitchProof};
 use crate::lanes::{LaneTable, LookBack, ReplyGate, TxnDenial, TxnOptions};
@@ -63,6 +66,7 @@ pub struct RequestAttempt<'a, 'p, 'i> {
     pub backlogged: &'a FxHashSet<LaneId>,
     pub stuck_lanes: &'a StuckLanes,
     pub messaging: &'a mut Messaging,
+    pub fronts: &'a mut Fronts,
     pub stop_phase: StopPhase,
     /// `None` while the node keeps up with its clients.
     pub admission: Option<(&'a OverloadControl, &'a mut AdmissionCheck)>,
@@ -91,6 +95,7 @@ pub struct AttemptTerms {
     pub is_ahead_of_queue: bool,
     /// Whether an earlier request of its pipeline has read or written a lane.
     pub follows_served_request: bool,
+    pub front_route: FrontRoute,
 }
 
 /// What an attempt has shown, besides its reply.
@@ -100,6 +105,8 @@ pub struct AttemptOutcome {
     pub is_write: bool,
     /// Whether it has read or written a lane.
     pub has_used_keys: bool,
+    /// Whether it waits to be forwarded to its slot's owner.
+    pub is_forwarded: bool,
     /// What it waits for, if it could not run.
     pub wait: Option<WakeCondition>,
     /// How long it was expected to take, if that kept it from running.
@@ -209,6 +216,11 @@ impl RequestAttempt<'_, '_, '_> {
                 Ok(())
             }
             Err(TxnDenial::Late) if !may_be_late => Err(self.await_probe(lane)),
+            Err(TxnDenial::NotServing)
+                if let Some(error) = slot.and_then(|it| self.front((it, lane), may_be_late)) =>
+            {
+                Err(error)
+            }
             Err(denial) => Err(self.deny_and_count(lane, denial, map)),
         }
     }
@@ -263,6 +275,9 @@ impl CommandHost for RequestAttempt<'_, '_, '_> {
             return Err(self.turn_away(lane, HostError::Refused(error)));
         }
         self.follow_redirect(slot, lane)?;
+        if let FrontRoute::Steer(_) | FrontRoute::Wait(_) = self.terms.front_route {
+            self.steer(lane)?;
+        }
         let outcome = if self.guard.recency.is_plain()
             && !self.may_be_late(lane)
             && !self.request.is_prompt

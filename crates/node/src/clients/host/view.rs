@@ -48,6 +48,10 @@ impl NodeView for RequestAttempt<'_, '_, '_> {
         !self.has_left()
     }
 
+    fn is_front_of(&self, slot: cluster::HashSlot) -> bool {
+        self.fronts.forwards(slot)
+    }
+
     fn stats(&mut self) -> NodeStats {
         containment::exempt(|| stats::gather(self.node, self.stats))
     }

@@ -6,7 +6,7 @@ use commands::{SecondRun, StepResult};
 
 use super::step::Turn;
 use super::{ClientState, RequestPipeline};
-use crate::clients::host::{AttemptOutcome, AttemptTerms, NodeContext, RequestAttempt};
+use crate::clients::host::{AttemptOutcome, AttemptTerms, FrontRoute, NodeContext, RequestAttempt};
 use crate::clients::overload::AdmissionCheck;
 use crate::clients::{RequestRunner, StopPhase, WaitReason};
 
@@ -33,7 +33,10 @@ impl RequestPipeline {
     ) -> Option<usize> {
         let (before, now) = (self.replies.len(), node.txn_options.now);
         let request = self.guarded_request(input, &turn, runner, node);
-        let terms = self.terms(&turn, runner, now);
+        let mut terms = self.terms(&turn, runner, now);
+        if runner.fronts.is_active() {
+            terms.front_route = self.front_route(input, runner, node);
+        }
         let is_behind_gates = self.may_meet_stuck_lane(runner);
         let (out, held_gates) = self.replies.tail_and_gates();
         let mut attempt = RequestAttempt {
@@ -44,6 +47,7 @@ impl RequestPipeline {
             backlogged: &runner.backlogged,
             stuck_lanes: &runner.stuck_lanes,
             messaging: &mut runner.messaging,
+            fronts: &mut runner.fronts,
             stop_phase: runner.stop_phase,
             admission: turn.check.as_mut().map(|check| (&runner.admission, check)),
             node_guard: &mut runner.guard,
@@ -55,6 +59,15 @@ impl RequestPipeline {
         let step = runner.engine.step(self.client, input, &mut attempt, out);
         let RequestAttempt { request, terms, outcome, .. } = attempt;
         self.holds.early_bytes = terms.early_bytes;
+        match terms.front_route {
+            FrontRoute::Forward { .. } if outcome.is_forwarded && (step == StepResult::Waiting) => {
+                self.forward(input, runner, node)
+            }
+            FrontRoute::Counted(slot) if outcome.has_used_keys => {
+                runner.fronts.record_answer(slot, self.replies.len() - before)
+            }
+            _ => {}
+        }
 
         let step = self.tell_guards(step, (&request, input), before, runner, now);
         self.gate_reply(&outcome, before, runner, node);
@@ -121,6 +134,7 @@ impl RequestPipeline {
             allowance_us: turn.allowance_us,
             is_ahead_of_queue: turn.is_ahead_of_queue,
             follows_served_request: self.input.has_served_request,
+            front_route: FrontRoute::Usual,
         }
     }
 
@@ -201,7 +215,7 @@ impl RequestPipeline {
     /// Counts the wait of a request that has been answered against the rest of its pipeline. Backpressure and decoding
     /// may hold up each request of a long pipeline, which must still advance.
     #[inline(always)]
-    fn charge_wait(&mut self, input_bytes: usize, since: MonoTime, now: MonoTime) {
+    pub(super) fn charge_wait(&mut self, input_bytes: usize, since: MonoTime, now: MonoTime) {
         if self.wait_reason().is_some_and(|reason| !reason.is_backpressure()) {
             let offsets = self.input.consumed_bytes..self.input.consumed_bytes + input_bytes as u64;
             self.holds.budget.handle_wait(offsets, now - since);

@@ -2,6 +2,7 @@
 //! request that has run holds up nothing but later replies.
 
 mod attempt;
+mod front;
 mod holds;
 mod refusals;
 mod step;
@@ -13,6 +14,7 @@ use cluster::MonoTime;
 use commands::{ClientId, CommandEngine};
 use probes::{RarePath, reach};
 
+use self::front::{Forwarding, Steering};
 use self::holds::PipelineHolds;
 use super::fair_queue::VirtualTime;
 use super::host::NodeContext;
@@ -52,6 +54,9 @@ pub struct RequestPipeline {
     pub prefetched: PrefetchLookahead,
     /// Whether the driver has left input in the socket.
     pub has_unread_input: bool,
+    /// Set if the first requests have been forwarded to the owner of their slot.
+    forwarding: Option<Box<Forwarding>>,
+    steering: Option<Steering>,
 }
 
 /// How far a connection has come in all its input.
@@ -109,6 +114,8 @@ impl RequestPipeline {
             charged: VirtualTime::default(),
             prefetched: PrefetchLookahead::default(),
             has_unread_input: false,
+            forwarding: None,
+            steering: None,
         }
     }
 
@@ -263,7 +270,8 @@ impl RequestPipeline {
             };
             quick_requests = if runner.engine.was_quick() { quick_requests + 1 } else { 0 };
             used += self.advance(length);
-            if runner.admission.is_overloaded() {
+            // The requests behind a forwarded one may have run too.
+            if runner.admission.is_overloaded() && self.forwarding.is_none() {
                 let length = self.step_refusals(&input[used..], runner, context.txn_options.now);
                 used += self.advance(length);
             }

@@ -6,6 +6,7 @@ use commands::StepResult;
 use probes::{RarePath, reach};
 
 use super::attempt::Answer;
+use super::front::FrontStep;
 use super::{ClientState, RequestPipeline};
 use crate::clients::host::NodeContext;
 use crate::clients::lone_read::LoneReadAttempt;
@@ -49,6 +50,13 @@ impl RequestPipeline {
             return None;
         }
         let since = self.review_wait(input.len(), node);
+        if self.forwarding.is_some() {
+            match self.step_forwarded(input, since, runner, node) {
+                FrontStep::Answered(consumed) => return Some(consumed),
+                FrontStep::Stopped => return None,
+                FrontStep::Unforwarded => {}
+            }
+        }
         if self.place_gate.is_some()
             && let Some(wait) = self.await_place(runner, node)
         {

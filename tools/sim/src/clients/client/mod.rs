@@ -16,6 +16,7 @@ use crate::clients::key::{KeyId, KeyKind};
 use crate::clients::resp_codec::{self, CommandWriter};
 use crate::clients::tickets::{ClientTickets, TicketVerdict, TicketedCall};
 use crate::clients::workload::Workload;
+use crate::crowds::node_shown_to;
 use crate::network::SimNetwork;
 use crate::rng::SimRng;
 use crate::stream::BufferedSocket;
@@ -224,7 +225,7 @@ impl SimClient {
         let anyone = || self.rng.any(up).map_or_else(owner, |(id, _)| NodeAddress::of(*id, map));
         match self.behaviour.routing {
             RoutingPolicy::KnowsMap if map.route(lane) == LaneRoute::Lost => anyone(),
-            RoutingPolicy::KnowsMap => owner(),
+            RoutingPolicy::KnowsMap => NodeAddress::of(node_shown_to(self.actor, slot, map), map),
             RoutingPolicy::FormerOwners => former.copied().unwrap_or_else(owner),
             RoutingPolicy::FollowsRedirects => *self.routes.entry(slot).or_insert_with(anyone),
             RoutingPolicy::Sticky => *self.routes.entry(slot).or_insert_with(owner),

@@ -1,0 +1,144 @@
+//! Which requests a front may forward to the owner of their slot, and its sessions' part in that (journal/3000).
+//!
+//! A forwarded request runs on a new connection, which has only the client's user and protocol. So it must depend on
+//! nothing else of its session, and leave nothing in it.
+
+use cluster::{ClientHost, HashSlot};
+use resp::{ParseLimits, ParseProgress, ParsedRequest, RespVersion};
+use serde::{Deserialize, Serialize};
+
+use crate::crowds::KeyHash;
+use crate::engine::CommandEngine;
+use crate::groups::COMMAND_TABLE;
+use crate::late_write::SecondRun;
+use crate::request::{ClientId, CommandFlag, ReplyMode};
+use crate::route::route;
+use crate::slot::slot_of;
+use crate::unusual::Unusual;
+
+/// A longer request goes to the owner by itself, since it would hold up the link between the two nodes.
+const LIMITS: ParseLimits = ParseLimits { bytes: 256 << 10, words: 1 << 14 };
+
+/// A request that a front may forward.
+#[derive(Clone, Copy, Debug)]
+pub struct Forwardable {
+    /// Its command.
+    pub name: &'static str,
+    /// The slot of its keys.
+    pub slot: HashSlot,
+    /// Its first key.
+    pub key: KeyHash,
+    /// How much of the input it takes.
+    pub length: usize,
+    /// Whether it writes, and what a repeat would do.
+    pub second_run: SecondRun,
+    /// Whether one reply may answer all the clients that send it.
+    pub is_shareable: bool,
+    /// Whether it has a ticket.
+    pub has_ticket: bool,
+}
+
+/// All of a session that a forwarded request takes along.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForwardedLogin {
+    /// The user's name. The owner checks that user's rights.
+    pub user: String,
+    /// Whether the client speaks RESP3.
+    pub is_resp3: bool,
+}
+
+impl Forwardable {
+    /// Whether the request may change a key.
+    pub fn is_write(&self) -> bool {
+        self.second_run != SecondRun::Reads
+    }
+}
+
+impl CommandEngine {
+    /// The machine of a client that may be sent to a front.
+    pub fn client_host(&self, client: ClientId) -> Option<ClientHost> {
+        self.shared.sessions[&client].host()
+    }
+
+    /// Says whether the node owns a slot that has fronts, and so must see each read.
+    pub fn set_has_fronts(&mut self, has_fronts: bool) {
+        self.shared.unusual.set(Unusual::HAS_FRONTS, has_fronts);
+    }
+
+    /// Whether `CLIENT PAUSE` may hold a request.
+    pub fn may_be_paused(&self) -> bool {
+        self.shared.unusual.contains(Unusual::PAUSED)
+    }
+
+    /// The request that `input` begins with, if it is complete and may be forwarded in the client's present state.
+    pub fn forwardable(&mut self, client: ClientId, input: &[u8]) -> Option<Forwardable> {
+        let session = &self.shared.sessions[&client];
+        if session.user.is_none() || session.queue.is_some() || self.tracker().may_cache(client) {
+            return None;
+        }
+        let ParsedRequest { args, length } =
+            self.parser.parse(input, &mut ParseProgress::default(), LIMITS).ok()??;
+        let (ticket, args) = args.split_ticket();
+        let route = route(Some(args).filter(|it| !it.is_empty())?).ok()?;
+        let command = COMMAND_TABLE.resolve(args).ok()?;
+        let slot =
+            route.slot.filter(|_| route.is_plain && !route.may_block && !route.crosses_slots)?;
+        if command.has_flag(CommandFlag::RoutedByCursor)
+            || session.watches.iter().any(|(key, _)| slot_of(key) == slot)
+        {
+            return None;
+        }
+        let second_run = match route.is_repeatable {
+            true => SecondRun::Reads,
+            false => SecondRun::of_write(route.name, args),
+        };
+        Some(Forwardable {
+            name: route.name,
+            slot,
+            key: KeyHash::of(command.keys_in(args).next()?),
+            length,
+            second_run,
+            is_shareable: route.is_shareable(),
+            has_ticket: ticket.is_some(),
+        })
+    }
+
+    /// The client's first request is being forwarded, so nothing is kept of its attempts here.
+    pub fn begin_forwarding(&mut self, client: ClientId) -> ForwardedLogin {
+        self.shared.end_request(client);
+        let session = &self.shared.sessions[&client];
+        let is_resp3 = session.protocol == RespVersion::Resp3;
+        ForwardedLogin { user: session.user_name().to_owned(), is_resp3 }
+    }
+
+    /// Answers the client's first request, whose command has this `name`, with the owner's reply.
+    pub fn answer_forwarded(
+        &mut self,
+        client: ClientId,
+        (name, reply): (&'static str, &[u8]),
+        unix_us: u64,
+        out: &mut Vec<u8>,
+    ) {
+        let session = self.shared.sessions.get_mut(&client).expect("the session is open");
+        session.progress = ParseProgress::default();
+        session.unusual = None;
+        session.retries = 0;
+        session.latest_command = name;
+        session.latest_us = unix_us;
+        let start = out.len();
+        if session.reply_mode == ReplyMode::On {
+            out.extend_from_slice(reply);
+        }
+        self.shared.advance_session(client, &mut self.lookahead, out, start);
+    }
+
+    /// Readies a new session for a front's requests. Returns whether this node knows their user.
+    pub fn admit_forwarded(&mut self, client: ClientId, login: &ForwardedLogin) -> bool {
+        let session = self.shared.sessions.get_mut(&client).expect("it has just been opened");
+        session.protocol = if login.is_resp3 { RespVersion::Resp3 } else { RespVersion::Resp2 };
+        session.is_relayed = true;
+        let user = self.shared.access.users.for_login(login.user.as_bytes());
+        session.user = user.filter(|user| user.is_enabled).cloned();
+        session.user.is_some()
+    }
+}

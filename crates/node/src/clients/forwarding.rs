@@ -1,0 +1,247 @@
+//! Carries batches and their replies between a slot's [fronts](crate::fronts) and its owner.
+//!
+//! The owner runs each batch on a connection with no socket. So it waits for leases, pages and parities as any client's
+//! pipeline does. The stream between two nodes delivers a message once, so a write needs no ticket.
+//!
+//! **A forwarded write does not begin late** [forwarded-writes-expire]. Its front has seen that the client still waited,
+//! and by then had heard some time on the owner's clock. The owner begins no request of the batch once that time is
+//! as old as the least wait that shows a fault. The front then looks at its client again.
+
+use std::time::Duration;
+
+use client_guard::MIN_PATIENCE;
+use cluster::timeouts::REQUEST_HOLD_TIMEOUT;
+use cluster::{FromNode, FrontsChange, MemberState, MonoTime, NodeId};
+use commands::Crowd;
+use probes::{RarePath, Rule, follows_rule, reach};
+use resp::ReplyFramer;
+
+use super::StopPhase;
+use super::conn::ClientConn;
+use super::pipeline::ClientState;
+use super::relayed_reads::RelayOrigin;
+use crate::fronts::FrontReport;
+use crate::transport::{BatchEnd, ForwardedBatch, RelayMessage};
+use crate::{ConnId, Node};
+
+/// The most bytes of replies in one message. Reads with more go to the owner by themselves, since they would hold up
+/// the deltas on the link.
+const MAX_MESSAGE_BYTES: usize = 1 << 20;
+
+/// A batch that this node is running for a front.
+pub struct RunningBatch {
+    conn: ConnId,
+    front: NodeId,
+    id: u64,
+    has_write: bool,
+}
+
+impl ClientConn {
+    /// Whether this connection runs a front's batch, and may begin no more of it. Behind a long request, a write has
+    /// claimed its keys, and so is overtaken by none.
+    #[cold]
+    pub(super) fn has_batch_expired(&self, now: MonoTime) -> bool {
+        matches!(self.relay_origin.as_deref(), Some(RelayOrigin::Front { expires_at }) if *expires_at <= now)
+            && !self.pipeline.is_behind_long_request()
+    }
+
+    /// Whether all of its batch that has run is answered, and the rest may be left.
+    fn has_ended_batch(&self) -> bool {
+        let is_between_requests = matches!(
+            self.pipeline.state,
+            ClientState::Idle
+                | ClientState::OutputFull
+                | ClientState::Stopping
+                | ClientState::Closing
+        );
+        is_between_requests && (self.pipeline.replies.held_count() == 0)
+    }
+}
+
+/// The length of `replies` without the redirections at their end. Those requests have not run, and the front can
+/// follow the slot itself.
+fn length_before_redirections(replies: &[u8]) -> usize {
+    let (mut offset, mut length) = (0, 0);
+    while let Ok(Some(reply_bytes)) = ReplyFramer::default().next(&replies[offset..]) {
+        if !replies[offset..].starts_with(b"-MOVED ") {
+            length = offset + reply_bytes;
+        }
+        offset += reply_bytes;
+    }
+    length
+}
+
+impl Node {
+    /// Follows a new map, after the [`OwnershipLog`](crate::ownership::OwnershipLog) has.
+    pub(crate) fn follow_map_for_fronts(&mut self) {
+        let (Some(map), runner) = (self.membership.map(), &mut self.clients.runner) else { return };
+        runner.fronts.handle_map(map, self.id, self.now.instant);
+        runner.engine.set_has_fronts(runner.fronts.owns_any());
+        for slot in runner.fronts.forwarded_slots() {
+            self.ownership.begin_fronting(map.lane_of(slot));
+        }
+        self.give_up_batches();
+    }
+
+    /// This node has a new id, and so has lost its streams.
+    pub(crate) fn reset_fronts(&mut self) {
+        self.clients.runner.fronts.batches.lose_all();
+        for batch in std::mem::take(&mut self.clients.running_batches) {
+            self.clients.close(batch.conn, &mut self.actions);
+        }
+    }
+
+    /// Treats a key as if a crowd were reading it, which a simulation has too few clients for.
+    #[cfg(debug_assertions)]
+    pub fn pretend_crowd(&mut self, key: &[u8]) {
+        self.handle_crowd(Crowd { key: commands::KeyHash::of(key), slot: commands::slot_of(key) });
+    }
+
+    /// Does a turn's work as a front and as an owner.
+    #[inline]
+    pub(crate) fn run_fronts(&mut self, is_tick: bool) {
+        let runner = &mut self.clients.runner;
+        let crowd = runner.engine.hot_keys_mut().poll_crowd();
+        if is_tick
+            || crowd.is_some()
+            || runner.fronts.has_work()
+            || !self.clients.running_batches.is_empty()
+        {
+            self.run_busy_fronts(crowd, is_tick);
+        }
+    }
+
+    #[inline(never)]
+    fn run_busy_fronts(&mut self, crowd: Option<Crowd>, is_tick: bool) {
+        let now = self.now.instant;
+        if let Some(crowd) = crowd {
+            self.handle_crowd(crowd);
+        }
+        self.answer_batches();
+        let (reports, changes) = self.clients.runner.fronts.poll_news(is_tick, now);
+        changes.into_iter().for_each(|change| self.ask_for(change));
+        for FrontReport { owner, slot, load } in reports {
+            if (self.stop_phase() == StopPhase::Serving) && self.lanes.outbox().is_reachable(owner)
+            {
+                self.send_relay_message(owner, RelayMessage::Fronting((slot, load)));
+            }
+        }
+        if is_tick {
+            self.tick_fronts(now);
+        }
+        let (fronts, mut due) = (&mut self.clients.runner.fronts, Vec::new());
+        fronts.batches.flush(fronts.send_interval(), now, |to, message| due.push((to, message)));
+        due.into_iter().for_each(|(to, message)| self.send_relay_message(to, message));
+        self.clients.wake_riders();
+    }
+
+    fn tick_fronts(&mut self, now: MonoTime) {
+        for change in self.clients.runner.fronts.heat.tick(now) {
+            self.ask_for(change);
+        }
+        let (ended, fronts) = (self.clients.runner.fronts.tick(now), &self.clients.runner.fronts);
+        if let Some(map) = self.membership.map() {
+            for lane in ended.into_iter().map(|slot| map.lane_of(slot)) {
+                let is_still_fronted = fronts.forwarded_slots().any(|it| map.lane_of(it) == lane);
+                if !is_still_fronted && (map.owner(lane).node != self.id) {
+                    self.ownership.end_fronting(lane);
+                }
+            }
+        }
+        self.give_up_batches();
+    }
+
+    fn handle_crowd(&mut self, crowd: Crowd) {
+        let change = self.clients.runner.fronts.heat.handle_crowd(crowd, self.now.instant);
+        let has_fronts =
+            |map: &&cluster::ClusterMap| map.settings.cluster_version >= FrontsChange::SINCE;
+        if let Some(change) = change.filter(|_| self.membership.map().filter(has_fronts).is_some())
+        {
+            self.ask_for(change);
+        }
+    }
+
+    fn ask_for(&mut self, change: FrontsChange) {
+        self.controllers.broadcast(&FromNode::ChangeFronts(change), &mut self.actions);
+    }
+
+    fn give_up_batches(&mut self) {
+        let (Some(map), outbox) = (self.membership.map(), self.lanes.outbox()) else { return };
+        let is_up = |node| map.members.get(&node).is_some_and(|it| it.state == MemberState::Up);
+        self.clients.runner.fronts.batches.give_up(
+            |owner| !is_up(owner) || !outbox.is_reachable(owner),
+            |owner, age: Duration| is_up(owner) && (age < REQUEST_HOLD_TIMEOUT),
+            self.now.instant,
+        );
+    }
+
+    pub(super) fn handle_forwarded_batch(&mut self, front: NodeId, batch: ForwardedBatch) {
+        let (ForwardedBatch { id, login, requests, has_write, stamp }, now) =
+            (batch, self.now.instant);
+        let is_dated = has_write && follows_rule(Rule::ForwardedWritesExpire);
+        let since = if is_dated { stamp } else { Some(now) };
+        let Some(expires_at) = since.map(|it| it.min(now) + MIN_PATIENCE).filter(|at| now < *at)
+        else {
+            reach(RarePath::ForwardedWriteLate);
+            return self.end_batch(front, id, Vec::new(), BatchEnd::Late);
+        };
+        let Some(conn) = self.accept_relay(front, RelayOrigin::Front { expires_at }) else {
+            return self.end_batch(front, id, Vec::new(), BatchEnd::Declined);
+        };
+        let (clients, mut context, actions) = self.split_borrows();
+        let client = clients.conns.get(&conn).expect("it has just been accepted").pipeline.client;
+        if !clients.runner.engine.admit_forwarded(client, &login) {
+            clients.close(conn, actions);
+            return self.end_batch(front, id, Vec::new(), BatchEnd::Declined);
+        }
+        clients.running_batches.push(RunningBatch { conn, front, id, has_write });
+        clients.handle_bytes(conn, &requests, &mut context, actions);
+    }
+
+    fn answer_batches(&mut self) {
+        let conns = &self.clients.conns;
+        let has_ended =
+            |it: &mut RunningBatch| conns.get(&it.conn).is_none_or(|it| it.has_ended_batch());
+        let ended = Vec::from_iter(self.clients.running_batches.extract_if(.., has_ended));
+        for RunningBatch { conn, front, id, has_write } in ended {
+            let output = self.clients.output(conn);
+            let output = &output[..length_before_redirections(output)];
+            let (replies, end) = match self.clients.conns.contains_key(&conn) {
+                // It has been killed, or closed for want of memory.
+                false if has_write => (Vec::new(), BatchEnd::Closed),
+                _ if !has_write && (output.len() > MAX_MESSAGE_BYTES) => {
+                    (Vec::new(), BatchEnd::Declined)
+                }
+                _ => (output.to_vec(), BatchEnd::Stopped),
+            };
+            self.clients.close(conn, &mut self.actions);
+            self.end_batch(front, id, replies, end);
+        }
+    }
+
+    fn end_batch(&mut self, front: NodeId, id: u64, mut replies: Vec<u8>, end: BatchEnd) {
+        if replies.len() > MAX_MESSAGE_BYTES {
+            for part in std::mem::take(&mut replies).chunks(MAX_MESSAGE_BYTES) {
+                let part = crate::transport::BatchReplies { id, replies: part.to_vec(), end: None };
+                self.send_relay_message(front, RelayMessage::Replies(part));
+            }
+        }
+        let last =
+            crate::transport::BatchReplies { id, replies, end: Some((end, self.now.instant)) };
+        self.send_relay_message(front, RelayMessage::Replies(last));
+    }
+}
+
+impl super::ClientConns {
+    /// Gives each batch's answer to the connections that wait for it.
+    pub(super) fn wake_riders(&mut self) {
+        while let Some((batch, riders, answer)) = self.runner.fronts.batches.poll_ended() {
+            for conn in riders {
+                if let Some(client_conn) = self.conns.get_mut(&conn) {
+                    client_conn.pipeline.handle_batch_answer(batch, &answer);
+                    client_conn.wake(conn, &mut self.woken);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! What a request for a slot with [fronts](crate::fronts) gets in place of its transaction.
+
+use cluster::{ClientHost, HashSlot, LaneId, MonoTime, NodeId};
+use commands::{HostError, NodeView};
+use probes::{RarePath, reach};
+
+use super::RequestAttempt;
+use crate::clients::WakeCondition;
+
+/// What one attempt at a request does about fronts.
+#[derive(Clone, Copy)]
+pub enum FrontRoute {
+    /// Nothing.
+    Usual,
+    /// It runs here, and counts towards the heat of this slot.
+    Counted(HashSlot),
+    /// It goes to the owner, if the guards let it.
+    Forward { is_write: bool },
+    /// Its client is sent to a node that suits it better.
+    Steer(NodeId),
+    /// It waits until then, behind a request that has been sent there.
+    Wait(MonoTime),
+    /// It cannot be forwarded. If this node is a front of its slot, its client should stay with the owner.
+    Direct(ClientHost),
+}
+
+impl RequestAttempt<'_, '_, '_> {
+    #[cold]
+    pub(super) fn steer(&mut self, lane: LaneId) -> Result<(), HostError> {
+        match (self.terms.front_route, self.node.map) {
+            (FrontRoute::Steer(node), Some(map)) if let Some(member) = map.members.get(&node) => {
+                Err(self.turn_away(lane, HostError::Moved(member.profile.client_address.clone())))
+            }
+            (FrontRoute::Wait(until), _) => self.wait_until(lane, until).map_or(Ok(()), Err),
+            _ => Ok(()),
+        }
+    }
+
+    /// What a request for a lane that is not here gets, unless it is redirected as usual.
+    #[cold]
+    pub(super) fn front(
+        &mut self,
+        (slot, lane): (HashSlot, LaneId),
+        may_be_late: bool,
+    ) -> Option<HostError> {
+        match self.terms.front_route {
+            FrontRoute::Forward { is_write: true } if may_be_late => Some(self.ask_again()),
+            FrontRoute::Forward { .. } if self.request.may_be_abandoned => {
+                Some(self.await_probe(lane))
+            }
+            FrontRoute::Forward { .. } => {
+                self.outcome.is_forwarded = true;
+                self.outcome.wait = Some(WakeCondition::on(lane, None));
+                Some(HostError::Wait)
+            }
+            FrontRoute::Direct(host) => {
+                let until = self.fronts.ask_for_direct(slot, host, self.now())?;
+                reach(RarePath::ClientMadeDirect);
+                self.wait_until(lane, until)
+            }
+            _ => None,
+        }
+    }
+
+    fn wait_until(&mut self, lane: LaneId, until: MonoTime) -> Option<HostError> {
+        self.outcome.wait = (!self.terms.is_overdue).then(|| WakeCondition::on(lane, Some(until)));
+        self.outcome.wait.map(|_| HostError::Wait)
+    }
+}

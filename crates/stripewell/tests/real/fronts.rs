@@ -1,0 +1,199 @@
+//! Stock clients and a crowd of readers, while a hot slot gets fronts, loses one, changes its owner and cools.
+
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use testkit::raw_client::RawClient;
+use testkit::{ClusterClient, ClusterPlan, ProcessId, Slot, TEST_TIMEOUT, TestCluster, wait_for};
+
+use crate::planned_operations::{run_round, under_load};
+use crate::program::BINARY;
+use crate::stock_clients::{StockClient, go_redis, java, node, python, valkey_go};
+
+const SLOT: Slot = Slot(1234);
+const CROWD_CONNECTIONS: usize = 16;
+
+fn start_cluster() -> Result<TestCluster> {
+    let node_flags = vec!["--hot-key-reads".into(), "200".into()];
+    TestCluster::start(ClusterPlan { node_flags, ..ClusterPlan::new(BINARY) })
+}
+
+fn hot_key() -> String {
+    SLOT.key("event")
+}
+
+/// Where the nodes say that the slot is, once they agree.
+fn shown_node(cluster: &TestCluster) -> Result<String> {
+    let mut client = ClusterClient::new(&cluster.target(), TEST_TIMEOUT);
+    let mut shown = Vec::new();
+    for node in cluster.running_nodes() {
+        let routes = client.routes_at(&cluster.address(node))?;
+        shown.push(routes.owner(SLOT).context("no node has the slot")?.to_owned());
+    }
+    shown.dedup();
+    ensure!(shown.len() == 1, "the nodes differ: {shown:?}");
+    Ok(shown.remove(0))
+}
+
+fn await_shown(cluster: &TestCluster, what: &str, wanted: impl Fn(&str) -> bool) -> Result<String> {
+    wait_for(what, TEST_TIMEOUT, || {
+        let shown = shown_node(cluster)?;
+        ensure!(wanted(&shown), "the slot is shown at {shown}");
+        Ok(shown)
+    })
+}
+
+/// Runs `work` while many connections read the hot key at its `owner`. They follow no redirection.
+fn beside_crowd<T>(owner: &str, work: impl FnOnce() -> Result<T>) -> Result<T> {
+    let is_over = AtomicBool::new(false);
+    let read = || -> Result<()> {
+        let conns = (0..CROWD_CONNECTIONS).map(|_| RawClient::connect(owner));
+        let mut conns = conns.collect::<Result<Vec<_>>>()?;
+        while !is_over.load(Ordering::Relaxed) {
+            conns.iter_mut().try_for_each(|conn| conn.send(&["GET", &hot_key()], 32))?;
+            for conn in &mut conns {
+                (0..32).try_for_each(|_| conn.reply().map(drop))?;
+            }
+            thread::sleep(Duration::from_millis(10));
+        }
+        Ok(())
+    };
+    thread::scope(|scope| {
+        let crowd = scope.spawn(read);
+        let outcome = work();
+        is_over.store(true, Ordering::Relaxed);
+        crowd.join().expect("the crowd does not panic").and(outcome)
+    })
+}
+
+/// Runs a program of `planned_operations.rs` with all its keys in the hot slot.
+fn sees_no_error(program: impl Fn() -> Result<Command>) -> Result<()> {
+    let mut cluster = start_cluster()?;
+    let owner = shown_node(&cluster)?;
+    let start = |works: &str, name: &str| {
+        let mut command = program()?;
+        command.env("KEY_PREFIX", SLOT.key(name)).env("WORKS", works);
+        StockClient::start(command.arg(cluster.address(0)))
+    };
+    let mut plain = start("command,pipeline", "plain")?;
+    run_round(&mut plain, "calm")?;
+    beside_crowd(&owner, || {
+        under_load(&mut plain, || {
+            await_shown(&cluster, "a front", |it| it != owner)?;
+            // Most of the programs refresh their maps every second.
+            thread::sleep(Duration::from_millis(1500));
+            Ok(())
+        })?;
+        ensure!(shown_node(&cluster)? != owner, "commands and pipelines need no direct way");
+        let mut every = start("", "every")?;
+        under_load(&mut plain, || {
+            run_round(&mut every, "moving")?;
+            await_shown(&cluster, "the client to be direct", |it| it == owner)?;
+            run_round(&mut every, "moving")
+        })
+    })?;
+    cluster.check_alive()
+}
+
+fn with_argument(mut command: Command, argument: &str) -> Result<Command> {
+    command.arg(argument);
+    Ok(command)
+}
+
+#[test]
+fn go_redis_sees_no_error_at_a_front() -> Result<()> {
+    sees_no_error(|| with_argument(go_redis()?, "--workload"))
+}
+
+#[test]
+fn redis_py_sees_no_error_at_a_front() -> Result<()> {
+    sees_no_error(|| python("clients/python/workload.py"))
+}
+
+#[test]
+fn ioredis_sees_no_error_at_a_front() -> Result<()> {
+    sees_no_error(|| with_argument(node("clients/node/workload.js")?, "ioredis"))
+}
+
+#[test]
+fn node_redis_sees_no_error_at_a_front() -> Result<()> {
+    sees_no_error(|| with_argument(node("clients/node/workload.js")?, "node-redis"))
+}
+
+#[test]
+fn jedis_sees_no_error_at_a_front() -> Result<()> {
+    sees_no_error(|| with_argument(java("java", "clients/java/Workload.java")?, "jedis"))
+}
+
+#[test]
+fn lettuce_sees_no_error_at_a_front() -> Result<()> {
+    sees_no_error(|| with_argument(java("java", "clients/java/Workload.java")?, "lettuce"))
+}
+
+#[test]
+fn valkey_go_reads_at_a_front_and_then_caches_at_the_owner() -> Result<()> {
+    let cluster = start_cluster()?;
+    let (owner, key) = (shown_node(&cluster)?, SLOT.key("cached"));
+    beside_crowd(&owner, || {
+        await_shown(&cluster, "a front", |it| it != owner)?;
+        let mut client = StockClient::start(valkey_go()?.args(cluster.addresses()))?;
+        assert_eq!(client.ask(&format!("{key} first"))?, "OK");
+        assert_eq!(client.ask(&key)?, "first");
+        ensure!(shown_node(&cluster)? != owner, "it has cached nothing yet");
+        assert_eq!(client.ask(&format!("cached:{key}"))?, "first");
+        assert_eq!(client.ask(&format!("{key} second"))?, "OK");
+        wait_for("the new value to be cached", TEST_TIMEOUT, || {
+            let reply = client.ask(&format!("cached:{key}"))?;
+            ensure!(reply == "second from the cache", "it is {reply}");
+            Ok(())
+        })
+    })
+}
+
+#[test]
+fn a_front_carries_shard_channels_and_status_names_it() -> Result<()> {
+    let cluster = start_cluster()?;
+    let (owner, channel) = (shown_node(&cluster)?, SLOT.key("channel"));
+    beside_crowd(&owner, || {
+        let front = await_shown(&cluster, "a front", |it| it != owner)?;
+        let mut subscriber = RawClient::connect(&front)?;
+        ensure!(
+            subscriber.exchange(format!("SSUBSCRIBE {channel}\r\n").as_bytes())?.starts_with(b"*3")
+        );
+        RawClient::connect(&owner)?.call(&["SPUBLISH", &channel, "hello"])?;
+        ensure!(subscriber.exchange(b"")?.ends_with(b"hello\r\n"));
+        wait_for("status to name the fronts", TEST_TIMEOUT, || {
+            let report = cluster.run(&["status"])?;
+            let line = report.lines().find(|it| it.contains(&hot_key()));
+            ensure!(line.is_some_and(|it| it.contains("fronts")), "{report}");
+            Ok(())
+        })
+    })
+}
+
+#[test]
+fn a_slot_keeps_its_fronts_through_the_deaths_of_one_and_of_its_owner_until_it_cools() -> Result<()>
+{
+    let mut cluster = start_cluster()?;
+    let (owner, key) = (shown_node(&cluster)?, hot_key());
+    let mut client = StockClient::start(go_redis()?.args(cluster.addresses()))?;
+    let front = beside_crowd(&owner, || await_shown(&cluster, "a front", |it| it != owner))?;
+    for (victim, value) in [(&front, "first"), (&owner, "second")] {
+        assert_eq!(client.ask_until_ok(&format!("{key} {value}"))?, "OK");
+        cluster.kill(ProcessId::Node(cluster.node_at(victim).context("it is no node")?));
+        assert_eq!(client.ask_until_ok(&key)?, value);
+    }
+    // Only the owner counts the key.
+    let heir = wait_for("the fronts to go", TEST_TIMEOUT, || {
+        let shown = shown_node(&cluster)?;
+        let reply = RawClient::connect(&shown)?.call(&["CLUSTER", "COUNTKEYSINSLOT", "1234"])?;
+        ensure!(reply == "1", "{shown} counts {reply}");
+        Ok(shown)
+    })?;
+    ensure!(heir != owner);
+    assert_eq!(client.ask(&key)?, "second");
+    cluster.check_alive()
+}

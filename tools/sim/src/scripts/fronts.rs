@@ -1,0 +1,157 @@
+//! A hot key's clients at the fronts of its slot.
+
+use cluster::ClientHost;
+use probes::Rule;
+
+use super::shared_reads::{self, Reader};
+use super::{cluster, play_seeds};
+use crate::actor::{ActorId, NodeAddress};
+use crate::crowds::node_shown_to;
+use crate::direct_client::DirectClient;
+use crate::faults::Fault;
+use crate::time::millis;
+use crate::world::World;
+
+/// A cluster whose first lane has a key with fronts, that key, and the front of the scripts' clients.
+fn cluster_with_fronts() -> (World, String, ActorId) {
+    let mut world = cluster("3+2", 7, |it| {
+        it.network.latency = millis(1);
+        it.hot_key_reads_per_s = Some(100);
+        it.drift = false;
+    });
+    world.stop_clients().unwrap();
+    let key = world.key_at(0);
+    assert_eq!(DirectClient::connect(&mut world, &key).ask(&mut world, &["INCR", &key]), ":1\r\n");
+    let ActorId::Node(owner) = world.holder(0) else { unreachable!("a holder is a node") };
+    world.processes.nodes.get_mut(&owner).unwrap().node.pretend_crowd(key.as_bytes());
+    world.wait(300);
+    let front = shown_node(&world, &key);
+    assert_ne!(front, world.holder(0));
+    (world, key, front)
+}
+
+fn shown_node(world: &World, key: &str) -> ActorId {
+    let map = world.map();
+    let node = node_shown_to(ActorId::Nemesis, commands::slot_of(key.as_bytes()), &map);
+    ActorId::Node(NodeAddress::of(node, &map))
+}
+
+fn is_moved_to(reply: &str, node: ActorId) -> bool {
+    reply.starts_with("-MOVED") && reply.ends_with(&format!(" {node:?}:7000\r\n"))
+}
+
+#[test]
+fn no_read_at_a_front_is_stale_or_left_unanswered_through_faults() {
+    play_seeds(0..6, |seed| {
+        let (mut world, key, front) = cluster_with_fronts();
+        let mut readers = Reader::crowd_at(&mut world, front);
+        assert!(shared_reads::play(&mut world, &key, &mut readers, seed, true) > 1000);
+    });
+}
+
+#[test]
+#[should_panic(expected = "a stale read")]
+fn a_read_must_not_ride_with_a_batch_that_has_left() {
+    probes::plant_bug(Some(Rule::RideOnlyUnsent));
+    no_read_at_a_front_is_stale_or_left_unanswered_through_faults();
+}
+
+#[test]
+fn an_owner_runs_far_fewer_reads_than_a_front_answers() {
+    let (mut world, key, front) = cluster_with_fronts();
+    let mut readers = Reader::crowd_at(&mut world, front);
+    let answers = shared_reads::play(&mut world, &key, &mut readers, 0, false);
+    let runs = shared_reads::reads_run(&mut world, &key);
+    assert!(3 * runs < answers, "{runs} runs for {answers} answers");
+}
+
+#[test]
+fn a_pipeline_at_a_front_keeps_its_order() {
+    let (mut world, key, front) = cluster_with_fronts();
+    let client = DirectClient::connect_to(&mut world, front);
+    let other = format!("{{{key}}}other");
+    let pipeline = format!(
+        "GET {key}\r\nGET {key}\r\nPING\r\nINCR {key}\r\nGET {key}\r\nSET {other} x\r\nINCR {key}\r\n\
+         PING\r\nGET {key}\r\nHELLO 4\r\nGET {other}\r\nDEL {other}\r\nGET {other}\r\n"
+    );
+    client.send_bytes(&mut world, pipeline.as_bytes());
+    world.wait(200);
+    let replies = client.take_replies(&mut world);
+    let lines = replies.lines().filter(|it| !it.starts_with("$1") && !it.starts_with("-NOPROTO"));
+    assert_eq!(Vec::from_iter(lines).join(" "), "1 1 +PONG :2 2 +OK :3 +PONG 3 x :1 $-1");
+}
+
+#[test]
+fn an_owner_steers_a_reader_of_the_hot_key_and_a_former_front_steers_it_back() {
+    let (mut world, key, front) = cluster_with_fronts();
+    let (owner, other) = (world.holder(0), format!("{{{key}}}other"));
+    let client = DirectClient::connect(&mut world, &key);
+    assert_eq!(client.ask(&mut world, &["GET", &other]), "$-1\r\n");
+    assert_eq!(client.ask(&mut world, &["INCR", &key]), ":2\r\n");
+    assert!(is_moved_to(&client.ask_briefly(&mut world, &["GET", &key], millis(5)), front));
+    // This write must not overtake that read.
+    assert!(is_moved_to(&client.ask(&mut world, &["INCR", &key]), front));
+    assert_eq!(
+        client.ask(&mut world, &["GET", &key]),
+        "$1\r\n2\r\n",
+        "a client that stays is served"
+    );
+
+    let client = DirectClient::connect_to(&mut world, front);
+    world.wait(11_000);
+    assert_eq!(shown_node(&world, &key), owner, "the key has cooled");
+    assert_eq!(client.ask(&mut world, &["INCR", &key]), ":3\r\n");
+    assert!(is_moved_to(&client.ask(&mut world, &["GET", &key]), owner));
+}
+
+#[test]
+fn a_client_that_sends_what_no_front_forwards_is_shown_the_owner_by_every_node() {
+    let requests: [&[&str]; 4] =
+        [&["WATCH @"], &["MULTI", "INCR @"], &["EVAL return(1) 1 @"], &["BLPOP {@}list 0"]];
+    for requests in requests {
+        let (mut world, key, front) = cluster_with_fronts();
+        let (owner, client) = (world.holder(0), DirectClient::connect_to(&mut world, front));
+        let mut reply = String::new();
+        for request in requests {
+            reply = client.ask(&mut world, &Vec::from_iter(request.replace('@', &key).split(' ')));
+        }
+        assert!(is_moved_to(&reply, owner), "{requests:?} got {reply}");
+        assert_eq!(shown_node(&world, &key), owner);
+        assert!(!world.map().fronts()[0].is_direct(ClientHost::at("another")));
+        assert_eq!(
+            DirectClient::connect(&mut world, &key).ask(&mut world, &["GET", &key]),
+            "$1\r\n1\r\n"
+        );
+    }
+}
+
+#[test]
+fn a_forwarded_write_that_is_held_up_does_not_undo_a_later_one() {
+    let (mut world, key, front) = cluster_with_fronts();
+    let (early, late) =
+        (DirectClient::connect_to(&mut world, front), DirectClient::connect(&mut world, &key));
+    assert_eq!(early.ask_briefly(&mut world, &["SET", &key, "0"], millis(20)), "+OK\r\n");
+    world.inject(Fault::Stall(vec![front], vec![world.holder(0)], millis(240)));
+    assert_eq!(early.ask_briefly(&mut world, &["SET", &key, "1"], millis(210)), "");
+    early.hang_up(&mut world);
+    late.send_and_forget(&mut world, &["SET", &key, "2"]);
+    world.wait(2000);
+    assert_eq!(late.take_replies(&mut world), "+OK\r\n");
+    assert_eq!(late.ask(&mut world, &["GETEX", &key]), "$1\r\n2\r\n", "a late write");
+}
+
+#[test]
+#[should_panic(expected = "a late write")]
+fn a_forwarded_write_must_expire() {
+    probes::plant_bug(Some(Rule::ForwardedWritesExpire));
+    a_forwarded_write_that_is_held_up_does_not_undo_a_later_one();
+}
+
+#[test]
+fn a_forwarded_write_that_is_held_up_runs_once_for_a_client_that_waits() {
+    let (mut world, key, front) = cluster_with_fronts();
+    let client = DirectClient::connect_to(&mut world, front);
+    world.inject(Fault::Stall(vec![front], vec![world.holder(0)], millis(240)));
+    assert_eq!(client.ask(&mut world, &["INCR", &key]), ":2\r\n");
+    assert_eq!(client.ask(&mut world, &["GET", &key]), "$1\r\n2\r\n");
+}
