@@ -66,11 +66,12 @@ impl ClientConn {
         &self,
         unread_bytes: usize,
         may_blame_client: bool,
+        max_busy_wait: Duration,
         now: MonoTime,
     ) -> Option<BacklogCause> {
         // Short waits for leases and parities are part of being busy. A long one is for a node that has failed.
         let cause_of_wait = |since| {
-            if now - since < MAX_BUSY_WAIT { BacklogCause::Cpu } else { BacklogCause::Recovery }
+            if now - since < max_busy_wait { BacklogCause::Cpu } else { BacklogCause::Recovery }
         };
         match self.pipeline.state {
             _ if self.pipeline.is_scanning => None,
@@ -113,6 +114,9 @@ impl ClientConns {
 
     pub fn handle_survey(&mut self, unread: impl Iterator<Item = SocketBacklog>, now: MonoTime) {
         let are_links_full = self.runner.admission.are_links_full();
+        // While a peer is out of reach, each new request of its lanes begins a wait that no load explains.
+        let awaits_verdict = self.runner.stuck_lanes.awaits_verdict;
+        let max_busy_wait = if awaits_verdict { Duration::ZERO } else { MAX_BUSY_WAIT };
         let samples = unread.filter_map(|SocketBacklog { conn, unread_bytes, awaits_driver }| {
             let may_blame_client = !are_links_full && !awaits_driver;
             let client_conn = self.conns.get(&conn)?;
@@ -121,7 +125,12 @@ impl ClientConns {
                 conn,
                 offset: client_conn.pipeline.consumed_bytes(),
                 bytes: client_conn.input_bytes() + unread_bytes,
-                cause: client_conn.backlog_cause(unread_bytes, may_blame_client, now)?,
+                cause: client_conn.backlog_cause(
+                    unread_bytes,
+                    may_blame_client,
+                    max_busy_wait,
+                    now,
+                )?,
                 habit: client_conn.habit,
                 has_read: client_conn.pipeline.prefetched.has_read,
                 usual_pipeline_bytes: drained_offset / drains.max(1),

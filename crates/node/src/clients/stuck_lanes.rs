@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use cluster::timeouts::REQUEST_HOLD_TIMEOUT;
-use cluster::{LaneId, MonoTime, NodeId};
+use cluster::{LaneId, MemberState, MonoTime, NodeId};
 
 use super::{ClientConns, NodeContext};
 use crate::lanes::{LookBack, ReplyGate};
@@ -16,6 +16,8 @@ use crate::lanes::{LookBack, ReplyGate};
 pub struct StuckLanes {
     /// The peers that were out of reach at the last tick, each with the first tick at which it was.
     unreachable_since: BTreeMap<NodeId, MonoTime>,
+    /// Whether the map still called one of them up, so that lanes may be waiting for it.
+    pub awaits_verdict: bool,
 }
 
 impl StuckLanes {
@@ -76,5 +78,8 @@ impl ClientConns {
         let known = &mut self.runner.stuck_lanes.unreachable_since;
         let since = |peer| known.get(&peer).copied().unwrap_or(node.txn_options.now);
         *known = node.lanes.outbox().unreachable_peers().map(|peer| (peer, since(peer))).collect();
+        let state_of = |peer| Some(node.map?.members.get(peer)?.state);
+        self.runner.stuck_lanes.awaits_verdict =
+            known.keys().any(|peer| state_of(peer) == Some(MemberState::Up));
     }
 }

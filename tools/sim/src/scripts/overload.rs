@@ -11,7 +11,7 @@ use cluster::timeouts::SHORTEST_CLIENT_TIMEOUT;
 use super::cluster;
 use crate::actor::{ActorId, PortKind};
 use crate::direct_client::DirectClient;
-use crate::network::SocketId;
+use crate::network::{MachineState, SocketId};
 use crate::time::{TrueTime, millis};
 use crate::world::World;
 
@@ -210,6 +210,32 @@ fn a_burst_a_pause_and_a_failover_are_not_refused() {
             crowd.assert_serves_all(CAPACITY / 2, 8000);
         }
     }
+}
+
+/// With no controller, nothing ends the wait but the network's return.
+#[test]
+fn a_node_that_is_cut_off_from_its_peers_does_not_call_itself_overloaded() {
+    const CONNS: usize = 40;
+    let mut crowd = Crowd::new(Shortage::Cpu, false);
+    let sockets = crowd.connect(CONNS);
+    let tags = Vec::from_iter(crowd.clients.iter().map(|it| it.prefixes[OWN_SLOT].clone()));
+    let mut offer = |crowd: &mut Crowd, ms| {
+        let (replies, _) = exchange(&mut crowd.world, &sockets, ms, |elapsed_ms| {
+            let (nth, command) = (elapsed_ms / 5 % CONNS, ["GET", "INCR", "GET"][elapsed_ms % 3]);
+            Vec::from_iter(
+                elapsed_ms
+                    .is_multiple_of(5)
+                    .then(|| (nth, format!("{command} {}n\r\n", tags[nth]))),
+            )
+        });
+        replies.concat()
+    };
+    offer(&mut crowd, 4000);
+    crowd.world.end_all(&super::CONTROLLERS, MachineState::Stopped);
+    crowd.world.cut(&[crowd.node], &crowd.world.nodes_except(&[crowd.node]), 7000);
+    let replies = offer(&mut crowd, 9000);
+    assert!(replies.matches("\n-").count() > 500, "the cut has had no effect: {replies}");
+    assert_eq!(replies.matches("-OVERLOADED").count(), 0);
 }
 
 #[test]
