@@ -69,6 +69,8 @@ pub struct SocketBacklog {
 #[derive(Default)]
 pub(crate) struct ActionQueue {
     queue: VecDeque<IoAction>,
+    /// The detours that may have output, or have been closed.
+    detours: Vec<ConnId>,
     conns_made: u64,
 }
 
@@ -93,16 +95,26 @@ impl ActionQueue {
     /// Has the driver send the output of a peer's connection. The transport sends a detour's by itself.
     #[inline]
     pub fn write_to_peer(&mut self, conn: ConnId) {
-        if !conn.is_detour() {
-            self.push(IoAction::Write(conn));
-        }
+        if conn.is_detour() { self.note_detour(conn) } else { self.push(IoAction::Write(conn)) }
     }
 
     /// The same, to close it.
     pub fn close_peer(&mut self, conn: ConnId) {
-        if !conn.is_detour() {
-            self.push(IoAction::Close(conn));
+        if conn.is_detour() { self.note_detour(conn) } else { self.push(IoAction::Close(conn)) }
+    }
+
+    fn note_detour(&mut self, conn: ConnId) {
+        if self.detours.last() != Some(&conn) {
+            self.detours.push(conn);
         }
+    }
+
+    pub fn has_detours(&self) -> bool {
+        !self.detours.is_empty()
+    }
+
+    pub fn take_detours(&mut self) -> Vec<ConnId> {
+        std::mem::take(&mut self.detours)
     }
 
     pub fn push(&mut self, action: IoAction) {

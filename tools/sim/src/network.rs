@@ -230,6 +230,15 @@ impl SimNetwork {
         self.releases.get(&actor).copied().unwrap_or(VersionRange::SUPPORTED)
     }
 
+    /// Whether the two have a connection that is open at `one`.
+    #[cfg(test)]
+    pub fn are_connected(&self, one: ActorId, other: ActorId) -> bool {
+        self.ends.chunks(2).any(|ends| {
+            let is_open = |end: &SocketEnd| end.actor == one && end.state == SocketState::Open;
+            ends.iter().any(is_open) && ends.iter().any(|end| end.actor == other)
+        })
+    }
+
     pub fn remote(&self, socket: SocketId) -> ActorId {
         self.ends[socket.other().0].actor
     }

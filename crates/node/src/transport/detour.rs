@@ -16,9 +16,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use cluster::{ClusterMap, MonoTime, NodeId};
 use probes::{RarePath, reach};
+use rustc_hash::FxHashMap;
 
 use super::conn::PREAMBLE_TIMEOUT;
 use super::detour_message::{DetourId, DetourMessage, DetourSignal};
@@ -31,13 +33,19 @@ use crate::{CloseReason, ConnId};
 /// since each of those lies in two logs as well.
 const MAX_SHARES: usize = 3;
 
+/// To add up what a relay holds takes a look at every link. So for this long a link, it only adds to its last sum.
+const RECOUNT_INTERVAL_PER_LINK: Duration = Duration::from_micros(1);
+
 /// The detours that end at this node.
 #[derive(Default)]
 pub struct Detours {
     /// The transport may have closed some of these connections since the last flush.
     open: BTreeMap<DetourId, Detour>,
+    ids: FxHashMap<ConnId, DetourId>,
     /// The bytes that have arrived, which are read once the relay's frames have been.
     arrivals: VecDeque<(ConnId, Vec<u8>)>,
+    /// At least what this node holds as a relay, and when to add that up again.
+    relayed: (usize, MonoTime),
 }
 
 /// Invariant: `credited <= sent`, and `announced <= received`.
@@ -88,6 +96,13 @@ impl Detours {
             has_slow_relay: is_on_probation(relay, map),
         };
         self.open.insert(id, detour);
+        self.ids.insert(conn, id);
+    }
+
+    fn remove(&mut self, id: DetourId) {
+        if let Some(detour) = self.open.remove(&id) {
+            self.ids.remove(&detour.conn);
+        }
     }
 
     /// The detour with this id, if it joins this node to `peer` through `relay`.
@@ -133,6 +148,7 @@ impl Transport {
                         detour.received += bytes.len() as u64;
                         detour.active_at = self.now;
                         let conn = detour.conn;
+                        actions.write_to_peer(conn);
                         self.detours.arrivals.push_back((conn, bytes.to_vec()));
                     }
                     None => {
@@ -145,6 +161,7 @@ impl Transport {
                 if let Some(detour) = self.detours.get_mut(id, from, sender) {
                     detour.credited = received.clamp(detour.credited, detour.sent);
                     detour.window_bytes = window_bytes as usize;
+                    actions.write_to_peer(detour.conn);
                 }
             }
             DetourSignal::Close(id) => self.close_detour(id, from, sender, outbox, actions),
@@ -177,29 +194,71 @@ impl Transport {
         let [peer_name, relay_name] =
             [peer, relay].map(|it| map.members.get(&it).map_or("", |it| &it.profile.peer_address));
         tracing::info!("the peer at {peer_name} answers only through {relay_name}");
+        self.begin_detour(peer, relay, map, outbox, actions);
+    }
+
+    pub(super) fn begin_detour(
+        &mut self,
+        peer: NodeId,
+        relay: NodeId,
+        map: &ClusterMap,
+        outbox: &mut Outbox,
+        actions: &mut ActionQueue,
+    ) -> ConnId {
         let conn = actions.next_detour_id();
         let id = DetourId { opener: self.local, number: conn.0 };
         self.detours.insert(id, conn, peer, relay, map, self.now);
         self.greet(conn, peer, map, outbox, actions);
+        conn
     }
 
-    /// Does for every detour what the driver does for a socket: sends its output, or ends it.
-    pub(super) fn flush_detours(&mut self, outbox: &mut Outbox, actions: &mut ActionQueue) {
+    /// Does for the detours what the driver does for a socket: sends their output, or ends them. There may be one to
+    /// every member, so this looks only at those with news, unless it `reviews_all`.
+    pub(super) fn flush_detours(
+        &mut self,
+        reviews_all: bool,
+        outbox: &mut Outbox,
+        actions: &mut ActionQueue,
+    ) {
         let mut open = std::mem::take(&mut self.detours.open);
-        open.retain(|&id, detour| {
+        let mut due = actions.take_detours();
+        if reviews_all {
+            let mut has_path = FxHashMap::default();
+            let mut is_lost = |relay| {
+                !*has_path.entry(relay).or_insert_with(|| self.has_direct_path(relay, outbox))
+            };
+            due.extend(open.values().filter(|it| is_lost(it.relay)).map(|it| it.conn));
+        }
+        for conn in due {
+            let Some(&id) = self.detours.ids.get(&conn) else { continue };
+            let detour = open.get_mut(&id).expect("the two tables have the same detours");
             if !self.has_direct_path(detour.relay, outbox) {
                 reach(RarePath::RelayLost);
-                self.handle_close(detour.conn, CloseReason::Broken, outbox, actions);
+                self.handle_close(conn, CloseReason::Broken, outbox, actions);
             }
-            let is_open = self.conns.contains_key(&detour.conn);
-            if is_open {
+            if self.conns.contains_key(&conn) {
                 self.flush_detour(id, detour, outbox);
             } else {
                 self.send_through(detour.relay, detour.peer, DetourSignal::Close(id), outbox);
+                open.remove(&id);
+                self.detours.ids.remove(&conn);
             }
-            is_open
-        });
+        }
         self.detours.open = open;
+    }
+
+    /// Ends the far links' detours through `relay`.
+    pub(super) fn close_far_detours(
+        &mut self,
+        relay: NodeId,
+        outbox: &mut Outbox,
+        actions: &mut ActionQueue,
+    ) {
+        let is_far = |detour: &&Detour| self.links.get(&detour.peer).is_some_and(|it| it.is_far());
+        let through = self.detours.open.values().filter(|detour| detour.relay == relay);
+        for conn in Vec::from_iter(through.filter(is_far).map(|detour| detour.conn)) {
+            self.handle_close(conn, CloseReason::Broken, outbox, actions);
+        }
     }
 
     /// Closes the detours that never opened, and those that a direct connection has replaced.
@@ -306,7 +365,7 @@ impl Transport {
         actions: &mut ActionQueue,
     ) {
         if let Some(conn) = self.detours.get_mut(id, peer, relay).map(|detour| detour.conn) {
-            self.detours.open.remove(&id);
+            self.detours.remove(id);
             self.handle_close(conn, CloseReason::Broken, outbox, actions);
         }
     }
@@ -322,20 +381,30 @@ impl Transport {
         let DetourMessage { from, to, signal } = message;
         let (least_window, widest_window) = self.detour_windows().into_inner();
         let share_bytes = outbox.budget.backlog_bytes.max(2 * widest_window);
+        if self.detours.relayed.1 <= self.now {
+            let interval = RECOUNT_INTERVAL_PER_LINK * self.links.len() as u32;
+            self.detours.relayed = (outbox.relayed_bytes(), self.now + interval);
+        }
+        let relayed_bytes = self.detours.relayed.0;
         let has_room = match &mut message.signal {
             // A relay that is full leaves new detours to others.
-            DetourSignal::Seek { .. } => outbox.relayed_bytes() <= share_bytes,
+            DetourSignal::Seek { .. } => relayed_bytes <= share_bytes,
             // To end a detour has all its bytes sent again, so that is left for when the windows have not sufficed.
-            DetourSignal::Data { .. } => outbox.relayed_bytes() <= MAX_SHARES * share_bytes,
+            DetourSignal::Data { .. } => relayed_bytes <= MAX_SHARES * share_bytes,
             DetourSignal::Credit { window_bytes, .. } => {
-                let free_bytes = share_bytes.saturating_sub(outbox.relayed_bytes());
+                let free_bytes = share_bytes.saturating_sub(relayed_bytes);
                 *window_bytes = (free_bytes / 2).clamp(least_window, widest_window) as u32;
                 true
             }
             DetourSignal::Found { .. } | DetourSignal::Close(_) => true,
         };
-        if has_room && self.has_direct_path(to, outbox) {
-            return outbox.send_relayed(to, &PeerMessage::Detour(message));
+        let is_first = matches!(signal, DetourSignal::Data { offset: 0, .. });
+        if has_room
+            && (self.has_direct_path(to, outbox)
+                || (is_first && self.link_as_hub(from, to, map, outbox)))
+        {
+            self.detours.relayed.0 += outbox.send_relayed(to, &PeerMessage::Detour(message));
+            return;
         }
         match signal {
             // The seeker will ask again.

@@ -38,6 +38,9 @@ const DIAL_TIEBREAK_DELAY: Duration = Duration::from_millis(30);
 /// A path counts as broken once its link has been on detours for this long, which is time for a dial to succeed.
 const MIN_BREAK: Duration = MIN_RECONNECT_TIMEOUT.saturating_mul(2);
 
+/// A far link whose hub has failed it this soon after a try dials its peer instead.
+const MIN_HUB_TRY_INTERVAL: Duration = Duration::from_secs(10);
+
 pub struct PeerLink {
     pub inbound: ReceiveStream,
     /// The peer's address, once our map lists it.
@@ -49,6 +52,11 @@ pub struct PeerLink {
     pub is_stripe_peer: bool,
     /// Whether the link has been used for publish and subscribe.
     pub carries_messages: bool,
+    /// Whether the link is as well off on a detour as on a socket: see `hubs`.
+    is_far: bool,
+    /// Whether it has had a use that makes it far no more.
+    needs_socket: bool,
+    tried_hub_at: Option<MonoTime>,
     /// The connection that we send on.
     pub conn: Option<ConnId>,
     /// The connection before `conn`, which the peer may still be sending on if both ends dialled.
@@ -96,6 +104,9 @@ impl PeerLink {
             member_at,
             is_stripe_peer: false,
             carries_messages: false,
+            is_far: false,
+            needs_socket: false,
+            tried_hub_at: None,
             conn: None,
             previous_conn: None,
             dial: None,
@@ -120,6 +131,43 @@ impl PeerLink {
 
     pub fn is_on_detour(&self) -> bool {
         self.conn.is_some_and(ConnId::is_detour)
+    }
+
+    pub fn is_far(&self) -> bool {
+        self.is_far
+    }
+
+    /// Follows the map. A link that is on a detour when it stops being far dials at once.
+    pub fn set_far_apart(&mut self, are_far_apart: bool, now: MonoTime) {
+        self.is_far = are_far_apart && !self.is_stripe_peer && !self.needs_socket;
+        if self.is_far {
+            self.broken_since = None;
+        } else if self.is_on_detour() && self.broken_since.is_none() {
+            (self.broken_since, self.return_backoff) = (Some(now), Duration::ZERO);
+        }
+    }
+
+    pub fn insist_on_socket(&mut self, now: MonoTime) {
+        self.needs_socket = true;
+        self.set_far_apart(false, now);
+    }
+
+    /// Whether the link has no socket, and is dialling none.
+    pub fn lacks_socket(&self) -> bool {
+        [self.conn, self.dial].into_iter().flatten().all(ConnId::is_detour)
+    }
+
+    pub fn may_try_hub(&self, now: MonoTime) -> bool {
+        self.is_far
+            && self.carries_messages
+            && !self.is_in_use()
+            && self.tried_hub_at.is_none_or(|at| now - at >= MIN_HUB_TRY_INTERVAL)
+    }
+
+    /// The detour `conn` stands in for a dial.
+    pub fn handle_try_of_hub(&mut self, conn: ConnId, now: MonoTime) {
+        self.tried_hub_at = Some(now);
+        assert!(self.handle_dial(conn, now).is_none(), "the link was not in use");
     }
 
     /// Whether the link has no connection, and its last was a detour.
@@ -148,7 +196,7 @@ impl PeerLink {
 
     /// Whether a dial is under way that began within a tick. An older one may be to a host that is silent.
     pub fn is_opening(&self, now: MonoTime) -> bool {
-        self.dial.is_some() && now - self.dialled_at < HEARTBEAT_INTERVAL
+        self.dial.is_some_and(|it| !it.is_detour()) && now - self.dialled_at < HEARTBEAT_INTERVAL
     }
 
     /// Takes every connection out of the link, to be closed.
@@ -192,6 +240,7 @@ impl PeerLink {
     /// Notes whether the link's new connection takes it off its direct path, or back to it.
     fn note_path(&mut self, conn: ConnId, now: MonoTime) {
         match (self.broken_since, conn.is_detour()) {
+            (None, true) if self.is_far => {}
             (None, true) => {
                 self.broken_since = Some(now);
                 let is_relapse =
@@ -250,8 +299,9 @@ impl PeerLink {
     /// the node has this many `stalled` links.
     pub fn dial_at(&self, waiting_since: Option<MonoTime>, stalled: usize) -> Option<MonoTime> {
         self.address.as_ref()?;
-        if self.dial.is_some() {
-            return Some(self.dialled_at + DIAL_TIMEOUT);
+        if let Some(dial) = self.dial {
+            let timeout = if dial.is_detour() { MIN_RECONNECT_TIMEOUT } else { DIAL_TIMEOUT };
+            return Some(self.dialled_at + timeout);
         }
         if self.conn.is_none() {
             return (self.is_stripe_peer || waiting_since.is_some()).then_some(self.redial_at);
@@ -264,7 +314,8 @@ impl PeerLink {
             .clamp(MIN_RECONNECT_TIMEOUT, MAX_RECONNECT_TIMEOUT);
         // With a connection for each direction, TCP spends a packet on every acknowledgement.
         // So one end dials a third connection, and both switch to that.
-        let crossed_since = self.crossed_since.filter(|_| self.tiebreak_delay.is_zero());
+        let crossed_since =
+            self.crossed_since.filter(|_| self.tiebreak_delay.is_zero() && !self.is_on_detour());
         let since = [waiting_since, crossed_since].into_iter().flatten().min()?;
         let due = since.max(self.adopted_at) + timeout.max(self.backoff_at(since));
         Some(due.max(self.dialled_at + timeout))

@@ -21,6 +21,7 @@ mod fronts;
 mod full_queue;
 mod halts;
 mod handovers;
+mod hubs;
 mod import;
 mod kept_reads;
 mod large_sick_hosts;
