@@ -4,13 +4,17 @@
 //! answer of a sender follows its messages, and that of a witness follows its word of a gap. Until all have answered,
 //! this node counts the hosts on which members have ended. If those could be a sender's and all of its witnesses', it
 //! assumes a gap.
+//!
+//! A host that has lost its power is never called dead, and in a lost zone it stays in the map. So a long silence counts
+//! as an end too (journal/3402).
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cluster::{MemberState, NodeId};
+use cluster::{MemberState, MonoTime, NodeId};
 
 use super::peers::Peers;
 use super::questions::Questioner;
+use super::timers::DOUBT_TIMEOUT;
 use super::witnesses::needed_hosts;
 
 /// The one name by which all drained hosts are counted.
@@ -20,6 +24,8 @@ const DRAINED_HOSTS: &str = "";
 pub struct EndedHosts {
     /// The host and the state of each other member, in the last map.
     members: BTreeMap<NodeId, (String, MemberState)>,
+    /// Since when each silent member has been so, until that has counted as its end.
+    silent: BTreeMap<NodeId, Option<MonoTime>>,
     /// The hosts on which members have ended, since all last answered.
     hosts: BTreeSet<String>,
     /// The members that have yet to answer the latest barrier.
@@ -51,11 +57,35 @@ impl EndedHosts {
                 _ => {}
             }
         }
+        let silent = self.members.iter().filter(|(_, (_, state))| *state == MemberState::Silent);
+        let since = |node| self.silent.get(node).copied().unwrap_or(Some(peers.now));
+        self.silent = silent.map(|(node, _)| (*node, since(node))).collect();
+        self.handle_ends(ended, has_revival, has_subscribers, peers)
+    }
+
+    /// The same, for the time that has passed. Call this at each tick.
+    pub fn review(&mut self, has_subscribers: bool, peers: &mut Peers<'_>) -> bool {
+        let mut ended = Vec::new();
+        for (node, since) in &mut self.silent {
+            if since.take_if(|since| peers.now - *since >= DOUBT_TIMEOUT).is_some() {
+                ended.push(self.members[node].0.clone());
+            }
+        }
+        self.handle_ends(ended, false, has_subscribers, peers)
+    }
+
+    fn handle_ends(
+        &mut self,
+        ended: Vec<String>,
+        has_revival: bool,
+        has_subscribers: bool,
+        peers: &mut Peers<'_>,
+    ) -> bool {
         if ended.is_empty() && !has_revival {
             return false;
         }
         self.hosts.extend(ended);
-        let has_gap = has_revival || self.hosts.len() > witnesses;
+        let has_gap = has_revival || Some(self.hosts.len()) > self.fewest_witnesses;
         // Later subscribers are owed no earlier message.
         if has_gap || !has_subscribers {
             self.hosts.clear();

@@ -448,6 +448,7 @@ impl Broker {
         self.lookups.doubts.review(&mut self.in_doubt, peers);
         self.review_questions(subscriptions, peers);
         self.witnessed.review(peers);
+        self.has_gap |= self.ended_hosts.review(subscriptions.subscribers().len() > 0, peers);
         self.has_gap_in_events |=
             self.former_owners.review(subscriptions.subscribers().len() > 0, peers);
         self.has_gap |= self.strangers.review(&self.interests, peers);

@@ -215,6 +215,30 @@ fn a_subscriber_is_closed_if_a_sender_ends_together_with_all_its_witnesses() {
     assert_has_message_or_is_closed(subscriber, &mut world, "second");
 }
 
+/// No heir can take a lost zone's places, so its members stay in the map.
+#[test]
+fn a_subscriber_is_closed_if_a_sender_and_its_witnesses_lose_their_power_with_their_zone() {
+    let mut world = cluster("4+2", 12, |it| (it.layout.racks, it.layout.stripes) = (Some(3), 6));
+    world.stop_clients().unwrap();
+    let (channel, sender, layout) = (world.key_at(0), world.holder(0), world.scenario.layout);
+    let ActorId::Node(address) = sender else { unreachable!("a holder is a node") };
+    let zone = layout.initial_nodes().filter(|&it| layout.rack(it) == layout.rack(address));
+    let zone = Vec::from_iter(zone.map(ActorId::Node));
+    let others = world.nodes_except(&zone);
+    let [publisher, subscriber] =
+        [sender, others[0]].map(|it| DirectClient::connect_to(&mut world, it));
+    assert!(subscriber.ask(&mut world, &["SUBSCRIBE", &channel]).contains("subscribe"));
+    assert_eq!(publisher.ask(&mut world, &["PUBLISH", &channel, "first"]), ":0\r\n");
+    world.cut(&zone, &others, 4000);
+    assert_eq!(
+        publisher.ask_briefly(&mut world, &["PUBLISH", &channel, "second"], millis(2000)),
+        ":0\r\n"
+    );
+    world.end_all(&zone, MachineState::PoweredOff);
+    world.wait(15_000);
+    assert_has_message_or_is_closed(subscriber, &mut world, "second");
+}
+
 #[test]
 fn a_few_nodes_that_are_cut_off_together_answer_no_publisher() {
     let mut world = quiet_cluster();
