@@ -44,6 +44,8 @@ pub struct Detours {
     ids: FxHashMap<ConnId, DetourId>,
     /// The bytes that have arrived, which are read once the relay's frames have been.
     arrivals: VecDeque<(ConnId, Vec<u8>)>,
+    /// When to look for unused ones again.
+    sweep_at: MonoTime,
     /// At least what this node holds as a relay, and when to add that up again.
     relayed: (usize, MonoTime),
 }
@@ -263,6 +265,10 @@ impl Transport {
 
     /// Closes the detours that never opened, and those that a direct connection has replaced.
     pub(super) fn close_unused_detours(&mut self, outbox: &mut Outbox, actions: &mut ActionQueue) {
+        if self.now < self.detours.sweep_at {
+            return;
+        }
+        self.detours.sweep_at = self.now + PREAMBLE_TIMEOUT / 5;
         let is_unused = |detour: &&Detour| {
             let link = self.links.get(&detour.peer).filter(|link| link.is_on_detour());
             // If both ends have opened a detour at once, each may be sending on the other's.

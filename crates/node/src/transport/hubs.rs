@@ -55,6 +55,26 @@ impl Transport {
         }
     }
 
+    /// Takes the far links that have nothing to do out of the transport's walks.
+    pub(super) fn rest_idle_links(&mut self, outbox: &mut Outbox) {
+        let idle =
+            self.links.iter().filter(|(peer, it)| it.may_rest() && outbox.queue(**peer).is_idle());
+        for peer in Vec::from_iter(idle.map(|(&peer, _)| peer)) {
+            self.links.rest(&peer);
+            outbox.queues.rest(&peer);
+        }
+        self.links.shrink();
+        outbox.queues.shrink();
+    }
+
+    /// Wakes the links that are far no more by `map`, as when it has dropped their peers.
+    pub(super) fn wake_changed_links(&mut self, map: &ClusterMap) {
+        let resting = self.links.resting().map(|(&peer, _)| peer);
+        for peer in Vec::from_iter(resting.filter(|&it| !are_far_apart(self.local, it, map))) {
+            self.links.get_mut(&peer);
+        }
+    }
+
     /// Forgets the hubs that are unfit, and ends the detours that far links have taken through them.
     pub(super) fn review_hubs(
         &mut self,

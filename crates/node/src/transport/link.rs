@@ -157,6 +157,16 @@ impl PeerLink {
         [self.conn, self.dial].into_iter().flatten().all(ConnId::is_detour)
     }
 
+    /// Whether the link is far, and has no timer running.
+    pub fn may_rest(&self) -> bool {
+        self.is_far
+            && self.dial.is_none()
+            && self.search.is_none()
+            && (self.crossed_since.is_none() || self.is_on_detour())
+            && !self.is_receiving_long_frame
+            && !self.inbound.has_deferred()
+    }
+
     pub fn may_try_hub(&self, now: MonoTime) -> bool {
         self.is_far
             && self.carries_messages

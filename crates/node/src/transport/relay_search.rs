@@ -74,7 +74,7 @@ impl Transport {
         actions: &mut ActionQueue,
     ) -> Option<MonoTime> {
         let (mut searching, now) = (Vec::new(), self.now);
-        for (&peer, link) in &mut self.links {
+        for (&peer, link) in self.links.iter_mut() {
             let queue = outbox.queue(peer);
             // A firewall that refuses looks like a closed port, and a stripe's link is kept connected even while idle.
             let is_cut = queue.is_gone || (link.is_stripe_peer && link.has_lost_detour());
