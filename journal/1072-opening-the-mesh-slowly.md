@@ -1,6 +1,6 @@
 # 1072 Opening the mesh slowly
 
-Subject: clients. State: open.
+Subject: clients. State: current.
 
 A census still links a home to every member, but those links open eight at a time, and cost less while idle.
 
@@ -25,6 +25,6 @@ An idle link no longer costs a system call in each tick, and a node with many li
 
 ## What is left
 
-[On 240 machines](1075-240-machines-again.md), 200 channels and 200 subscribers to patterns missed no message. Hundreds of channels have not been tried again on one machine. Each tick still visits every link several times. A lookup that times out sends its message to every member, so a surge links the publishers' nodes to all others too.
+Large clusters now use [hubs](3400-a-hub-in-each-pod.md). [On 240 machines](1075-240-machines-again.md), 200 channels and 200 subscribers to patterns missed no message. Hundreds of channels have not been tried again on one machine. Each tick still visits every link several times. A lookup that times out sends its message to every member, so a surge links the publishers' nodes to all others too.
 
 **Test.** `links_for_messages_to_other_pods_are_opened_a_few_at_a_time_even_if_none_answers`.
