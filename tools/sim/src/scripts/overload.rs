@@ -219,7 +219,7 @@ fn a_node_that_is_cut_off_from_its_peers_does_not_call_itself_overloaded() {
     let mut crowd = Crowd::new(Shortage::Cpu, false);
     let sockets = crowd.connect(CONNS);
     let tags = Vec::from_iter(crowd.clients.iter().map(|it| it.prefixes[OWN_SLOT].clone()));
-    let mut offer = |crowd: &mut Crowd, ms| {
+    let offer = |crowd: &mut Crowd, ms| {
         let (replies, _) = exchange(&mut crowd.world, &sockets, ms, |elapsed_ms| {
             let (nth, command) = (elapsed_ms / 5 % CONNS, ["GET", "INCR", "GET"][elapsed_ms % 3]);
             Vec::from_iter(
