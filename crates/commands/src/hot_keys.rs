@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use cluster::{HashSlot, HotKey, MonoTime};
+use cluster::{HashSlot, HotKey, MAX_SHOWN_KEY_BYTES, MonoTime, shown_key};
 
 use crate::client_id::ClientId;
 use crate::crowds::{Crowd, CrowdFinder, KeyHash, SampledRead};
@@ -22,7 +22,8 @@ const PERIOD: Duration = Duration::from_secs(3);
 const MIN_SAMPLES: u32 = 16;
 const MAX_REPORTED_KEYS: usize = 3;
 const MAX_KEYS_PER_SAMPLE: usize = 16;
-const MAX_NAME_BYTES: usize = 64;
+/// One more than is shown, so that a name which is cut can be told from one that is whole.
+const MAX_NAME_BYTES: usize = MAX_SHOWN_KEY_BYTES + 1;
 
 struct Counter {
     hash: KeyHash,
@@ -143,10 +144,8 @@ impl Counter {
             return None;
         }
         let requests = f64::from(samples) * f64::from(MEAN_REQUESTS_PER_SAMPLE);
-        let name = self.name[..self.key_bytes.min(MAX_NAME_BYTES)].escape_ascii();
-        let rest = if self.key_bytes > MAX_NAME_BYTES { "..." } else { "" };
         Some(HotKey {
-            name: format!("{name}{rest}"),
+            name: shown_key(&self.name[..self.key_bytes.min(MAX_NAME_BYTES)]),
             slot: self.slot,
             requests_per_s: (requests / elapsed.as_secs_f64()) as u64,
             fronts: 0,

@@ -45,6 +45,7 @@ impl ClientSession {
             retries,
             scan,
             has_hung_up,
+            is_no_touch,
             progress: _,
             preparsed_requests: _,
             protocol: _,
@@ -82,6 +83,7 @@ impl ClientSession {
         unusual.set(Unusual::SUBSCRIBED, observers.pubsub.subscriptions.is_subscriber(client));
         unusual.set(Unusual::TRACKING, observers.tracker.client(client).is_some());
         unusual.set(Unusual::DELAYED, (*retries > 0) || scan.is_some());
+        unusual.set(Unusual::NO_TOUCH, *is_no_touch);
         unusual.set(Unusual::GUARDED, *has_hung_up);
         unusual
     }

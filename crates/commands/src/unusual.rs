@@ -35,5 +35,7 @@ bitflags::bitflags! {
         const DELAYED = 1 << 9;
         /// It has hung up, or some guard has its eye on it.
         const GUARDED = 1 << 10;
+        /// Its reads count as no use of their keys.
+        const NO_TOUCH = 1 << 15;
     }
 }

@@ -52,6 +52,12 @@ impl<'k> LoneRead<'k> {
         Self { key: key.bytes(), hash: KeyHash(key.hash(superblock.hash_seed())), superblock }
     }
 
+    /// The key's hash.
+    #[inline]
+    pub fn hash(self) -> u64 {
+        self.hash.0
+    }
+
     /// What the answer depends on.
     #[inline]
     pub fn access(self) -> KeyAccess {

@@ -26,6 +26,7 @@ mod scrub;
 mod set;
 mod status;
 mod switch;
+mod top;
 
 use std::io::{self, Write};
 use std::process::ExitCode;
@@ -42,6 +43,8 @@ pub enum OperatorCommand {
     Init(init::InitArgs),
     /// Tell whether the data is safe, and how the cluster is doing
     Status(status::StatusArgs),
+    /// List the worst clients, commands and keys of the cluster, and its memory by prefix
+    Top(top::TopArgs),
     /// Check every page against its checksum and its parity, and repair what is wrong
     Scrub(scrub::ScrubArgs),
     /// Move every lane off a node, so that it can be stopped
@@ -88,6 +91,7 @@ pub fn run(command: OperatorCommand) -> anyhow::Result<ExitCode> {
         match command {
             OperatorCommand::Init(args) => init::run(args).await,
             OperatorCommand::Status(args) => status::run(args).await,
+            OperatorCommand::Top(args) => top::run(args).await,
             OperatorCommand::Scrub(args) => scrub::run(args).await,
             OperatorCommand::Drain(args) => drain::run(args).await,
             OperatorCommand::SafeToStop(args) => safe_to_stop::run(args).await,

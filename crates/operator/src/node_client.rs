@@ -25,10 +25,19 @@ pub async fn cluster(at: &str, credentials: &Credentials) -> Option<String> {
 
 /// The status according to the node's own map.
 pub async fn status(at: &str, credentials: &Credentials) -> anyhow::Result<ClusterStatus> {
+    let json = ask_as_client(at, credentials, &[command("STRIPEWELL STATUS")]).await?;
+    serde_json::from_str(&json).context("the node's status cannot be read")
+}
+
+/// Gives the clients' password if there is one, sends the commands, and returns the text of the last reply.
+pub async fn ask_as_client(
+    at: &str,
+    credentials: &Credentials,
+    commands: &[Command],
+) -> anyhow::Result<String> {
     let login = credentials.password().map(|password| ["AUTH", password].map(Vec::from).into());
-    let commands = Vec::from_iter(login.into_iter().chain([command("STRIPEWELL STATUS")]));
-    let json = ask(at, credentials, &commands).await?;
-    serde_json::from_str(&json.concat()).context("the node's status cannot be read")
+    let commands = Vec::from_iter(login.into_iter().chain(commands.iter().cloned()));
+    Ok(ask(at, credentials, &commands).await?.concat())
 }
 
 /// Sends the commands, and returns the strings of the last reply, unless any reply is an error.

@@ -8,13 +8,17 @@ use crate::{ClusterStatus, Health, NodeStatus};
 
 /// The node that will be the first to refuse writes for lack of memory, if any has a limit.
 pub fn fullest_node(status: &ClusterStatus) -> Option<String> {
-    let living = status.nodes.iter().filter(|node| node.living);
-    let fills = living.filter_map(|node| Some((node.stats.as_ref()?.memory.fill_percent?, node)));
+    let fills = status.nodes.iter().filter_map(|node| Some((node.fill_percent()?, node)));
     let (percent, node) = fills.max_by_key(|&(percent, _)| percent)?;
     Some(format!(
         "{} on {} is {percent}% full, and limits what the cluster holds",
         node.address, node.host
     ))
+}
+
+/// How full the cluster is, which is as full as its fullest node.
+pub fn fill_percent(status: &ClusterStatus) -> Option<u8> {
+    status.nodes.iter().filter_map(NodeStatus::fill_percent).max()
 }
 
 /// The answer to "is my data safe?".

@@ -13,7 +13,7 @@ const COMMANDS: &str = "arcount ardel ardelrange arget argetrange argrep arinfo 
 
 const SUBCOMMANDS: &[(&str, &str)] = &[
     ("acl", "genpass save"),
-    ("client", "capa import-source no-touch"),
+    ("client", "capa import-source"),
     (
         "cluster",
         "addslots addslotsrange bumpepoch cancelslotmigrations count-failure-reports delslots \
@@ -24,7 +24,7 @@ const SUBCOMMANDS: &[(&str, &str)] = &[
     ("command", "getkeysandflags"),
     ("config", "rewrite"),
     ("latency", "doctor graph history latest reset"),
-    ("memory", "doctor malloc-stats purge stats"),
+    ("memory", "doctor malloc-stats purge"),
     ("script", "debug show"),
 ];
 

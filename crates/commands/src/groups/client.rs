@@ -39,6 +39,8 @@ const SUBCOMMANDS: &[CommandSpec] = &[
     node("client|reply", 3, &[NoMulti], reply, "Turns replies on or off, or skips the next.")
         .with_difference("If a write that gets no reply is redirected, refused or uncertain, the node closes the connection."),
     node("client|no-evict", 3, &[], no_evict, "Does nothing: no client is evicted.").admin(),
+    node("client|no-touch", 3, &[], no_touch, "Keeps this connection's commands, but for `TOUCH`, from changing keys' idle times.")
+        .with_difference("From Redis 7.2."),
     node("client|tracking", -3, &[NoMulti], tracking::tracking, "Has the node say when a key that the client may have cached changes.")
         .with_difference("Needs RESP3, and has no `REDIRECT`. See [client-side caching](../develop.md#client-side-caching)."),
     node("client|caching", 3, &[Fast, NoMulti], tracking::caching, "Opts the next command in or out of tracking."),
@@ -123,6 +125,12 @@ pub fn withhold_reply(session: &mut ClientSession, out: &mut Vec<u8>, start: usi
         ReplyMode::SkipThis => ReplyMode::On,
         unchanged => unchanged,
     };
+}
+
+fn no_touch(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
+    no_evict(context, args)?;
+    context.session().is_no_touch = args[2].is_keyword("on");
+    Ok(())
 }
 
 fn no_evict(context: &mut RequestContext, args: RequestArgs) -> CommandResult {

@@ -104,6 +104,7 @@ fn with_report<T>(
             ('b', observers.blocked.contains(client)),
             ('t', tracking.is_some()),
             ('B', tracking == Some(TrackingMode::Broadcast)),
+            ('T', session.is_no_touch),
         ],
         counts: Some(SessionCounts {
             subscriptions: TopicKind::ALL.map(|kind| subscriptions.count_of(client, kind)),

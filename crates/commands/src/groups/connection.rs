@@ -171,6 +171,7 @@ fn reset(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
     session.user = user;
     session.protocol = RespVersion::Resp2;
     session.reply_mode = ReplyMode::On;
+    session.is_no_touch = false;
     session.name.clear();
     context.reply.simple("RESET");
     Ok(())

@@ -4,7 +4,7 @@ use resp::RequestArgs;
 
 use crate::arg::ArgExt;
 use crate::failure::{CommandFailure, CommandResult, fail};
-use crate::request::CommandFlag::{Fast, Read, Write};
+use crate::request::CommandFlag::{Fast, NoTouch, Read, Write};
 use crate::request::{CommandSpec, CommandTxn, data};
 
 pub const COMMANDS: &[CommandSpec] = &[
@@ -39,28 +39,28 @@ pub const COMMANDS: &[CommandSpec] = &[
     data(
         "ttl",
         2,
-        &[Read, Fast],
+        &[Read, Fast, NoTouch],
         |txn, args| write_expiry(txn, args, TimeFormat::SECONDS),
         "Returns the seconds that a key has left.",
     ),
     data(
         "pttl",
         2,
-        &[Read, Fast],
+        &[Read, Fast, NoTouch],
         |txn, args| write_expiry(txn, args, TimeFormat::MILLISECONDS),
         "Returns the milliseconds that a key has left.",
     ),
     data(
         "expiretime",
         2,
-        &[Read, Fast],
+        &[Read, Fast, NoTouch],
         |txn, args| write_expiry(txn, args, TimeFormat::UNIX_SECONDS),
         "Returns an expiry, in Unix seconds.",
     ),
     data(
         "pexpiretime",
         2,
-        &[Read, Fast],
+        &[Read, Fast, NoTouch],
         |txn, args| write_expiry(txn, args, TimeFormat::UNIX_MILLISECONDS),
         "Returns an expiry, in Unix milliseconds.",
     ),

@@ -8,7 +8,7 @@ use crate::failure::{CommandFailure, CommandResult, SYNTAX, fail};
 use crate::long_plan::{
     LongPlan, MemberOutput, PieceInput, STORE_MEMBER_NS, Source, StoreAnswer, StoreTarget,
 };
-use crate::request::CommandFlag::{Fast, Grows, Read, Write};
+use crate::request::CommandFlag::{Fast, Grows, NoTouch, Read, Write};
 use crate::request::{CommandSpec, CommandTxn, KeySpec, data};
 
 const SUM_REPLIES_TIPS: &[&str] = &["request_policy:multi_shard", "response_policy:agg_sum"];
@@ -20,16 +20,16 @@ pub const COMMANDS: &[CommandSpec] = &[
     data("unlink", -2, &[Write, Fast], del, "The same as `DEL`.")
         .keys(KeySpec::Every(1))
         .tips(SUM_REPLIES_TIPS),
-    data("exists", -2, &[Read, Fast], exists, "Counts the keys that exist.")
+    data("exists", -2, &[Read, Fast, NoTouch], exists, "Counts the keys that exist.")
         .keys(KeySpec::Every(1))
         .tips(SUM_REPLIES_TIPS),
-    data("touch", -2, &[Read, Fast], exists, "The same as `EXISTS`.")
+    data("touch", -2, &[Read, Fast], exists, "Counts the keys that exist, and marks them as used.")
         .keys(KeySpec::Every(1))
         .tips(SUM_REPLIES_TIPS),
     data(
         "type",
         2,
-        &[Read, Fast],
+        &[Read, Fast, NoTouch],
         kind,
         "Returns `string`, `hash`, `set`, `zset`, `list`, `stream` or `none`.",
     ),

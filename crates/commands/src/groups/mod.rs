@@ -24,6 +24,7 @@ mod keys;
 mod lcs;
 mod lists;
 mod lone_reads;
+mod memory_stats;
 mod object;
 mod once;
 mod pause;

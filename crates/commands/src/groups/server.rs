@@ -5,7 +5,7 @@ use resp::RequestArgs;
 use super::introspection::help;
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, SYNTAX, fail};
-use crate::request::CommandFlag::{Fast, Read};
+use crate::request::CommandFlag::{Fast, NoTouch, Read};
 use crate::request::{CommandSpec, CommandTxn, KeySpec, RequestContext, container, data, node};
 
 pub const COMMANDS: &[CommandSpec] = &[
@@ -15,9 +15,11 @@ pub const COMMANDS: &[CommandSpec] = &[
 ];
 
 const MEMORY: &[CommandSpec] = &[
-    data("memory|usage", -3, &[Read], memory_usage, "Returns the bytes that a key takes.")
+    data("memory|usage", -3, &[Read, NoTouch], memory_usage, "Returns the bytes that a key takes.")
         .keys(KeySpec::At(2))
         .with_difference("Counts its record and its share of the index, but not parity."),
+    node("memory|stats", 2, &[], super::memory_stats::memory_stats, "Tells where this node's memory goes.")
+        .with_difference("Lacks the fields on replication, AOF and the allocator. It adds parity, holes, buffers, and an estimate for each of the largest `prefixes`."),
     node("memory|help", 2, &[], help, "Lists the subcommands."),
 ];
 

@@ -7,7 +7,7 @@ use client_guard::Fingerprint;
 use cluster::{ClientHost, HashSlot};
 use resp::{OwnedArgs, ParseProgress, RequestArgs, RespVersion};
 
-use super::CommandSpec;
+use super::{CommandFlag, CommandSpec};
 use crate::acl::{AclUser, DEFAULT_USER};
 use crate::cost::RecentRuns;
 use crate::gateway_link::GatewayLink;
@@ -35,6 +35,8 @@ pub struct ClientSession {
     pub is_relayed: bool,
     /// Whether the client has sent a write or a `WATCH` with a ticket.
     pub uses_tickets: bool,
+    /// What `CLIENT NO-TOUCH` has asked for.
+    pub is_no_touch: bool,
     pub wrong_passwords: u8,
     pub gateway_link: Option<Box<GatewayLink>>,
     /// Whether the client has closed its side of the connection.
@@ -171,6 +173,12 @@ impl ClientSession {
             address: address.to_owned(),
             ..Self::default()
         }
+    }
+
+    /// Whether `command` counts as no use of its keys. As in Redis, `TOUCH` always counts.
+    #[inline]
+    pub fn leaves_no_marks(&self, command: &CommandSpec) -> bool {
+        command.has_flag(CommandFlag::NoTouch) || (self.is_no_touch && command.name != "touch")
     }
 
     /// As in Redis, a client that has yet to authenticate goes by `default`.

@@ -103,6 +103,8 @@ pub enum CommandFlag {
     RoutedByCursor,
     /// The command writes only if it is given options, and so may otherwise look back as a read does.
     WritesByOption,
+    /// The command only asks about its keys, and so leaves their idle times alone.
+    NoTouch,
 }
 
 /// Which words are keys.

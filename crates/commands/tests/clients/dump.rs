@@ -158,7 +158,8 @@ fn object_says_what_it_knows() {
     assert_eq!(clients.ask("object encoding h"), "listpack");
     assert_eq!(clients.ask("object refcount h"), "1");
     assert_eq!(clients.ask("object idletime missing"), "nil");
-    assert_contains(clients.ask("object idletime s"), "does not track");
+    assert_eq!(clients.ask("object idletime s"), "0");
+    assert_contains(clients.ask("object freq s"), "not tracked");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 const MAX_CARDS = 24;
 const MAX_TROUBLED = 6;
+const NEARLY_FULL_PERCENT = 85;
 const PROMISED_RATIO = 1.7;
 const STRIPE_STATES = ["protected", "moving", "repairing", "degraded", "bare", "unknown", "unavailable"];
 const NODE_STATES = ["up", "filling", "draining", "drained", "rebuilding", "catching-up", "slow", "silent", "dead"];
@@ -90,6 +91,16 @@ function drawRepair(repair) {
   setText("repair-left", time_left ?? "");
 }
 
+function drawFill(fullest) {
+  $("fill").hidden = fullest === null;
+  if (fullest === null) return;
+  const [detail, percent] = fullest;
+  $("fill-done").className = percent >= 100 ? "unavailable" : percent >= NEARLY_FULL_PERCENT ? "degraded" : "protected";
+  $("fill-done").style.width = `${percent}%`;
+  setText("fill-share", `Memory ${percent}% full`);
+  setText("fill-detail", detail);
+}
+
 function drawCatchUp(facts) {
   $("catch-up").hidden = facts.length === 0;
   $("catch-up").replaceChildren(legendKey("catching-up", `Catch-up: ${facts.join(" · ")}`));
@@ -106,15 +117,22 @@ const lanesConcerned = (node) => ({ rebuilding: node.unfinished_lanes, "catching
 const laneSummary = (node) => (lanesConcerned(node) ? count(lanesConcerned(node), "lane") : "");
 const keeping = (node) => (node.unkept_lanes ? `${count(node.unkept_lanes, "lane")} not kept` : node.keeps_lanes ? "state directory" : "no state directory");
 
+const fill = (node) => (node.fill_percent === null ? [] : [`${node.fill_percent}% full`]);
+
+function addressLine(address) {
+  const parts = [address.slice(0, address.lastIndexOf(":")), address.slice(address.lastIndexOf(":"))];
+  return element("b", "", ...parts.map((part) => element("span", "", part)));
+}
+
 function card(node) {
   const state = element("span", "", element("em", "", node.condition), ` ${laneSummary(node)}`);
-  const lines = [node.location, state, keeping(node), load(node)].map((line) => element("span", "", line));
-  return element("div", `card ${node.condition}`, element("b", "", node.address), ...lines);
+  const lines = [node.location, state, keeping(node), load(node), ...fill(node)].map((line) => element("span", "", line));
+  return element("div", `card ${node.condition}`, addressLine(node.address), ...lines);
 }
 
 function departedCard(node) {
   const state = element("span", "", element("em", "", node.condition), ` for ${node.away}`);
-  return element("div", "card dead", element("b", "", node.address), element("span", "", node.location), state);
+  return element("div", "card dead", addressLine(node.address), element("span", "", node.location), state);
 }
 
 function drawPods(nodes, departed) {
@@ -228,6 +246,7 @@ function drawTraffic({ traffic, trend }) {
 function draw(view) {
   drawAnswer(view);
   drawRepair(view.repair);
+  drawFill(view.fullest);
   drawCatchUp(view.catch_up);
   drawBackup(view);
   if (view.health === "forming") return;

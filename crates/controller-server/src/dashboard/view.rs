@@ -63,6 +63,7 @@ pub fn render(status: &ClusterStatus, trend: &VecDeque<TrendSample>) -> String {
             "is_in_trouble": backup.is_in_trouble(),
         })),
         "memory": status.memory,
+        "fullest": format::fullest_node(status).zip(format::fill_percent(status)),
         "compression": status.compression.describe(),
         "traffic": status.traffic,
         "trend": trend,
@@ -91,6 +92,7 @@ fn tile(node: &NodeStatus) -> Value {
         "keeps_lanes": node.keeps_lanes,
         "unkept_lanes": node.unkept_lanes(),
         "resident": node.stats.as_ref().filter(|_| node.living).map(|it| it.memory.resident),
+        "fill_percent": node.fill_percent(),
         "requests_per_s": node.traffic.reads_per_s + node.traffic.writes_per_s,
     })
 }

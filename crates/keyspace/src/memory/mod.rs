@@ -225,6 +225,11 @@ pub trait TxnMemory {
     /// wait for.
     fn record_access(&mut self, access: KeyAccess);
 
+    /// For at least how long no client has used the key with this hash.
+    fn idle_ms(&self, _hash: u64) -> u64 {
+        0
+    }
+
     /// Where to list the keys that change, while the lane is being copied. Entries must be rolled back with
     /// their transaction, as a `ChangeLog` does.
     fn change_log(&mut self) -> Option<&mut Vec<KeyChange>> {

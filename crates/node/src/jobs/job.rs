@@ -132,6 +132,10 @@ impl<'a> JobTable<'a> {
         self.table.receipt_budget_mut()
     }
 
+    pub fn use_marks_mut(&mut self) -> &mut crate::lanes::use_marks::UseMarks {
+        self.table.use_marks_mut()
+    }
+
     pub fn compressor_mut(&mut self) -> &mut ValueCompressor {
         self.table.compressor_mut()
     }

@@ -7,6 +7,7 @@ mod backup;
 mod duty_cycle;
 mod job;
 mod journals;
+mod key_survey;
 mod maintenance;
 mod page_check;
 mod repair;
@@ -23,6 +24,7 @@ use self::backup::BackupWriter;
 pub use self::backup::backup_bytes;
 pub use self::job::{Job, JobTable, TurnBudget};
 use self::journals::JournalScheduler;
+use self::key_survey::KeySurveyor;
 use self::maintenance::MaintenanceScheduler;
 use self::page_check::PageCheckScheduler;
 use self::repair::RepairScheduler;
@@ -45,6 +47,7 @@ pub struct Jobs {
     page_check: PageCheckScheduler,
     journals: JournalScheduler,
     maintenance: MaintenanceScheduler,
+    key_survey: KeySurveyor,
     training: TrainingScheduler,
     backup: Option<BackupWriter>,
     restore: Option<RestoreScheduler>,
@@ -67,6 +70,7 @@ impl Jobs {
             page_check: PageCheckScheduler::default(),
             journals: JournalScheduler::new(stopwatch_us),
             maintenance: MaintenanceScheduler::new(stopwatch_us),
+            key_survey: KeySurveyor::default(),
             training: TrainingScheduler::new(limits.training, table.compressor_mut(), now),
             backup: None,
             restore: None,
@@ -176,6 +180,7 @@ impl Jobs {
             backup: self.backup.as_ref().map(|it| it.stats(table, table.clocks.instant)),
             restore: self.restore.as_ref().map(|it| it.stats(table, self.store_reads)),
             import: self.import.clone(),
+            key_survey: self.key_survey.report.clone(),
             page_check_passes: self.page_check.passes,
             page_check_bytes: self.page_check.checked_bytes,
             ..stats
@@ -210,6 +215,7 @@ impl Jobs {
         visit(&mut self.repairs);
         visit(&mut self.page_check);
         visit(&mut self.journals);
+        visit(&mut self.key_survey);
         visit(&mut self.maintenance);
         visit(&mut self.training);
         visit(&mut self.restore);

@@ -101,6 +101,7 @@ impl LaneHandle<'_> {
         })
         .ok()??;
         reach(RarePath::ReadAlone);
+        self.buffers.use_marks.mark(read.hash());
         Some(self.gate_after(TxnOutcome { position, wrote: false }))
     }
 
@@ -134,6 +135,7 @@ impl LaneHandle<'_> {
         let step = &mut |keys: &mut Keyspace<'_>| keys.advance_journal().map(|it| has_more = it);
         let outcome = self.attempt::<false>(options.unix_ms, false, step);
         self.data.admission.access = access;
+        self.buffers.mark_accessed();
         outcome.map(|_| has_more)
     }
 
@@ -218,6 +220,7 @@ impl LaneHandle<'_> {
             return if is_stalled { Err(TxnDenial::LookBackThrottled(later)) } else { Ok(first) };
         }
         let mut past = FreeMap::default();
+        past.use_seen_since_us = data.free_map.use_seen_since_us;
         let mut memory = LaneMemory::begin(&mut data.owner, &mut past, buffers, io);
         memory.transaction.look_back();
         let ran = memory.run(data.superblock, unix_ms, work).is_ok();

@@ -30,6 +30,8 @@ pub struct JobProgress {
     pub maintenance_due: bool,
     /// The keyspace's usage, as of the last report that could read it.
     pub usage: KeyspaceUsage,
+    /// Where the next sample of the lane's keys begins.
+    pub survey_cursor: u32,
     /// Set while a restore keeps the lane closed.
     pub restore: Option<RestoreStep>,
     /// Whether this owner has written a restore's last step since the lane was last open.

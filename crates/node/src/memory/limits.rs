@@ -51,6 +51,10 @@ pub struct NodeLimits {
     pub stand_in_cache_bytes: u64,
     /// What the receipts of tickets may take in all the data lanes together, however little data those have.
     pub receipt_bytes: ReceiptBytes,
+    /// What the marks of use may take, however little data the node has.
+    pub use_mark_bytes: usize,
+    /// About how many keys one visit of the survey of keys reads.
+    pub surveyed_keys: usize,
     /// What all lanes together may take, if memory is bounded.
     pub lane_bytes: Option<u64>,
     /// What is charged for each lane beyond the [`COVERED_LANES`].
@@ -102,6 +106,8 @@ impl NodeLimits {
                 buckets: share(2 * ReceiptBytes::LEAST.buckets) as u64 / 2,
                 replies: share(ReceiptBytes::LEAST.replies) as u64,
             },
+            use_mark_bytes: share(2 << 20) / 2,
+            surveyed_keys: 24,
             lane_bytes: memory.map(lane_share),
             lane_overhead_bytes: LANE_OVERHEAD_BYTES,
             counts_state_files: true,
@@ -133,6 +139,8 @@ impl NodeLimits {
             backup_log_bytes: 8 << 10,
             stand_in_cache_bytes: 8 << 10,
             receipt_bytes: ReceiptBytes::LEAST,
+            use_mark_bytes: 0,
+            surveyed_keys: 1,
             lane_bytes: memory,
             lane_overhead_bytes: 0,
             counts_state_files: false,

@@ -24,6 +24,7 @@ mod handshakes;
 mod hangups;
 mod io_threads;
 mod key_oracle;
+mod key_use;
 mod large_requests;
 mod leases;
 mod limits;

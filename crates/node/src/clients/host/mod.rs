@@ -103,6 +103,8 @@ pub struct AttemptTerms {
 pub struct AttemptOutcome {
     /// Whether the request is expected to write.
     pub is_write: bool,
+    /// Whether its look-ups count as no use of their keys.
+    pub leaves_no_marks: bool,
     /// Whether it has read or written a lane.
     pub has_used_keys: bool,
     /// Whether it waits to be forwarded to its slot's owner.
@@ -188,7 +190,13 @@ impl RequestAttempt<'_, '_, '_> {
         if matches!(admitted, Err(TxnDenial::Closed)) && map.stripe(lane.stripe).is_closed() {
             return self.read_while_closed(lane, slot, options, work, map);
         }
-        match admitted.and_then(|mut handle| handle.serve(arrived, options, work)) {
+        let is_use = admitted.is_ok() && !self.outcome.leaves_no_marks;
+        let served = admitted.and_then(|mut handle| handle.serve(arrived, options, work));
+        // A long script goes on outside the lane, so even an attempt that fails is a use.
+        if is_use {
+            lanes.mark_accessed();
+        }
+        match served {
             // A write that stores nothing meets no fence. If that is because its expiry has passed while it waited,
             // the lane must have been this node's at some moment since then (`journal/1608`).
             Ok(gate)
@@ -330,6 +338,10 @@ impl CommandHost for RequestAttempt<'_, '_, '_> {
     fn forbid_look_back(&mut self) {
         self.terms.look_back = LookBack::Never;
         self.held_gates = None;
+    }
+
+    fn leave_no_marks(&mut self) {
+        self.outcome.leaves_no_marks = true;
     }
 
     fn expect_write(&mut self) {
