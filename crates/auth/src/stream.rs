@@ -121,11 +121,21 @@ pub async fn connect(
     address: &str,
     credentials: &Credentials,
 ) -> anyhow::Result<FramedStream<BoxedStream>> {
+    let (stream, version) = connect_as(ProcessRole::Operator, address, credentials).await?;
+    Ok(FramedStream::new(stream, version))
+}
+
+/// Connects to a controller, and returns the version that the handshake has chosen too.
+pub async fn connect_as(
+    role: ProcessRole,
+    address: &str,
+    credentials: &Credentials,
+) -> anyhow::Result<(BoxedStream, ProtocolVersion)> {
     let connected = with_handshake_timeout(async {
         let (binding, mut stream) = dial(address, credentials).await?;
         let mut hello = Vec::new();
         let mut handshake = Handshake::dial(
-            ProcessRole::Operator,
+            role,
             ProcessRole::Controller,
             address,
             credentials,
@@ -137,7 +147,7 @@ pub async fn connect(
             let secured = TlsConnector::from(config).connect(name, stream).await;
             stream = Box::new(secured.map_err(report_interception)?);
         }
-        Ok(FramedStream::new(stream, peer.version))
+        Ok((stream, peer.version))
     });
     connected.await.with_context(|| format!("cannot talk to the controller at {address}"))
 }

@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cluster::{ClusterMap, NodeSizes, PodId, SPARE_HOSTS, fillable_share};
 use itertools::Itertools;
+use rustc_hash::FxHashMap;
 
 /// The search for a limit halves its range this many times.
 const BISECTIONS: usize = 20;
@@ -75,6 +76,21 @@ fn hosts_by_name(map: &ClusterMap, pod: PodId) -> BTreeMap<&String, (Host<'_>, &
 /// The different amounts of memory that a pod's hosts have. That of a host with no bound is [`u64::MAX`].
 pub fn host_memories(map: &ClusterMap, pod: PodId) -> BTreeSet<u64> {
     hosts_by_name(map, pod).into_values().map(|(host, _)| host.memory_bytes).collect()
+}
+
+/// The pods that have several [`host_memories`]. This reads the map once, however many pods it has.
+pub fn pods_of_unequal_hosts(map: &ClusterMap) -> Vec<PodId> {
+    let staying = map.members.values().filter(|it| it.is_staying());
+    let staying = staying.map(|it| (it.pod, &it.profile.host, it.profile.memory_bytes));
+    let departed = map.settings.departures.values().map(|it| (it.pod, &it.host, it.memory_bytes));
+    let mut hosts = FxHashMap::<_, u64>::default();
+    for (pod, host, memory_bytes) in staying.chain(departed) {
+        let sum = hosts.entry((pod, host)).or_default();
+        *sum = sum.saturating_add(memory_bytes.unwrap_or(u64::MAX));
+    }
+    let memories = BTreeSet::from_iter(hosts.into_iter().map(|((pod, _), bytes)| (pod, bytes)));
+    let pods = memories.into_iter().map(|(pod, _)| pod).dedup_with_count();
+    pods.filter_map(|(count, pod)| (count > 1).then_some(pod)).collect()
 }
 
 /// The memory of one host, unless none of its nodes counts.

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use probes::{Rule, follows_rule};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use crate::{ClusterMap, MemberState, NodeId, NodeProfile};
 
@@ -28,7 +28,7 @@ const SHARED_SEATS: usize = 32;
 pub struct Voters {
     by_node: BTreeMap<NodeId, usize>,
     /// The same by [`NodeProfile::vote_id`]. A restarted node may be listed twice, with one `vote_id`.
-    by_vote_id: BTreeMap<u64, usize>,
+    by_vote_id: FxHashMap<u64, usize>,
     total_votes: usize,
 }
 
@@ -74,7 +74,8 @@ impl Voters {
     pub fn count<'a>(&self, processes: impl IntoIterator<Item = &'a NodeProfile>) -> usize {
         let seats =
             processes.into_iter().filter_map(|it| self.by_vote_id.get_key_value(&it.vote_id));
-        BTreeMap::from_iter(seats).into_values().sum()
+        let mut counted = FxHashSet::with_capacity_and_hasher(self.by_vote_id.len(), FxBuildHasher);
+        seats.filter(|&(&vote_id, _)| counted.insert(vote_id)).map(|(_, votes)| votes).sum()
     }
 
     /// Whether these processes cast over half of the votes. [hear-majority]

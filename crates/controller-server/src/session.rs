@@ -30,13 +30,15 @@ const WRITE_BUFFER_BYTES: usize = 512;
 pub enum SessionEvent {
     /// A new connection, and where its own events are to go.
     Admitted(AuthenticatedConn, mpsc::Sender<SessionEvent>),
-    Message(SessionId, FromNode),
+    /// All that one read has brought. A controller that has fallen behind so needs fewer events for each message,
+    /// and catches up.
+    Messages(SessionId, Vec<FromNode>),
     /// The node at this address has sent something that is no message. Its session then closes.
     Malformed(SocketAddr),
     /// The session of this node then closes too, and the node calls again.
     UnknownName(UnknownName),
     Closed(SessionId),
-    AdminRequest(AdminRequest, oneshot::Sender<AdminReply>),
+    AdminRequest(Box<AdminRequest>, oneshot::Sender<AdminReply>),
 }
 
 /// Sends to one node. Dropping the handle closes the connection, once the queued frames are sent.
@@ -95,12 +97,16 @@ async fn read_messages(
 ) -> io::Result<()> {
     let mut newcomer = NewcomerCheck::default();
     loop {
-        let message = input.receive().await?;
-        if let Err(error) = newcomer.check(&message).await {
-            let _ = events.send(SessionEvent::UnknownName(error)).await;
-            return Ok(());
+        let mut messages = vec![input.receive().await?];
+        // If a message is malformed, the next `receive` says so.
+        messages.extend(std::iter::from_fn(|| input.take_received().ok().flatten()));
+        for message in &messages {
+            if let Err(error) = newcomer.check(message).await {
+                let _ = events.send(SessionEvent::UnknownName(error)).await;
+                return Ok(());
+            }
         }
-        if events.send(SessionEvent::Message(session, message)).await.is_err() {
+        if events.send(SessionEvent::Messages(session, messages)).await.is_err() {
             return Ok(());
         }
     }

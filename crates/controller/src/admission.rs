@@ -61,11 +61,16 @@ impl Controller {
 
     /// The nodes that send heartbeats but are not members.
     pub(crate) fn non_members(&self) -> impl Iterator<Item = (NodeId, &NodeRecord)> {
-        let is_member = |node| self.map().is_some_and(|map| map.members.contains_key(&node));
-        let heard = self.nodes.heard(self.now);
-        heard.filter(move |&(node, it)| {
-            !is_member(node) && it.heartbeat_at >= Some(self.resynced_at)
-        })
+        // Both are in the order of their ids.
+        let mut members = self.map().into_iter().flat_map(|map| map.members.keys()).peekable();
+        let mut is_member = move |node: &NodeId| {
+            while members.next_if(|&member| member < node).is_some() {}
+            members.peek() == Some(&node)
+        };
+        let others = self.nodes.records.iter().filter(move |(node, _)| !is_member(node));
+        others
+            .filter(|(_, it)| it.is_heard(self.now) && it.heartbeat_at >= Some(self.resynced_at))
+            .map(|(&node, record)| (node, record))
     }
 
     /// The member that has this node's address, and is not known to be dead.
@@ -89,6 +94,9 @@ impl Controller {
     /// Forgets departed non-members, schedules joins, and rejects nodes that can never join.
     pub(crate) fn review_non_members(&mut self) {
         self.nodes.forget_departed(self.store.map().map(Arc::as_ref), self.now);
+        if self.non_members().next().is_none() {
+            return;
+        }
         let candidates = self.join_candidates();
         // Clients may be waiting for the lanes that a restarted node has kept. One that has kept only its
         // votes may be the spare that its stripes need.

@@ -6,7 +6,7 @@ use crate::roll_call::Accusation;
 use crate::{Controller, ControllerOutput};
 
 impl Controller {
-    pub(crate) fn handle_overdue(&mut self, witness: NodeId, report: &OverdueReport) {
+    fn handle_overdue(&mut self, witness: NodeId, report: &OverdueReport) {
         let Some(map) = self.store.map() else { return };
         let up = |node| map.members.get(&node).filter(|it| it.state == MemberState::Up);
         if up(witness).is_none() {
@@ -35,6 +35,9 @@ impl Controller {
     ) {
         self.handle_sign_of_life(node);
         let finding = self.roll_calls.handle_answer(node, number, report, self.now);
+        for &node in finding.iter().flat_map(|finding| &finding.nodes) {
+            self.wake_accused(node);
+        }
         if let (Some(finding), Some(map)) = (finding, self.store.map())
             && self.detector.stops_mut().handle_finding(finding, map, self.now)
         {
@@ -51,6 +54,10 @@ impl Controller {
 
     /// Sends the calls that are due, and has the members reviewed when an owner's grace ends.
     pub(crate) fn advance_roll_calls(&mut self) {
+        // A call begins only now. A heartbeat that waited beside the report may be older than the stop, and would acquit its node.
+        for (witness, report) in std::mem::take(&mut self.overdue_reports) {
+            self.handle_overdue(witness, &report);
+        }
         self.roll_calls.handle_turn(self.now);
         while let Some((node, number)) = self.roll_calls.poll_call() {
             let call = |session| ControllerOutput::Send(session, ToNode::RollCall(number));

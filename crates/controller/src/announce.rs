@@ -14,6 +14,9 @@ use cluster::{MapUpdate, NodeId, Stripe, StripeId, ToNode};
 use crate::sessions::MapRelation;
 use crate::{Controller, ControllerOutput, SessionId};
 
+/// A write takes about 10 µs, so these take a few milliseconds.
+const ANNOUNCEMENTS_PER_TURN: usize = 256;
+
 /// What a controller has yet to do about a new map.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Announcement {
@@ -37,8 +40,24 @@ impl Controller {
         // Clients wait for the nodes whose stripes have changed. In a large cluster those are few.
         let changed = map.stripes.iter().filter(|stripe| stripe.epoch == map.version());
         let concerned = BTreeSet::from_iter(changed.flat_map(Stripe::nodes));
-        let everyone = Vec::from_iter(self.nodes.records.keys().copied());
-        concerned.into_iter().chain(everyone).for_each(|node| self.bring_up_to_date(node));
+        concerned.into_iter().for_each(|node| self.bring_up_to_date(node));
+        self.unannounced = self.nodes.records.keys().copied().collect();
+        self.announce_to_more();
+    }
+
+    /// Whether it is time for [`Self::announce_to_more`]. A vote goes first, since clients may be waiting for it.
+    /// Meanwhile each node's heartbeat brings it the map.
+    pub(crate) fn may_announce(&self) -> bool {
+        !self.unannounced.is_empty() && self.store.is_in_sync() && !self.proposer.is_busy()
+    }
+
+    /// Sends the latest map to some more of the nodes whose stripes it does not change. So the next step of a failover
+    /// need not wait for thousands of writes, and a node that is late in the line gets several versions in one.
+    pub(crate) fn announce_to_more(&mut self) {
+        let count = self.unannounced.len().min(ANNOUNCEMENTS_PER_TURN);
+        for node in Vec::from_iter(self.unannounced.drain(..count)) {
+            self.bring_up_to_date(node);
+        }
     }
 
     /// Answers a heartbeat with the changes that its node lacks, and with a keepalive if one is

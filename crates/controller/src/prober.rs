@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cluster::timeouts::{ACK_TIMEOUT, PAUSE_THRESHOLD, REPLACEMENT_TIMEOUT};
-use cluster::{MonoTime, NodeId, PodId};
+use cluster::{MemberState, MonoTime, NodeId, PodId};
+use itertools::Itertools;
 
 use crate::detector::FailureDetector;
 use crate::evidence::Evidence;
@@ -106,12 +107,12 @@ impl ProbeScheduler {
 
     /// The peers that are due to be asked for the reports of the members that are not heard directly.
     pub fn due_relays(&mut self, evidence: &Evidence) -> Vec<IndirectProbe> {
-        let needs_relay = |&node: &NodeId| {
+        let needs_relay = |node| {
             let delay = if evidence.is_connected(node) { RELAY_DELAY } else { REPLACEMENT_TIMEOUT };
             evidence.is_relayed(node) || evidence.silence(node) >= delay
         };
-        let mut unheard = evidence.map.members.keys().copied().filter(needs_relay).peekable();
-        if evidence.now < self.renew_relays_at || unheard.peek().is_none() {
+        let unheard = evidence.in_doubt(needs_relay);
+        if evidence.now < self.renew_relays_at || unheard.is_empty() {
             return Vec::new();
         }
         self.renew_relays_at = evidence.now + ACK_TIMEOUT;
@@ -156,7 +157,9 @@ fn probe_reasons(evidence: &Evidence, detector: &FailureDetector) -> Vec<(NodeId
         }
         _ => stalled.contains(&node).then_some(ProbeReason::Stalled),
     };
-    evidence.map.members.keys().filter_map(|&node| Some((node, reason(node)?))).collect()
+    let doubted = evidence.in_doubt(|node| !stalled.contains(&node) && reason(node).is_some());
+    let members = stalled.iter().copied().filter(|node| evidence.map.members.contains_key(node));
+    members.merge(doubted).filter_map(|node| Some((node, reason(node)?))).collect()
 }
 
 /// The members that can be asked.
@@ -168,15 +171,15 @@ struct ProberCandidates<'a> {
 
 impl<'a> ProberCandidates<'a> {
     fn of(evidence: &'a Evidence<'a>) -> Self {
-        let heard = evidence.heard.keys().copied().filter(|&node| !evidence.is_relayed(node));
-        let mut everyone: Vec<_> = heard.clone().filter(|&node| evidence.is_up(node)).collect();
-        if everyone.is_empty() {
-            everyone = heard.collect();
-        }
-        everyone.retain(|&node| evidence.silence(node) < PAUSE_THRESHOLD);
-        let mut by_pod: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for &node in &everyone {
-            by_pod.entry(evidence.map.members[&node].pod).or_default().push(node);
+        let direct = || evidence.heard_members().filter(|(_, _, record)| !record.is_relayed);
+        let is_any_up = direct().any(|(_, member, _)| member.state == MemberState::Up);
+        let (mut everyone, mut by_pod) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for (node, member, record) in direct() {
+            let is_punctual = evidence.now - record.last_heard_at < PAUSE_THRESHOLD;
+            if is_punctual && (member.state == MemberState::Up || !is_any_up) {
+                everyone.push(node);
+                by_pod.entry(member.pod).or_default().push(node);
+            }
         }
         Self { evidence, everyone, by_pod }
     }

@@ -173,7 +173,8 @@ impl RollCalls {
         }
         let mut unheard = BTreeSet::new();
         let mut other_hosts = BTreeMap::new();
-        for (&node, member) in &map.members {
+        let is_near = |it: &cluster::Member| it.pod == pod || it.profile.host == *host;
+        for (&node, member) in map.members.iter().filter(|(_, it)| is_near(it)) {
             if member.state != MemberState::Up || record(&node).is_none() {
                 continue;
             }

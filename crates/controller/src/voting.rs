@@ -67,8 +67,9 @@ impl Controller {
 
     /// Takes stock of the nodes that are heard.
     pub(crate) fn review_voters(&mut self, map: &ClusterMap) {
-        let lacking = self.lacking_for_quorum(map);
-        self.turnout = if self.voters.is_majority(self.electorate(map)) {
+        let hears_majority = self.voters.is_majority(self.electorate(map));
+        let lacking = if hears_majority { BTreeSet::new() } else { self.lacking_for_quorum(map) };
+        self.turnout = if hears_majority {
             Turnout::Majority
         } else if lacking.is_empty() {
             Turnout::LastResort

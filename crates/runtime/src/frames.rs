@@ -41,13 +41,7 @@ impl<S: AsyncRead + Unpin> FramedStream<S> {
     /// The next message. The end of the stream is an error like any other.
     pub async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         loop {
-            if let Some((message, length)) =
-                wire::decode_frame(&self.input, self.version).map_err(io::Error::other)?
-            {
-                self.input.drain(..length);
-                if self.input.is_empty() {
-                    self.input.shrink_to(IDLE_BUFFER_BYTES);
-                }
+            if let Some(message) = self.take_received()? {
                 return Ok(message);
             }
             self.input.reserve(IDLE_BUFFER_BYTES);
@@ -55,6 +49,17 @@ impl<S: AsyncRead + Unpin> FramedStream<S> {
                 return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "it hung up"));
             }
         }
+    }
+
+    /// The next message, if it has been read from the stream already.
+    pub fn take_received<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
+        let decoded = wire::decode_frame(&self.input, self.version).map_err(io::Error::other)?;
+        let Some((message, length)) = decoded else { return Ok(None) };
+        self.input.drain(..length);
+        if self.input.is_empty() {
+            self.input.shrink_to(IDLE_BUFFER_BYTES);
+        }
+        Ok(Some(message))
     }
 }
 

@@ -9,7 +9,12 @@ use anyhow::{Context, ensure};
 
 /// This checkout's release build.
 pub fn current() -> anyhow::Result<PathBuf> {
-    build(Path::new("."), &target())
+    build(Path::new("."), &target(), "stripewell")
+}
+
+/// This checkout's phantom nodes.
+pub fn phantoms() -> anyhow::Result<PathBuf> {
+    build(Path::new("."), &target(), "phantoms")
 }
 
 /// This checkout's profile-guided build.
@@ -31,7 +36,7 @@ pub fn earlier(commit_or_file: &str) -> anyhow::Result<PathBuf> {
     fs::create_dir_all(&tree)?;
     run(Command::new("git").args(["archive", &hash, "--output"]).arg(&archive))?;
     run(Command::new("tar").arg("-xf").arg(&archive).arg("-C").arg(&tree))?;
-    build(&tree, &tree.join("target"))
+    build(&tree, &tree.join("target"), "stripewell")
 }
 
 /// Whether this `stripewell` has state directories, which earlier ones lack.
@@ -49,11 +54,12 @@ pub fn target() -> PathBuf {
     std::env::var_os("CARGO_TARGET_DIR").map_or("target".into(), PathBuf::from)
 }
 
-fn build(tree: &Path, target: &Path) -> anyhow::Result<PathBuf> {
+fn build(tree: &Path, target: &Path, program: &str) -> anyhow::Result<PathBuf> {
     let target = std::path::absolute(target)?;
-    let words = ["build", "--release", "--package", "stripewell", "--target-dir"];
+    let package = if program == "stripewell" { program } else { &format!("stripewell-{program}") };
+    let words = ["build", "--release", "--package", package, "--target-dir"];
     run(Command::new("cargo").args(words).arg(&target).current_dir(tree))?;
-    Ok(target.join("release/stripewell"))
+    Ok(target.join("release").join(program))
 }
 
 pub fn run(command: &mut Command) -> anyhow::Result<()> {

@@ -23,6 +23,8 @@ pub enum Figure {
     GoodWritesOverCapacity,
     GoodPercent,
     BusyCores,
+    ControllerCores,
+    HeirsAfterMs,
     Connections,
     LargeOverSmallCpu,
     ChangeCpuUs,
@@ -103,6 +105,8 @@ impl Figure {
             Self::GoodReadsOverCapacity => ("Good reads, over those at capacity", "x"),
             Self::GoodWritesOverCapacity => ("Good writes, over those at capacity", "x"),
             Self::GoodPercent => ("Requests answered within 2 s", "%"),
+            Self::ControllerCores => ("Cores that the controller kept busy", ""),
+            Self::HeirsAfterMs => ("Time until every lost lane has a new holder", " ms"),
             Self::BusyCores => ("Cores that the servers kept busy", ""),
             Self::Connections => ("Connections to each node", ""),
             Self::LargeOverSmallCpu => {

@@ -6,6 +6,7 @@
 //! promptly, and yet has a queue: its heartbeat comes late, or long waits keep ending on several of its links.
 //! Its load would only follow its lanes, so the detector waits longer for it.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use cluster::{MonoTime, NodeId, PodId};
 use tracing::warn;
 
 use super::long_waits::LongWaits;
-use crate::evidence::Evidence;
+use crate::evidence::{Evidence, HeardMember};
 
 /// A saturated host carries this many times as much as its pod's median host, and this much more.
 const TRAFFIC_FACTOR: u64 = 2;
@@ -64,8 +65,9 @@ impl SaturatedHosts {
         self.nodes.retain(|node, until| (now < *until) && map.members.contains_key(node));
         self.long_waits.update(map, now);
         let late_nodes = std::mem::take(&mut self.late_nodes);
+        let heard = LazyCell::new(|| evidence.heard_by_pod());
         for pod in BTreeSet::from_iter(self.long_waits.pods().chain(late_nodes.values().copied())) {
-            for (host, nodes) in heavy_hosts(pod, evidence) {
+            for (host, nodes) in heavy_hosts(heard.get(&pod).map_or(&[], Vec::as_slice)) {
                 let keeps_peers_waiting = (self.long_waits.moment_count(nodes[0], map)
                     >= MIN_MOMENTS)
                     && (self.long_waits.partner_count(nodes[0], map) >= MIN_PARTNERS);
@@ -88,10 +90,10 @@ impl SaturatedHosts {
 }
 
 /// The hosts that carry far more than the pod's median host, each with its nodes that are heard.
-fn heavy_hosts<'a>(pod: PodId, evidence: &Evidence<'a>) -> Vec<(&'a str, Vec<NodeId>)> {
+fn heavy_hosts<'a>(pod: &[HeardMember<'a>]) -> Vec<(&'a str, Vec<NodeId>)> {
     let mut hosts = BTreeMap::<&str, HostTraffic>::new();
-    for (&node, record) in evidence.heard.iter().filter(|(node, _)| evidence.pod(**node) == pod) {
-        let host = hosts.entry(&evidence.map.members[&node].profile.host).or_default();
+    for &(node, member, record) in pod {
+        let host = hosts.entry(&member.profile.host).or_default();
         host.nodes.push(node);
         host.bytes_per_s += record.latency.client_bytes_per_s + record.latency.peer_bytes_per_s;
         host.is_short_of_cpu |= record.latency.tick_lateness >= MAX_PUNCTUAL_LATENESS;

@@ -36,7 +36,10 @@ pub(super) fn count_all_hosts(map: &mut ClusterMap) {
 /// Has each pod's limit allow for the smallest hosts that its data leaves room for.
 pub(crate) fn count_small_hosts(map: &mut ClusterMap, input: &PlanInput) {
     forget_gone_hosts(map);
-    for pod in pods(map) {
+    let has_members = pods(map);
+    for pod in
+        capacity::pods_of_unequal_hosts(map).into_iter().filter(|it| has_members.contains(it))
+    {
         if let Some(bytes) = uncounted_hosts(map, pod).next_back() {
             count_within(MAX_FILL_PERCENT_TO_COUNT, (pod, bytes), map, input);
         }

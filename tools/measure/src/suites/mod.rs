@@ -4,6 +4,7 @@ mod backup;
 mod collections;
 mod commands;
 mod compression;
+mod control;
 mod failover;
 mod failover_run;
 mod fleet;
@@ -54,6 +55,7 @@ pub fn all() -> Vec<Suite> {
         fleet::suite(),
         fleet::lanes_suite(),
         scale::suite(),
+        control::suite(),
     ]
 }
 

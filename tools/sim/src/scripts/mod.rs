@@ -46,6 +46,7 @@ mod restarts;
 mod resumed_heirs;
 mod rival_controllers;
 mod rolling_updates;
+mod sentries;
 mod shared_reads;
 mod sick_hosts;
 mod slowness;

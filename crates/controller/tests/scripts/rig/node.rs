@@ -142,6 +142,7 @@ impl FakeNode {
             | ToNode::EndWatches(_)
             | ToNode::NoHandover
             | ToNode::RollCall(_)
+            | ToNode::Wake(())
             | ToNode::LatestVersion(_)
             | ToNode::Readiness(_)
             | ToNode::Confirmed(_) => {}
@@ -176,6 +177,7 @@ impl FakeNode {
         };
         Heartbeat {
             number: 0,
+            sentry: None,
             followed: None,
             lacks_room_to_return: false,
             unwatched_lanes: None,
