@@ -59,6 +59,12 @@ enum Task {
         #[arg(allow_hyphen_values = true)]
         words: Vec<String>,
     },
+    /// Work out the chance of losing keys, for each code and size of cluster
+    #[command(disable_help_flag = true)]
+    Odds {
+        #[arg(allow_hyphen_values = true)]
+        words: Vec<String>,
+    },
     /// Run whole simulated clusters from seeds, under faults; or replay one, or search
     #[command(disable_help_flag = true)]
     Sim {
@@ -113,6 +119,7 @@ fn run(task: Task) -> anyhow::Result<()> {
         Task::Install => install(),
         Task::Release => release(),
         Task::Measure { words } => measure(&words),
+        Task::Odds { words } => run_checker("stripewell-odds", &words),
         Task::Sim { words } => run_checker("stripewell-sim", &words),
         Task::Torture { words } => torture(&words),
         Task::Promises { words } => promises::run(&words),
