@@ -25,7 +25,7 @@ Nobody knows how long a host will stay late. That is the problem of renting or b
 
 It takes a second to name a host, so one of up to 64 MiB is at the last stage at once, as before. A host goes on to a dearer stage only while it would still be named, or once it has waited 20 s.
 
-The rule holds both ways. A host that is waited for gets back the data lanes that a roll call or a short silence has taken. It also keeps, or gets back, its parity in a stripe that must be rebuilt for another host, since that stripe would otherwise have no slack and be repaired whatever that costs clients.
+The rule holds both ways. A large host gets back the data lanes that a roll call or a short silence has taken, but for a twelfth once it is no longer waited for. On real servers a robbed host was taken for silent four times in three minutes, and each of those would otherwise have left all its keys cold. It also keeps, or gets back, its parity in a stripe that must be rebuilt for another host, since that stripe would otherwise have no slack and be repaired whatever that costs clients.
 While an absent host's lanes are being rebuilt, only a host whose own timers show stops is named.
 
 **Protection is not lowered meanwhile.** The host's pages and its heir's changes add up to the parity, so any m failures lose nothing. But each such stripe has one more host that can fail, the pod has no roll calls, and `status` says `repairing`. That, and the changes that the host must take in, are why no stage outlasts 20 s.

@@ -207,6 +207,25 @@ fn a_large_host_that_stays_sick_is_emptied_with_one_cold_lane_at_most_on_each_no
 }
 
 #[test]
+fn a_long_stop_does_not_leave_all_the_keys_of_a_large_host_cold_at_any_stage() {
+    for stage in [ProbationStage::Waiting, ProbationStage::Moving] {
+        let mut pod = LargePod::new();
+        let mut sick = pod.sicken(Sickness::Delay(millis(60)));
+        while pod.stage() != Some(stage) {
+            pod.read_beside(&mut sick, 100, &mut Cost::default());
+        }
+        let map = pod.world.map();
+        let nodes = pod.victim.iter().map(|&it| ActorId::Node(NodeAddress::of(it, &map)));
+        pod.world.inject(Fault::Pause(nodes.collect(), millis(800)));
+        let [mut during, mut after] = [Cost::default(), Cost::default()];
+        pod.read_beside(&mut sick, 2000, &mut during);
+        pod.read_beside(&mut sick, 100, &mut after);
+        let most = usize::from(stage == ProbationStage::Moving);
+        assert_eq!((during.cold_lanes, after.cold_lanes), (2, most), "{stage:?}");
+    }
+}
+
+#[test]
 fn a_host_that_is_waited_for_is_no_failure_and_gives_its_stripes_their_slack_back() {
     for death_count in [1, 2] {
         let mut pod = LargePod::new();

@@ -4,7 +4,9 @@
 //! its own keys. A takeover leaves those cold, and each read of a cold key costs k more, which nothing paces. So data
 //! lanes are moved if they can be, and otherwise taken over a few at a time.
 
-use cluster::{Holder, LaneId, MemberState, NodeId, ProbationStage, Slowness};
+use std::cmp::Ordering;
+
+use cluster::{Holder, LaneId, MemberState, NodeId, ProbationStage, Slowness, Stripe};
 use probes::{RarePath, reach};
 
 use super::PlacePlanner;
@@ -36,33 +38,47 @@ impl PlacePlanner<'_> {
         }
     }
 
-    /// Whether `node` is a slow one that is waited for, and an heir for its `lane` would have to fetch pages. That is so for a
-    /// data lane, and for a parity whose stripe is being rebuilt, since the stripe needs all its slack then.
+    /// Whether `node` is slow, and yet its `lane` would cost more with an heir.
+    ///
+    /// A parity would only if its stripe is being rebuilt, and so needs all its slack. A long stop costs a large node all its
+    /// data lanes at once, and it then gets back those that are too many.
     pub(super) fn is_better_left_with(&self, node: NodeId, lane: LaneId) -> bool {
         let (stripe, members) = (self.stripe(lane.stripe), &self.builder.map.members);
         let is_being_rebuilt = |(place, holder): (u8, Holder)| {
             let former = stripe.layers_of(place).next().map(|layer| &members[&layer.node]);
             !holder.whole && former.is_none_or(|it| it.state != MemberState::Up)
         };
-        members[&node].is_waited_for()
-            && (lane.place < stripe.code.k || stripe.placed().any(is_being_rebuilt))
+        let member = &members[&node];
+        if lane.place >= stripe.code.k {
+            member.is_waited_for() && stripe.placed().any(is_being_rebuilt)
+        } else {
+            member.is_waited_for()
+                || (member.is_staying()
+                    && self.cold_lanes_beside_limit(node).is_some_and(Ordering::is_gt))
+        }
     }
 
-    /// A large node has as few cold lanes at a time as it is given back at a time. Its moves go on meanwhile, and are cut
-    /// short only once it has no other lanes.
+    /// A large node's moves go on beside its takeovers, and are cut short only once it has no other lanes.
     fn has_turn_to_be_taken_over(&self, lane: LaneId, node: NodeId) -> bool {
-        let stats = self.input.reports.get(&node).and_then(|report| report.stats);
-        if price::of_lanes([stats], &self.builder.map).is_zero() {
-            return true;
-        }
-        let (map, mut cold_count, mut held_count) = (&self.builder.map, 0, 0);
-        for stripe in &map.stripes {
-            let data_layers = stripe.layers.iter().filter(|it| it.place < stripe.code.k);
-            cold_count += data_layers.filter(|it| it.node == node).count();
-            held_count += stripe.placed().filter(|(_, it)| it.node == node).count();
-        }
+        let map = &self.builder.map;
+        let held = map.stripes.iter().flat_map(Stripe::placed).filter(|(_, it)| it.node == node);
         let is_moving = map.stripe(lane.stripe).incoming.is_some_and(|it| it.place == lane.place);
-        (cold_count < map.place_count().div_ceil(map.members.len() * ROUNDS))
-            && (!is_moving || held_count <= MAX_MOVES_PER_NODE)
+        self.cold_lanes_beside_limit(node)
+            .is_none_or(|it| it.is_lt() && (!is_moving || held.count() <= MAX_MOVES_PER_NODE))
+    }
+
+    /// Compares the data lanes that heirs are rebuilding for `node` with the most that may be cold at a time. That is as
+    /// many as a node is given back at a time. A small node has no limit.
+    fn cold_lanes_beside_limit(&self, node: NodeId) -> Option<Ordering> {
+        let map = &self.builder.map;
+        let stats = self.input.reports.get(&node).and_then(|report| report.stats);
+        let has_cold_lane = |stripe: &&Stripe| {
+            stripe.layers.iter().any(|it| it.node == node && it.place < stripe.code.k)
+                && stripe.placed().all(|(_, it)| it.node != node)
+        };
+        (!price::of_lanes([stats], map).is_zero()).then(|| {
+            let limit = map.place_count().div_ceil(map.members.len() * ROUNDS);
+            map.stripes.iter().filter(has_cold_lane).count().cmp(&limit)
+        })
     }
 }
