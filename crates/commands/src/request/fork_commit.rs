@@ -25,7 +25,8 @@ const MAX_COPIED_REPLY_BYTES: usize = 2 << 20;
 impl ForkBase {
     /// Fails unless the lane still has the snapshot, and any draft that has been begun.
     pub fn check(&self, keys: &mut Keyspace<'_>, needs_draft: bool) -> CommandResult {
-        let has_snapshot = self.slot.as_ref().is_none_or(|(_, it)| keys.keeps_snapshot(it));
+        let has_snapshot =
+            self.slot.as_ref().map_or(Ok(true), |(_, it)| keys.keeps_snapshot(it))?;
         if has_snapshot && (!needs_draft || !self.has_staged || keys.renew_draft(&self.draft)?) {
             return Ok(());
         }

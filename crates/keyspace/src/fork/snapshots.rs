@@ -17,9 +17,11 @@ impl Keyspace<'_> {
     }
 
     /// Whether the lane still keeps `snapshot`. A flush ends it, and so does a later snapshot.
-    pub fn keeps_snapshot(&mut self, snapshot: &Rc<Snapshot>) -> bool {
+    pub fn keeps_snapshot(&mut self, snapshot: &Rc<Snapshot>) -> Result<bool, TxnAbort> {
         let kept = self.memory.snapshot_link().and_then(|link| link.get());
-        kept.is_some_and(|kept| Rc::ptr_eq(&kept, snapshot))
+        let is_kept = kept.is_some_and(|kept| Rc::ptr_eq(&kept, snapshot));
+        // It may be of a journal's view, and a transaction goes there once it has met the journal.
+        if is_kept { Ok(true) } else { self.open().map(|_| false) }
     }
 
     /// The bytes in `range` of a snapshot that the lane keeps. Those beyond its length are zero.

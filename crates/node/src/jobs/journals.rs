@@ -1,6 +1,7 @@
 //! Applies the journals that long scripts have committed, whether on this node or on an earlier owner.
 //!
-//! Any transaction that meets a journal has its lane listed, and every lane has one at each heartbeat.
+//! Any transaction that meets a journal has its lane listed, and every lane has one at each heartbeat. A journal that
+//! cannot be applied to its lane is applied to a view, from which its slot is then read.
 
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use keyspace::TxnAbort;
 
 use crate::jobs::{Job, JobTable, TurnBudget};
 use crate::lanes::progress::JournalStall;
-use crate::lanes::{LaneTable, TxnDenial};
+use crate::lanes::{LaneHandle, LaneTable, TxnDenial};
 use crate::load::NodeLoad;
 
 /// A slot's clients wait for its journal, so this work takes a part of every turn.
@@ -34,32 +35,51 @@ impl JournalScheduler {
 
     /// Takes a slice of steps in one lane. Returns how soon to go on, unless the lane should leave the list.
     fn advance(&self, table: &mut JobTable<'_>, id: LaneId) -> Option<Duration> {
-        let (options, began_us) = (table.options, (self.stopwatch_us)());
+        let options = table.options;
         let mut lane = table.lane(id)?;
-        if lane.data().progress().journal_stall.is_some_and(|it| options.now < it.retry_at) {
-            return None;
+        let stall = lane.data().progress().journal_stall;
+        if stall.is_none_or(|it| it.retry_at <= options.now) {
+            let outcome = self.take_steps(&mut lane, |lane| lane.advance_journal(options));
+            let progress = lane.data_mut().progress_mut();
+            match outcome {
+                Ok(delay) => {
+                    progress.journal_stall = None;
+                    progress.journal_view.take_if(|_| delay.is_none());
+                    return delay;
+                }
+                Err(denial) => {
+                    progress.journal_stall = Some(JournalStall {
+                        since: stall.map_or(options.now, |it| it.since),
+                        retry_at: options.now + REST_AFTER_FAILURE,
+                        lacks_room: denial == TxnDenial::Aborted(TxnAbort::Full),
+                    });
+                }
+            }
         }
-        let stall = lane.data_mut().progress_mut().journal_stall.take();
+        self.take_steps(&mut lane, |lane| lane.advance_view(options)).ok()?
+    }
+
+    /// Repeats a `step`, which says whether there is more, for a slice. Fails if a step has not merely had to wait.
+    fn take_steps(
+        &self,
+        lane: &mut LaneHandle<'_>,
+        step: impl Fn(&mut LaneHandle<'_>) -> Result<bool, TxnDenial>,
+    ) -> Result<Option<Duration>, TxnDenial> {
+        let began_us = (self.stopwatch_us)();
         for _ in 0..MAX_STEPS_PER_TURN {
-            match lane.advance_journal(options) {
+            match step(lane) {
                 Ok(true) if (self.stopwatch_us)() - began_us < SLICE_US => {}
                 Ok(true) => break,
-                Ok(false) => return None,
+                Ok(false) => return Ok(None),
                 Err(
                     TxnDenial::Aborted(TxnAbort::Absent | TxnAbort::Busy | TxnAbort::Unchecked)
                     | TxnDenial::LaneBacklogged
                     | TxnDenial::LinksBacklogged,
-                ) if !lane.data().is_halted() => return Some(RETRY_DELAY),
-                Err(_) => {
-                    lane.data_mut().progress_mut().journal_stall = Some(JournalStall {
-                        since: stall.map_or(options.now, |it| it.since),
-                        retry_at: options.now + REST_AFTER_FAILURE,
-                    });
-                    return None;
-                }
+                ) if !lane.data().is_halted() => return Ok(Some(RETRY_DELAY)),
+                Err(denial) => return Err(denial),
             }
         }
-        Some(Duration::ZERO)
+        Ok(Some(Duration::ZERO))
     }
 }
 

@@ -73,6 +73,7 @@ impl LaneHandle<'_> {
         match outcome {
             Ok(outcome) => Ok(self.gate_after(outcome)),
             Err(TxnDenial::NeedsFloor) => self.read_at_floor(arrived, options, work).map(|()| None),
+            Err(TxnDenial::Aborted(TxnAbort::Busy)) => self.serve_from_view(arrived, options, work),
             Err(denial) => Err(denial),
         }
     }

@@ -6,11 +6,15 @@ use backup::{LoadedLane, SlotSpan};
 use cluster::{BugStats, LaneId, LaneRestoreState, MonoTime};
 use keyspace::{AuditState, IndexWalk, KeyspaceUsage, MaintenanceState, RepackState};
 
+use super::journal_view::DatedView;
+
 /// When a journal's steps began to fail, and when the next is tried.
 #[derive(Clone, Copy)]
 pub struct JournalStall {
     pub since: MonoTime,
     pub retry_at: MonoTime,
+    /// Whether the last step failed for want of memory.
+    pub lacks_room: bool,
 }
 
 /// The jobs' own notes on one lane.
@@ -26,6 +30,7 @@ pub struct JobProgress {
     pub audit_retry_at: Option<MonoTime>,
     /// Set while the lane has a journal that cannot be applied.
     pub journal_stall: Option<JournalStall>,
+    pub journal_view: Option<Box<DatedView>>,
     /// Whether the lane is in the maintenance scheduler's queue.
     pub maintenance_due: bool,
     /// The keyspace's usage, as of the last report that could read it.
@@ -49,6 +54,7 @@ impl JobProgress {
 
     pub(super) fn forget_keys(&mut self) {
         self.maintenance = MaintenanceState::default();
+        self.journal_view = None;
         self.repack = RepackState::default();
         self.audit = AuditState::default();
         self.maintenance_retry_at = None;

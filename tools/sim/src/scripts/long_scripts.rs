@@ -247,7 +247,7 @@ fn a_long_script_calls_nothing_expired_that_witnesses_do_not() {
 /// With no spare host, a stand-in takes the lane, and has no room to apply the journal. The slot's requests wait in
 /// line, and must not each wait for a whole timeout.
 #[test]
-fn a_crowd_behind_a_journal_that_cannot_be_applied_is_refused_all_at_once() {
+fn a_crowd_behind_a_journal_that_cannot_be_applied_is_answered_all_at_once() {
     let mut world = cluster("3+2", 5, |it| it.network.latency = millis(1));
     world.stop_clients().unwrap();
     let key = format!("{}round", tag_of_first_lane(&world));
@@ -258,16 +258,14 @@ fn a_crowd_behind_a_journal_that_cannot_be_applied_is_refused_all_at_once() {
     let crowd = [READ, ADVANCE].repeat(5).into_iter().map(|it| send(&mut world, it, &key));
     let crowd = Vec::from_iter(crowd);
     world.wait(3_000);
-    for client in crowd {
+    for (client, expected) in crowd.into_iter().zip([":1\r\n", "-NOREPLICAS"].repeat(5)) {
         let reply = client.take_replies(&mut world);
-        assert!(reply.starts_with("-TRYAGAIN"), "{reply}");
+        assert!(reply.starts_with(expected), "{reply}");
     }
 }
 
-/// Reads would have to look through the part of the journal that is left. Seed 1000000000374 has met this.
 #[test]
-#[should_panic(expected = "the slot is not served")]
-fn known_bug_a_slot_cannot_be_read_if_its_journal_is_left_in_a_stripe_that_refuses_writes() {
+fn a_slot_is_read_though_its_journal_is_left_in_a_stripe_that_refuses_writes() {
     let mut world = cluster("3+2", 5, |it| it.network.latency = millis(1));
     world.stop_clients().unwrap();
     let key = format!("{}round", tag_of_first_lane(&world));
@@ -276,4 +274,39 @@ fn known_bug_a_slot_cannot_be_read_if_its_journal_is_left_in_a_stripe_that_refus
     world.kill(&[0]);
     world.wait(2_000);
     assert_eq!(read(&mut world, &key), ":1", "the slot is not served");
+    let client = DirectClient::connect(&mut world, &key);
+    let last = format!("{key}{KEYS}");
+    assert_eq!(client.ask_briefly(&mut world, &["GET", &last], millis(200)), "$1\r\n1\r\n");
+    let long_read = format!("local ballast = ('-'):rep(300000) {READ}");
+    let long_reader = send(&mut world, &long_read, &key);
+    assert_eq!(await_reply(&mut world, long_reader), ":1");
+    let count = client.ask_briefly(&mut world, &["DBSIZE"], millis(200));
+    assert!(count.trim()[1..].parse::<usize>().is_ok_and(|it| it > KEYS), "{count}");
+}
+
+#[test]
+fn a_key_that_a_view_has_shown_expired_stays_so_once_the_journal_is_applied() {
+    let mut world = cluster("3+2", 5, |it| {
+        (it.network.latency, it.skew, it.keeps_lanes) = (millis(1), millis(0), true)
+    });
+    world.stop_clients().unwrap();
+    let key = format!("{}round", tag_of_first_lane(&world));
+    let client = send(&mut world, &ADVANCE.replace("i, round)", "i, round, 'px', 5000)"), &key);
+    assert_eq!(await_reply(&mut world, client), ":1");
+    world.kill(&[0]);
+    let last = format!("{key}{KEYS}");
+    let get = |world: &mut World| {
+        let stopwatches = world.processes.nodes.values_mut().flat_map(|it| &mut it.stopwatch);
+        stopwatches.for_each(|it| it.stop_stalling());
+        DirectClient::connect(world, &key).ask_briefly(world, &["GET", &last], millis(500))
+    };
+    world.wait(2_000);
+    assert_eq!(get(&mut world), "$1\r\n1\r\n");
+    world.wait(3_000);
+    assert_eq!(get(&mut world), "$-1\r\n");
+    world.start_all(&[client.owner]);
+    world.wait(1);
+    world.processes.nodes.values_mut().for_each(|it| it.clock.skew_us = -3_000_000);
+    world.wait_until(|it| it.holder(0) == client.owner);
+    assert_eq!(get(&mut world), "$-1\r\n");
 }
