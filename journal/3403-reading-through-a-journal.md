@@ -22,6 +22,8 @@ I first thought that the view needed a snapshot under it. But a lane that can sa
 
 The view lies under the keyspace, so every command, script, scan and count works on it unchanged. A request that writes is refused. One that only meets an expired key runs again at a floor that witnesses keep, as in any lane that can save nothing. A long script takes its snapshot of the view itself.
 
+The test of that floor found an older deadlock. A journal's step waited for a floor that was ahead of the clock, as any write does, and the purge that ends such a floor waited for the journal. Its steps now pass the floor.
+
 ## Limits
 
 - In a full lane, each deletion in another slot makes the view start again. Steady deletions could keep it from ending, but they also make the room that the journal needs.

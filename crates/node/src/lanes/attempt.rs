@@ -83,7 +83,7 @@ impl LaneHandle<'_> {
                 denial => Err(denial),
             };
         }
-        if memory.soonest_deadline_ms < floor_ahead_ms {
+        if (memory.soonest_deadline_ms < floor_ahead_ms) && !data.floor.is_waived {
             return Ok(TxnEnd::BehindFloor);
         }
         let has_changes = memory.transaction.has_changes();

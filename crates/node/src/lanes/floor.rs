@@ -37,6 +37,8 @@ pub(super) struct FloorState {
     /// The latest floor that has been witnessed since the last retraction.
     witnessed: Option<Floor>,
     release: FloorRelease,
+    /// Set while a journal is applied. Its write has been made, and the purge that ends a floor would wait for it.
+    pub is_waived: bool,
 }
 
 impl FloorState {

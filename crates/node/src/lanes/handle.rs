@@ -134,8 +134,9 @@ impl LaneHandle<'_> {
             self.data.admission.access = LaneAccess::Open;
         }
         let step = &mut |keys: &mut Keyspace<'_>| keys.advance_journal().map(|it| has_more = it);
+        self.data.floor.is_waived = true;
         let outcome = self.attempt::<false>(options.unix_ms, false, step);
-        self.data.admission.access = access;
+        (self.data.admission.access, self.data.floor.is_waived) = (access, false);
         self.buffers.mark_accessed();
         outcome.map(|_| has_more)
     }
