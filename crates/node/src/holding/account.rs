@@ -70,8 +70,8 @@ impl Holding {
         let mut room_bytes = lanes.limits().lane_bytes.unwrap_or(u64::MAX);
         if let Some(dir) = self.state_dir.as_ref().filter(|_| lanes.limits().counts_state_files) {
             let (used_bytes, free_bytes) = (dir.used_bytes(), (self.free_bytes)(dir));
-            let spare_bytes: usize = lanes.values().map(|lane| lane.spare_log_bytes()).sum();
-            let transient_bytes = lanes.deferred_free().size_bytes() + spare_bytes as u64;
+            let transient_bytes =
+                lanes.deferred_free().size_bytes() + lanes.spare_log_bytes() as u64;
             lanes.reservations_mut().count_at_least(used_bytes, transient_bytes);
             let limit_bytes = self.tmpfs_share.limit_bytes(used_bytes, free_bytes);
             lanes.reservations_mut().set_file_limit(limit_bytes);

@@ -96,6 +96,21 @@ impl LaneTable {
             lane.emit_repair_events(&mut emit);
         }
         unfinished.into_iter().for_each(|id| self.mark_dirty(id));
+        if self.resources.buffers.log_budget.take_recall() {
+            self.trim_logs();
+        }
+    }
+
+    /// Counts every log, and trims them for as long as they are over their budget.
+    #[inline(never)]
+    pub(super) fn trim_logs(&mut self) {
+        let budget = &mut self.resources.buffers.log_budget;
+        for (_, lane) in self.held.iter_mut() {
+            match &mut lane.role {
+                LaneRole::Data(data) => data.owner.trim_log(budget),
+                LaneRole::Parity(parity) => parity.trim_log(budget),
+            }
+        }
     }
 }
 

@@ -54,6 +54,8 @@ pub struct MemoryAccount {
     pub clients: usize,
     /// The links' buffers, and the logs of unsaved deltas.
     pub link_bytes: usize,
+    /// What it is measured to take, less the room in its logs that they could give up.
+    pub resident_bytes: u64,
     /// The deltas and pages that wait for the backup's store.
     pub backup_bytes: usize,
     /// Whether the map has no backup, and no other job that takes the backup's share.
@@ -76,8 +78,8 @@ pub struct MemoryBudget {
     pub granted_bytes: usize,
     /// The links' buffers are shrunk once they take more than this.
     pub link_buffer_bytes: usize,
-    /// The unused room that the lanes' logs may keep between them.
-    pub spare_log_bytes: usize,
+    /// The lanes' logs keep their unused room while they take no more than this between them.
+    pub log_bytes: usize,
     /// With more than this in all clients' buffers, each client is held to an equal share.
     pub client_bytes: usize,
     /// With more than this in them, the largest of those whose clients have stalled are closed.
@@ -122,7 +124,9 @@ impl MemoryBudget {
         let (clients, caches) = (allowance / 8, allowance / 8);
         let links = (allowance / 2).min(LINK_BYTES_PER_BACKLOG_BYTE * limits.backlog_bytes);
         let mut backup = allowance - links - clients - caches;
-        let is_frugal = gains_by_frugality(account, needed_bytes, credit_bytes);
+        let (frugal_bytes, usual_bytes) = likely_charges(account, needed_bytes);
+        // A smaller node is over the promise either way, and does not waste the time.
+        let is_frugal = (frugal_bytes..usual_bytes).contains(&credit_bytes);
         let links = if is_frugal { links / FRUGALITY as usize } else { links };
         // A parity node has the busiest logs, and no data to earn it a surplus. But it has little to back up
         // (journal/144).
@@ -139,14 +143,24 @@ impl MemoryBudget {
             unsaved_bytes /= FRUGALITY as usize;
         }
         let client_bytes = (clients + connection_bytes as usize) / 2;
+        let nearly_bound_bytes = bound_bytes - allowance_bytes / 2;
+        // Half of the links' share is the logs'. But a share that is not spent is also slack for what the ledger does not
+        // count, so the logs keep spare room in it only while the node is seen to be clear of its limits (journal/3250).
+        let mut clear_bytes = nearly_bound_bytes.saturating_sub(account.resident_bytes);
+        if credit_bytes >= frugal_bytes {
+            clear_bytes = clear_bytes.min(credit_bytes.saturating_sub(usual_bytes));
+        }
+        // A surplus has paid the logs already, with what it lends.
+        let assured_share = (links / 2).min(assured_bytes as usize / 4).max(unsaved_bytes);
+        let log_share = assured_share.min(unsaved_bytes + clear_bytes as usize);
         Self {
             bound_bytes,
-            nearly_bound_bytes: bound_bytes - allowance_bytes / 2,
+            nearly_bound_bytes,
             unsaved_bytes,
             backlog_bytes: links / LINK_BYTES_PER_BACKLOG_BYTE,
             granted_bytes: links / 2,
             link_buffer_bytes: (links / 2).min(limits.backlog_bytes),
-            spare_log_bytes: unsaved_bytes + lendable_bytes as usize,
+            log_bytes: log_share + lendable_bytes as usize,
             client_bytes: client_bytes.min(limits.client_bytes),
             most_client_bytes: (unused_bytes.max(clients) + connection_bytes as usize)
                 .min(2 * limits.client_bytes),
@@ -159,17 +173,16 @@ impl MemoryBudget {
     }
 }
 
-/// Whether a node would pass its `credit_bytes` under heavy rewrites, and would not if it were frugal.
+/// What a node is likely to be charged under heavy rewrites: if it is frugal, and if it is not.
 ///
-/// Such a node takes about two thirds of its `needed_bytes`, and a frugal one two fifths (`journal/862`). A smaller
-/// node is over either way, and does not waste the time. The holes that there are now do not count, or being
-/// frugal would end the reason for it.
-fn gains_by_frugality(account: &MemoryAccount, needed_bytes: u64, credit_bytes: u64) -> bool {
+/// A frugal node takes about two fifths of its `needed_bytes`, and any other two thirds (`journal/862`). The holes that
+/// there are now do not count, or being frugal would end the reason for it.
+fn likely_charges(account: &MemoryAccount, needed_bytes: u64) -> (u64, u64) {
     let dense_bytes = account.charged_bytes.saturating_sub(account.charged_hole_bytes);
     let hole_bytes = dense_bytes / u64::from(MAX_FREE_RATIO);
     let usual_bytes = dense_bytes + hole_bytes + needed_bytes * 2 / 3;
     let frugal_bytes = dense_bytes + hole_bytes / u64::from(FRUGALITY) + needed_bytes * 2 / 5;
-    (frugal_bytes..usual_bytes).contains(&credit_bytes)
+    (frugal_bytes, usual_bytes)
 }
 
 #[cfg(test)]
@@ -205,7 +218,7 @@ mod tests {
         let data = MemoryAccount { held_bytes: 350 * MIB, ..account(330 * MIB, 1.41, 64) };
         let parity =
             MemoryAccount { held_bytes: 350 * MIB, charged_bytes: MIB, ..account(0, 0.0, 0) };
-        assert!(budget(&parity).spare_log_bytes >= budget(&data).spare_log_bytes);
+        assert!(budget(&parity).log_bytes >= budget(&data).log_bytes);
     }
 
     #[test]
@@ -215,12 +228,24 @@ mod tests {
             [busy, MemoryAccount { is_backup_share_idle: true, ..busy }].map(|it| budget(&it))
         };
         let [busy, idle] = busy_and_idle(1.75);
-        assert_eq!(idle.spare_log_bytes, busy.spare_log_bytes);
+        assert_eq!(idle.log_bytes, busy.log_bytes);
         assert_eq!(idle.unsaved_bytes, busy.unsaved_bytes);
 
         let [busy, idle] = busy_and_idle(1.56);
-        assert!(idle.is_frugal && idle.spare_log_bytes == idle.unsaved_bytes);
+        assert!(idle.is_frugal && idle.log_bytes == idle.unsaved_bytes);
         assert_eq!(busy.unsaved_bytes, idle.unsaved_bytes / 2);
+    }
+
+    #[test]
+    fn logs_keep_spare_room_in_their_share_only_while_the_node_is_clear_of_its_bound() {
+        let idle = account(50 * MIB, 1.41, 64);
+        let roomy = budget(&idle);
+        assert_eq!(roomy.log_bytes, roomy.granted_bytes);
+        for clear_bytes in [0, MIB] {
+            let resident_bytes = roomy.nearly_bound_bytes - clear_bytes;
+            let near = budget(&MemoryAccount { resident_bytes, ..idle });
+            assert_eq!(near.log_bytes, near.unsaved_bytes + clear_bytes as usize);
+        }
     }
 
     #[test]
@@ -249,7 +274,8 @@ mod tests {
             let least_bytes = lane_bytes + lane_bytes / 50 + 40 * MIB + clients as u64 * (32 << 10);
             prop_assert!(budget.bound_bytes <= least_bytes.max(account.raw_bytes * 17 / 10));
 
-            let link_bytes = budget.unsaved_bytes * (LINK_BYTES_PER_UNSAVED_BYTE - 1) + budget.spare_log_bytes;
+            let link_bytes = budget.unsaved_bytes * LINK_BYTES_PER_UNSAVED_BYTE / 2
+                + budget.log_bytes.max(budget.unsaved_bytes * LINK_BYTES_PER_UNSAVED_BYTE / 2);
             let backup_bytes = budget.backup_log_bytes * BACKUP_BYTES_PER_LOGGED_BYTE;
             let busy = MemoryAccount { link_bytes, backup_bytes, ..account };
             let client_bytes = self::budget(&busy).most_client_bytes;
