@@ -97,10 +97,10 @@ impl<'a> HyperLogLog<'a> {
         if self.bytes[HEADER_BYTES - 1] & STALE_FLAG == 0 {
             return Ok(u64::from_le_bytes(cache.try_into().expect("the cache has eight bytes")));
         }
-        Ok(estimate(&match self.is_dense() {
-            true => dense::histogram(self.body()),
-            false => sparse::histogram(self.body()).ok_or(CORRUPTED)?,
-        }))
+        Ok(match self.is_dense() {
+            true => dense::count(self.body()),
+            false => estimate(&sparse::histogram(self.body()).ok_or(CORRUPTED)?),
+        })
     }
 }
 

@@ -43,13 +43,19 @@ pub fn histogram_of_groups(groups: impl Iterator<Item = [u8; 4]>) -> Histogram {
 
 /// The improved estimator of Otmar Ertl's "New cardinality estimation algorithms for HyperLogLog sketches".
 pub fn estimate(histogram: &Histogram) -> u64 {
-    const ALPHA: f64 = 0.5 * std::f64::consts::LOG2_E;
     let registers = REGISTER_COUNT as f64;
     let mut sum = registers * tau(1.0 - f64::from(histogram[RANK_BITS + 1]) / registers);
     for &count in histogram[1..=RANK_BITS].iter().rev() {
         sum = (sum + f64::from(count)) * 0.5;
     }
-    sum += registers * sigma(f64::from(histogram[0]) / registers);
+    estimate_from_sum(sum, histogram[0])
+}
+
+/// The same, given how many registers are zero, and the `sum` of two to the minus each other's value.
+pub fn estimate_from_sum(mut sum: f64, zeros: u32) -> u64 {
+    const ALPHA: f64 = 0.5 * std::f64::consts::LOG2_E;
+    let registers = REGISTER_COUNT as f64;
+    sum += registers * sigma(f64::from(zeros) / registers);
     (ALPHA * registers * registers / sum).round() as u64
 }
 
