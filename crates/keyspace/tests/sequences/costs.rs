@@ -94,3 +94,16 @@ fn a_trim_to_a_few_elements_leaves_the_rest_to_maintenance() {
     lane.settle();
     assert!(lane.memory.length() < 100_000);
 }
+
+#[test]
+fn a_pop_from_the_front_of_a_short_list_changes_none_of_its_elements() {
+    let (mut lane, elements) = (Lane::default(), Vec::from_iter((0..20_u8).map(|it| [it; 40])));
+    let elements = Vec::from_iter(elements.iter().map(|it| &it[..]));
+    lane.run(|keys| keys.list("q", &Unmetered)?.push(End::Back, &elements));
+    for &next in &elements[1..] {
+        lane.run(|keys| keys.list("q", &Unmetered)?.remove(0..1));
+        assert!(lane.cost.changed_bytes < 40, "{} bytes", lane.cost.changed_bytes);
+        lane.check();
+        assert!(lane.run(|keys| Ok(keys.list("q", &Unmetered)?.get(0)? == next)));
+    }
+}
