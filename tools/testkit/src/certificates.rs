@@ -1,7 +1,8 @@
-//! A server that shows certificates which take seconds to search.
+//! Certificates: sound ones for a cluster, and a server that shows some which take seconds to search.
 
 use std::io::Write;
 use std::net::{SocketAddr, TcpListener};
+use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 
@@ -13,6 +14,25 @@ use rustls::{ServerConfig, ServerConnection};
 
 /// What a verifier says when it refuses a chain without searching it.
 pub const CHAIN_REFUSED: &str = "only two with the same subject";
+
+/// Writes the files `CA`, `CERT` and `KEY` for 127.0.0.1, and returns the environment with which a node uses them.
+pub fn write_tls_files(dir: &Path) -> Result<Vec<(String, String)>> {
+    let (mut root, root_key, key) =
+        (CertificateParams::default(), KeyPair::generate()?, KeyPair::generate()?);
+    root.distinguished_name.push(DnType::CommonName, "root");
+    root.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    let authority = root.self_signed(&root_key)?.pem();
+    let leaf = CertificateParams::new(["127.0.0.1".into()])?
+        .signed_by(&key, &Issuer::new(root, root_key))?;
+    let write = |(name, pem): (&str, String)| {
+        std::fs::write(dir.join(name), pem)?;
+        Ok((format!("STRIPEWELL_TLS_{name}"), dir.join(name).display().to_string()))
+    };
+    [("CA", authority), ("CERT", leaf.pem()), ("KEY", key.serialize_pem())]
+        .into_iter()
+        .map(write)
+        .collect()
+}
 
 /// A chain for 127.0.0.1, and the authority that it leads to.
 pub struct LayeredChain {
