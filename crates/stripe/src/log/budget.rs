@@ -49,7 +49,7 @@ impl LogBudget {
         let counted_bytes = if share.round == self.round { share.bytes } else { 0 };
         *share =
             BudgetShare { round: self.round, bytes: log_bytes.saturating_sub(UNCOUNTED_BYTES) };
-        self.taken_bytes = self.taken_bytes - counted_bytes + share.bytes;
+        self.taken_bytes = self.taken_bytes.saturating_sub(counted_bytes) + share.bytes;
     }
 }
 
