@@ -7,6 +7,8 @@ Subject: speed. State: current.
 This is its first run, and **none of the gaps below has been worked on**, apart from inventories (journal/2751). It is one run on three cores of a very busy machine, so a ratio may be off by half.
 The build is a plain one of 020f7688 without its change to Lua. It edits compressed hashes, but overwrites no counter in place.
 
+> The first three were profiled since, and two of the guesses were partly wrong: see [3254](3254-the-profile-guided-build-timed.md).
+
 ## The worst, and what to try
 
 The causes are guesses from the code. None has been profiled.

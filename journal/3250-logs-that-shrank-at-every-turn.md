@@ -2,7 +2,7 @@
 
 Subject: speed. State: current.
 
-No log is trimmed while all of a node's logs are within their share of its memory. On a small node a pipelined `SET` gains a quarter, and the mix an eighth.
+No log is trimmed while all of a node's logs are within their share of its memory. On a small node a pipelined `SET` gains a quarter, and the mix 7% to 12%.
 
 **Problem.** A `SET` of noise took 17.7 µs on its three nodes, and one of JSON 8.5, though that is compressed first. The first faulted 0.6 pages, and the second none.
 In the mix, `ftruncate`, `fallocate`, `madvise` and faults took 14% of the owner and 25% of each parity, all for the lanes' logs. It was also the largest part of a `SET` of 100 KB and of a short list's push and pop, whose causes [2753](2753-every-family-of-commands.md) had only guessed.
@@ -34,7 +34,7 @@ Builds without link-time optimisation, in alternating rounds on a busy machine. 
 |`SET` of 100 KB|1.40|110|72|
 |`RPUSH` and `LPOP`, 20 elements|1.37|1.6|0.45|
 
-A node with gigabytes of data could already borrow 16 MiB, and should gain little. [3254](3254-the-profile-guided-build-timed.md) has the figures of a quiet machine.
+A node with gigabytes of data at 6+2 could already borrow 16 MiB, and should gain little. [3254](3254-the-profile-guided-build-timed.md) has the figures of a quiet machine.
 
 **A wrong first version** took the share from the whole allowance, surplus included. A data node then kept more than its parity nodes, whose logs are the busiest, and a test of the ledger said so.
 

@@ -27,6 +27,24 @@ Requests per CPU second over Valkey 9.1's, with every node's CPU, on a quiet mac
 
 So [3250](3250-logs-that-shrank-at-every-turn.md) gains the mix 1.07 here, and not the 1.12 of a busy machine. It gains nothing where values compress, since those deltas were already small enough.
 
+## The worst commands
+
+These are plain builds on the same kind of machine: µs of all nodes' CPU for an operation, 16 deep, on five nodes at 3+2. Each cell has three runs, each the median of five alternating rounds. The load reports any error, and met none, but compares no value.
+
+|operation|Valkey|before|after|ratio before|after|
+|---|---|---|---|---|---|
+|`SET` of 100 KB, 100 MB at the owner|39, 36, 38|993, 910, 933|570, 526, 601|0.04|0.07|
+|the same with 1 GB|40, 35, 40|918, 813, 969|522, 461, 532|0.04|0.08|
+|`SET` of 10 KB|8.4, 6.9, 8.3|84, 79, 88|49, 45, 46|0.09|0.17|
+|`GET` of 100 KB|35, 31, 31|66, 67, 75|51, 47, 56|0.46|0.65|
+|`BITCOUNT` of 100 KB|10.5, 8.5, 9.7|112, 112, 108|25, 22, 28|0.09|0.39|
+|`RPUSH` and `LPOP`, 20 elements|4.0, 3.4, 3.7|33, 32, 39|20, 15, 22|0.11|0.20|
+|`LPUSH` and `LTRIM`|3.8, 3.0, 3.8|30, 29, 32|27, 19, 25|0.12|0.15|
+|`PFCOUNT`|1.5, 1.6, 1.5|16, 15, 19|9.3, 12, 11|0.10|0.14|
+|`HSET` of an inventory|2.8, 2.5, 3.0|14, 9.8, 15|12, 11, 12|0.20|0.24, within the noise|
+
+A `SET` of 100 KB still faults 30 pages even with 1 GB, since a cluster at 3+2 has no surplus to lend its logs.
+
 ## Where the mix spends its time
 
 This is from `perf`, before those changes, at 6+2 with 165 MB a node. The owner has three quarters of the time.
