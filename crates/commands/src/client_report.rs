@@ -1,8 +1,6 @@
 //! A connection as `CLIENT LIST` shows it, and the filters of that command and of `CLIENT KILL`. Nodes and gateways
 //! share both. The names are Valkey's.
 
-use std::fmt;
-
 use resp::{RequestArgs, RespVersion, parse_integer};
 
 use crate::arg::ArgExt;
@@ -56,6 +54,44 @@ pub struct ClientReport<'a> {
 }
 
 impl ClientReport<'_> {
+    /// Appends the line, with its end.
+    pub fn write(&self, out: &mut String) {
+        let mut line = Fields(out);
+        line.number("id=", self.id).text(" addr=", self.address).text(" name=", self.name);
+        line.number(" age=", self.age_s).number(" idle=", self.idle_s).text(" flags=", "");
+        line.0.extend(self.set_flags());
+        line.text(" db=", "0");
+        if let Some(SessionCounts { subscriptions: [sub, psub, ssub], queue, watches }) =
+            self.counts
+        {
+            let (queued, queue_bytes) =
+                queue.map_or((-1, 0), |(count, bytes)| (count as i64, bytes));
+            line.number(" sub=", sub).number(" psub=", psub).number(" ssub=", ssub);
+            line.number(" multi=", queued)
+                .number(" watch=", watches)
+                .number(" multi-mem=", queue_bytes);
+        }
+        let traffic = self.traffic;
+        // Redis counts the blocks of its list of replies.
+        let blocks = traffic.output_bytes.div_ceil(16 << 10);
+        line.number(" qbuf=", traffic.input_bytes).text(" obl=", "0").number(" oll=", blocks);
+        line.number(" omem=", traffic.output_bytes).number(" tot-mem=", traffic.held_bytes);
+        line.text(" cmd=", self.command)
+            .text(" user=", self.user)
+            .number(" resp=", self.protocol as u8);
+        line.text(" lib-name=", self.library).text(" lib-ver=", self.library_version);
+        line.number(" tot-net-in=", traffic.read_bytes)
+            .number(" tot-net-out=", traffic.written_bytes);
+        line.number(" tot-cmds=", self.requests).0.push('\n');
+    }
+
+    /// The line, with its end.
+    pub fn line(&self) -> String {
+        let mut line = String::new();
+        self.write(&mut line);
+        line
+    }
+
     fn set_flags(&self) -> impl Iterator<Item = char> {
         let none = self.flags.iter().all(|&(_, is_set)| !is_set).then_some('N');
         self.flags.iter().filter_map(|&(flag, is_set)| is_set.then_some(flag)).chain(none)
@@ -66,34 +102,18 @@ impl ClientReport<'_> {
     }
 }
 
-impl fmt::Display for ClientReport<'_> {
-    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { id, address, name, age_s, idle_s, command, user, library, requests, .. } = self;
-        write!(out, "id={id} addr={address} name={name} age={age_s} idle={idle_s} flags=")?;
-        self.set_flags().try_for_each(|flag| fmt::Write::write_char(out, flag))?;
-        out.write_str(" db=0")?;
-        if let Some(SessionCounts { subscriptions: [sub, psub, ssub], queue, watches }) =
-            self.counts
-        {
-            let (queued, queue_bytes) =
-                queue.map_or((-1, 0), |(count, bytes)| (count as i64, bytes));
-            write!(
-                out,
-                " sub={sub} psub={psub} ssub={ssub} multi={queued} watch={watches} multi-mem={queue_bytes}"
-            )?;
-        }
-        let ConnTraffic { input_bytes, output_bytes, held_bytes, read_bytes, written_bytes } =
-            self.traffic;
-        writeln!(
-            out,
-            " qbuf={input_bytes} obl=0 oll={} omem={output_bytes} tot-mem={held_bytes} cmd={command} \
-             user={user} resp={} lib-name={library} lib-ver={} tot-net-in={read_bytes} \
-             tot-net-out={written_bytes} tot-cmds={requests}",
-            // Redis counts the blocks of its list of replies.
-            output_bytes.div_ceil(16 << 10),
-            self.protocol as u8,
-            self.library_version,
-        )
+/// Adds fields to a line. `write!` took three times as long, and a node lists thousands of clients in one turn.
+struct Fields<'a>(&'a mut String);
+
+impl Fields<'_> {
+    fn text(&mut self, name: &str, value: &str) -> &mut Self {
+        self.0.push_str(name);
+        self.0.push_str(value);
+        self
+    }
+
+    fn number(&mut self, name: &str, value: impl itoa::Integer) -> &mut Self {
+        self.text(name, itoa::Buffer::new().format(value))
     }
 }
 

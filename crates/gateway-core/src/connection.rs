@@ -269,7 +269,7 @@ impl Connection {
             }
             "client|setinfo" | "client|no-evict" => frames::OK,
             "client|info" => {
-                let line = self.entry.with_report(self.nodes.clock.now(), |it| it.to_string());
+                let line = self.entry.with_report(self.nodes.clock.now(), |it| it.line());
                 frames::reply(self.protocol(), |reply| reply.verbatim(&line))
             }
             "client|list" | "client|kill" => self.survey(name == "client|kill", args).await,

@@ -185,7 +185,7 @@ impl Roster {
     ) -> Vec<(u64, String)> {
         let mut lines = Vec::new();
         for client in self.clients.borrow().values().filter(|it| !it.account.is_evicted()) {
-            let line = |it: &ClientReport| filter.matches(it, *caller).then(|| it.to_string());
+            let line = |it: &ClientReport| filter.matches(it, *caller).then(|| it.line());
             let Some(line) = client.with_report(now, line) else { continue };
             lines.push((client.id, line));
             match (kills, client.id == *caller) {

@@ -17,6 +17,7 @@ pub fn change(random: &mut Random, most_bytes: usize) -> Request {
             "CLIENT PAUSE -1",
             "CLIENT PAUSE 18446744073709551615",
             "MULTI",
+            "MONITOR",
         ]));
     }
     let name = random.word(

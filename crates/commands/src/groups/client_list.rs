@@ -1,7 +1,5 @@
 //! `CLIENT LIST`, `CLIENT INFO` and `CLIENT KILL`.
 
-use std::fmt::Write;
-
 use resp::RequestArgs;
 
 use crate::arg::ArgExt;
@@ -72,7 +70,7 @@ fn write_lines(context: &mut RequestContext, clients: &[ClientId]) -> CommandRes
     let mut lines = String::new();
     for &client in clients {
         let start = lines.len();
-        with_report(client, context, |report| _ = write!(lines, "{report}"));
+        with_report(client, context, |report| report.write(&mut lines));
         context.meter.charge_memory(lines.len() - start)?;
     }
     context.reply.verbatim(&lines);

@@ -14,6 +14,7 @@ mod contested_key;
 mod covered_failures;
 mod crossings;
 mod damage;
+mod diagnosis;
 mod expiry;
 mod fewest_holders;
 mod forgetful_store;
