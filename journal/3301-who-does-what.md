@@ -39,3 +39,25 @@ A slow log's threshold under 1 ms sets the gap to nothing. That needs no new tes
 
 In Redis, `CONFIG SET` covers one node until it restarts. Nodes here come and go by themselves, and have no file to rewrite. So the values are in the map, and go there as the flags of key events do, with a revision against late copies.
 `timeout` counts the node's looks and not the time, so that a node which was paused does not close every client as it wakes.
+
+## The cost
+
+Instructions at the owner, from `cargo xtask counts` with no LTO, before and after this change alone:
+
+|request|before|after|
+|---|---|---|
+|`GET`, 1 deep|9,735|9,773|
+|`GET`, 16 deep|6,463|6,466|
+|`SET EX`, 1 deep|44,155|44,199|
+|`SET EX`, 16 deep|29,945|29,960|
+|4,000 clients, 16 deep|19,231|19,487|
+
+The last is probably the look at every connection once a second, which has since been trimmed and was not counted again.
+A list of 10,000 clients took 10 to 17 ms in a test build, of the 25 ms that a request may take. In a small benchmark, `write!` took 2.9 ms for so many lines and plain appends 0.65 ms, so lines are now appended. The test build on a busy machine showed no difference. A node with a far higher `--max-clients` will need a filter.
+
+## Tries by outsiders
+
+Another model tried these commands on real processes, with kill filters, redis-py's monitor, and `timeout` beside blocked clients, a long script, a pause and a slow sender. It found no bug.
+
+I tried its `stripewell top` with control characters in keys, keys with no prefix, one huge key, keys that had just expired, a frozen node and a paused one. All were handled. Random hexadecimal keys make rows of one letter, and a client can hide by taking the command's own name.
+I also ran three GLIDE scans at once through stops, pauses, changes of stripes and double deaths. None of 188 missed a key, and one more ended with GLIDE's own error for a lost connection.

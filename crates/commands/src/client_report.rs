@@ -102,7 +102,7 @@ impl ClientReport<'_> {
     }
 }
 
-/// Adds fields to a line. `write!` took three times as long, and a node lists thousands of clients in one turn.
+/// Adds fields to a line. `write!` takes several times as long, and a node lists thousands of clients in one turn.
 struct Fields<'a>(&'a mut String);
 
 impl Fields<'_> {

@@ -47,10 +47,9 @@ impl<'a> GlobPattern<'a> {
         mut text: &[u8],
         mut charge: impl FnMut(usize) -> Result<(), Error>,
     ) -> Result<bool, Error> {
-        // An attempt is one try at matching what follows the latest star. It goes over the pattern
-        // at most once.
-        let attempt_ns = ATTEMPT_NS_PER_BYTE * self.0.len();
-        charge(attempt_ns)?;
+        // An attempt is one try at matching what follows the latest star. It goes over the pattern at most once, so
+        // this covers the last attempt. Each of the others is charged for as much as it has gone over.
+        charge(ATTEMPT_NS_PER_BYTE * self.0.len())?;
         let mut pattern = self.0;
         // Backtracking to the latest star alone is enough, which avoids exponential time. This
         // holds the pattern after that star, and the text that it was last tried against.
@@ -59,12 +58,10 @@ impl<'a> GlobPattern<'a> {
             (pattern, text) = match (pattern, text) {
                 ([b'*'], _) | ([], []) => return Ok(true),
                 ([b'*', rest @ ..], _) => *star.insert((rest, text)),
-                (_, [byte, after @ ..]) if let Some(rest) = take_one(pattern, *byte) => {
-                    (rest, after)
-                }
-                _ => match star {
-                    Some((rest, [_, after @ ..])) => {
-                        charge(attempt_ns)?;
+                _ => match (take_one(pattern, text.first().copied()), star) {
+                    ((true, rest), _) => (rest, &text[1..]),
+                    ((false, untried), Some((rest, [_, after @ ..]))) => {
+                        charge(ATTEMPT_NS_PER_BYTE * (1 + rest.len() - untried.len()))?;
                         *star.insert((rest, after))
                     }
                     _ => return Ok(false),
@@ -74,10 +71,12 @@ impl<'a> GlobPattern<'a> {
     }
 }
 
-/// The rest of the pattern, if its first item matches `byte`.
-fn take_one(pattern: &[u8], byte: u8) -> Option<&[u8]> {
-    let (matched, rest) = match pattern {
-        [] => return None,
+/// Whether the pattern's first item matches `byte`, and the rest of the pattern.
+#[inline]
+fn take_one(pattern: &[u8], byte: Option<u8>) -> (bool, &[u8]) {
+    let Some(byte) = byte else { return (false, pattern) };
+    match pattern {
+        [] => (false, pattern),
         [b'?', rest @ ..] => (true, rest),
         [b'[', b'^', members @ ..] => {
             let (found, rest) = class(members, byte);
@@ -85,8 +84,7 @@ fn take_one(pattern: &[u8], byte: u8) -> Option<&[u8]> {
         }
         [b'[', members @ ..] => class(members, byte),
         [b'\\', literal, rest @ ..] | [literal, rest @ ..] => (*literal == byte, rest),
-    };
-    matched.then_some(rest)
+    }
 }
 
 /// Whether `byte` is in the class that starts at `members`, and the pattern after the class.

@@ -13,9 +13,9 @@ use crate::glob::GlobPattern;
 /// About what a topic costs beside its name, and what each of its members costs.
 const TOPIC_BYTES: usize = 160;
 const MEMBER_BYTES: usize = 16;
-/// The most that matching one channel against all patterns may be charged. The charge is for the worst case,
-/// and real patterns take under a tenth of it.
-const MAX_MATCHING_NS: usize = 100_000_000;
+/// The most that matching one channel against all patterns may be charged. It takes under half of its charge, and
+/// a node may match one message three times in a turn (journal/3302).
+const MAX_MATCHING_NS: usize = 20_000_000;
 
 /// The name of a channel, or a pattern.
 pub type TopicName = Arc<[u8]>;
@@ -223,6 +223,19 @@ mod tests {
             }
             prop_assert!(table.held_bytes() == 0 && table.patterns.is_empty());
         }
+    }
+
+    #[test]
+    fn thousands_of_ordinary_patterns_are_all_decided() {
+        let mut table = TopicTable::default();
+        for member in 0..25_000 {
+            let pattern = format!("*:guild:{member}:chat:*");
+            table.insert(TopicKind::Pattern, &pattern.as_bytes().into(), member);
+        }
+        let (channel, mut found) =
+            (b"europe-west:realm:blackrock:guild:7:chat:officers", Vec::<usize>::new());
+        table.match_channel(TopicKind::Channel, channel, |_, members| found.extend(members));
+        assert_eq!(found, [7]);
     }
 
     #[test]

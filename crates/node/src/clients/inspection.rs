@@ -81,12 +81,12 @@ impl ClientConns {
         runner.engine.update_rates(runner.stats.input_bytes, runner.stats.output_bytes, now);
         let (mut largest_bytes, were_idle) = ([0; 2], std::mem::take(&mut inspection.idle));
         for (_, client_conn) in conns.iter() {
-            let (client, traffic) = (client_conn.pipeline.client, client_conn.traffic());
-            largest_bytes[0] = traffic.input_bytes.max(largest_bytes[0]);
-            largest_bytes[1] = traffic.output_bytes.max(largest_bytes[1]);
+            largest_bytes[0] = client_conn.input_bytes().max(largest_bytes[0]);
+            largest_bytes[1] = client_conn.pipeline.replies.len().max(largest_bytes[1]);
             if (inspection.timeout_s == 0) || !client_conn.is_up_to_client() {
                 continue;
             }
+            let (client, traffic) = (client_conn.pipeline.client, client_conn.traffic());
             let moved_bytes = traffic.read_bytes + traffic.written_bytes;
             let before = were_idle.get(&client).filter(|it| it.moved_bytes == moved_bytes);
             let looks = before.map_or(0, |it| it.looks + 1);
