@@ -29,6 +29,7 @@ use crate::part::{
 };
 use crate::resends::ForwardedWrites;
 use crate::retries::{Retry, RetrySchedule, TryReport};
+use crate::shared_reads::{RidingParts, board_parts};
 use crate::short_way::{FirstTry, Terms};
 use crate::socket::SocketHandle;
 use crate::stray_messages::StrayMessages;
@@ -232,7 +233,23 @@ impl Caller {
         }
         self.stamp(parts);
         self.tickets.begin_call();
+        let riding = match via {
+            Via::Shared => board_parts(parts, &self.pool, &self.account, &self.nodes),
+            Via::Own | Via::Blocking => Vec::new(),
+        };
         self.finish_call(parts, via).await;
+        if !riding.is_empty() {
+            Box::pin(self.finish_rides(riding, parts)).await;
+        }
+    }
+
+    async fn finish_rides(&mut self, riding: Vec<RidingParts>, parts: &mut [Part]) {
+        // The other parts have been given up, if they are still open.
+        parts.iter_mut().filter(|it| it.is_open()).for_each(|it| it.next = NextTry::GivenUp);
+        for ride in riding {
+            ride.arrive(parts, &self.account).await;
+        }
+        self.finish_call(parts, Via::Shared).await;
     }
 
     /// What the short way needs to go on for this caller.

@@ -98,6 +98,11 @@ pub fn error_in(reply: &[u8]) -> Option<&[u8]> {
     reply.strip_prefix(b"-")?.strip_suffix(b"\r\n")
 }
 
+/// Whether a session would pass this reply to a plain request on, and learn nothing from it.
+pub fn is_final(reply: &[u8]) -> bool {
+    !reply.starts_with(b"-") && (reply != QUEUED)
+}
+
 pub fn is_error(reply: &Bytes) -> bool {
     reply.starts_with(b"-")
 }

@@ -7,7 +7,8 @@
 //! The modules form layers:
 //!
 //! 1. `admission` gives each client a `session`, which reads it through `client_io`. `hangup` tells whether a client
-//!    has given up. `short_way` forwards the usual requests while their session sleeps.
+//!    has given up. `short_way` forwards the usual requests while their session sleeps, and `shared_reads` joins
+//!    equal reads.
 //! 2. `connection`, `transaction`, `blocking`, `subscriber` and `every_node` run the commands that need more than
 //!    forwarding. `split` divides a command whose keys are in several slots, and `watch_reports` speaks to the
 //!    nodes for clients that watch. `cluster_view` is what a cluster client is told.
@@ -47,6 +48,7 @@ mod scripts;
 mod session;
 mod shared;
 mod shared_question;
+mod shared_reads;
 mod short_way;
 mod socket;
 mod split;

@@ -18,6 +18,7 @@ use crate::link::{Identity, Link, LinkFailure, LinkPlan, LinkUse, Replies};
 use crate::process::{Pauses, Stop};
 use crate::random::RandomNumbers;
 use crate::shared_question::SharedQuestion;
+use crate::shared_reads::SharedReads;
 use crate::socket::SocketTable;
 use crate::tasks::Spawner;
 use crate::tickets::TicketClock;
@@ -57,6 +58,7 @@ pub struct Nodes {
     pub stop: Stop,
     pub roster: crate::roster::Roster,
     pub ticket_clock: TicketClock,
+    pub shared_reads: SharedReads,
     owners: RefCell<Vec<Option<Address>>>,
     /// The nodes that had slots when the map was last read.
     masters: RefCell<Vec<Address>>,
@@ -118,6 +120,7 @@ impl Nodes {
             pauses: Pauses::new(now).into(),
             stop: Stop::default(),
             ticket_clock: TicketClock::default(),
+            shared_reads: SharedReads::default(),
             owners: RefCell::new(vec![None; HashSlot::COUNT.into()]),
             masters: RefCell::default(),
             moves: Cell::default(),
@@ -131,7 +134,7 @@ impl Nodes {
         });
         let own = nodes.clone();
         nodes.spawner.spawn(async move {
-            tokio::join!(biased; own.pauses.watch(&own.clock), own.close_idle_spares());
+            tokio::join!(biased; own.pauses.watch(&own.clock), own.close_idle_spares(), own.shared_reads.run(&own));
         });
         nodes
     }

@@ -61,6 +61,8 @@ pub struct Part {
     pub kind: PartKind,
     /// Whether it changes nothing, and so may run twice.
     pub is_repeatable: bool,
+    /// Whether it is a plain read whose reply would do for another client too.
+    is_plain_read: bool,
     /// Whether a second run would leave the same keys, and give the same reply.
     pub is_harmless_twice: bool,
     /// Whether it publishes with no key, and so must go where its client's earlier messages went.
@@ -187,6 +189,7 @@ impl Part {
             kind: PartKind::Plain,
             is_repeatable,
             is_harmless_twice: is_repeatable,
+            is_plain_read: false,
             is_message: false,
             has_message: false,
             needs_own_link: false,
@@ -228,6 +231,7 @@ impl Part {
             publishing,
             has_message,
             is_message: route.name == "publish",
+            is_plain_read: route.is_plain && route.is_shareable() && !route.may_block,
             takes_ticket: !is_repeatable
                 && has_receipt
                 && has_room_for_ticket(&request, args.len()),
@@ -257,6 +261,11 @@ impl Part {
             is_message: slot.is_none() && commands.iter().any(|command| command.is_message),
             ..Self::new(slot, request.into(), is_repeatable)
         }
+    }
+
+    /// Whether it may be answered by [another client's request](crate::shared_reads).
+    pub fn is_shareable(&self) -> bool {
+        self.is_plain_read && !self.is_kept_read && self.ticket.is_none() && self.is_open()
     }
 
     pub fn is_open(&self) -> bool {

@@ -6,11 +6,8 @@
 //! The short way decides nothing. It sends a first try, and passes on a reply that is no error. At any other event it
 //! gives the socket back. The request is then still in the input, and the session takes it up with that try under way.
 
-mod shared_reads;
-
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
-use std::pin::Pin;
 use std::rc::Rc;
 use std::task::Poll;
 
@@ -20,14 +17,13 @@ use commands::Route;
 use resp::{ParseProgress, RequestArgs, RequestParser};
 use tokio::sync::oneshot;
 
-use self::shared_reads::{Boarding, ReadKey, SharedReads};
 use crate::budget::{Account, Holding, STEP_BYTES};
-use crate::clock::Sleep;
 use crate::frames;
 use crate::link::{Link, PendingReplies, Replies, ReplyTaker};
 use crate::nodes::{Address, LinkPool, Nodes};
 use crate::part::{LIMITS, is_harmless_twice};
 use crate::resends::ForwardedWrites;
+use crate::shared_reads::{LONE_READ_HEAT, Rider, WantedRead};
 use crate::socket::{InputTaker, SocketHandle};
 use crate::tickets::{PartTicket, TicketIssuer};
 
@@ -74,15 +70,13 @@ struct LentClient {
     look_at: Cell<MonoTime>,
     heard_at: Cell<Option<MonoTime>>,
     stage: RefCell<Stage>,
-    /// Those who get the same reply as its own read.
-    riders: RefCell<Vec<Rc<LentClient>>>,
     queue: Rc<ShortWay>,
 }
 
 enum Stage {
     Idle,
     Sent(SentRequest),
-    /// Its read, of so many bytes, waits for another client's or rides with that.
+    /// Its read, of so many bytes, rides with a shared request.
     Sharing(usize),
     /// The session must go on. It takes the try, to which the link's outcome is relayed.
     Ended(Option<Box<FirstTry>>, Option<oneshot::Sender<Replies>>),
@@ -91,7 +85,6 @@ enum Stage {
 struct SentRequest {
     bytes: usize,
     is_write: bool,
-    flight: Option<ReadKey>,
     node: Address,
     link: Rc<Link>,
     ticket: Option<PartTicket>,
@@ -102,7 +95,6 @@ struct SentRequest {
 #[derive(Default)]
 pub struct ShortWay {
     ready: RefCell<Vec<Rc<LentClient>>>,
-    reads: RefCell<SharedReads>,
     task: RefCell<Option<std::task::Waker>>,
 }
 
@@ -118,7 +110,6 @@ impl ShortWay {
             look_at: Cell::default(),
             heard_at: Cell::default(),
             stage: Stage::Idle.into(),
-            riders: RefCell::default(),
             queue: self.clone(),
         });
         client.socket.divert_input(Some(client.clone()));
@@ -128,23 +119,15 @@ impl ShortWay {
     /// It never returns.
     pub async fn run(&self, nodes: &Rc<Nodes>) {
         let (mut clients, mut parser) = (Vec::new(), RequestParser::default());
-        let mut alarm: Option<Sleep> = None;
         poll_fn(|context| {
             self.task.borrow_mut().get_or_insert_with(|| context.waker().clone());
             let now = nodes.clock.now();
-            let overdue = self.reads.borrow_mut().end_overdue(now);
-            overdue.into_iter().for_each(LentClient::try_again);
             std::mem::swap(&mut clients, &mut *self.ready.borrow_mut());
             let is_calm = nodes.pauses.aftermath(now).is_none() && nodes.stop.began().is_none();
             for client in clients.drain(..) {
                 if !is_calm || client.forward(&mut parser, nodes).is_none() {
                     client.end();
                 }
-            }
-            let deadline = self.reads.borrow().deadline();
-            if alarm.as_ref().map(Sleep::deadline) != deadline {
-                alarm = deadline.map(|deadline| nodes.clock.sleep_until(deadline));
-                _ = alarm.as_mut().map(|alarm| Pin::new(alarm).poll(context));
             }
             Poll::Pending
         })
@@ -189,11 +172,6 @@ fn slot_if_plain(route: &Route) -> Option<HashSlot> {
     route.slot.filter(|_| route.is_plain && !route.crosses_slots && !route.may_block)
 }
 
-/// Whether a session would pass this reply to a plain request on, and learn nothing from it.
-fn is_final(reply: &[u8]) -> bool {
-    !reply.starts_with(b"-") && (reply != frames::QUEUED)
-}
-
 impl LentClient {
     /// Sends the request that is all of the input. It returns nothing, and has done nothing, if that needs the session.
     fn forward(self: &Rc<Self>, parser: &mut RequestParser, nodes: &Rc<Nodes>) -> Option<()> {
@@ -214,7 +192,7 @@ impl LentClient {
         let route = commands::route(args).ok().filter(|_| args.split_ticket().0.is_none())?;
         let slot = slot_if_plain(&route)?;
         let node = nodes.owner(slot)?;
-        let (mut ticket, mut flight) = (None, None);
+        let mut ticket = None;
         if !route.is_repeatable {
             ticket = self.admit_write((&request, &route, args), slot, &node, nodes)?;
         } else {
@@ -222,17 +200,13 @@ impl LentClient {
         }
         self.heard_at.set(Some(now));
         socket.state().activity.command.set(Some(route.name));
-        if route.is_shareable() {
-            match self.queue.reads.borrow_mut().board(self, &request, now) {
-                Boarding::Send(key) => flight = key,
-                boarding => {
-                    if let Boarding::RideWith(sender) = boarding {
-                        sender.riders.borrow_mut().push(self.clone());
-                    }
-                    self.stage.replace(Stage::Sharing(request.len()));
-                    return Some(());
-                }
-            }
+        let read = WantedRead { request: &request, slot, pool: &self.pool, account: &self.account };
+        if route.is_shareable()
+            && let Some(key) = nodes.shared_reads.count(&read, LONE_READ_HEAT, now)
+            && nodes.shared_reads.board(key, &read, self.clone())
+        {
+            self.stage.replace(Stage::Sharing(request.len()));
+            return Some(());
         }
         let link = nodes.shared_link(&node, &self.pool);
         let write = |out: &mut Vec<u8>| match &ticket {
@@ -244,7 +218,6 @@ impl LentClient {
         self.stage.replace(Stage::Sent(SentRequest {
             bytes,
             is_write,
-            flight,
             node,
             link,
             ticket,
@@ -274,20 +247,6 @@ impl LentClient {
         Some(ticket)
     }
 
-    fn end_flight(&self, flight: Option<ReadKey>, sent_at: MonoTime) {
-        let Some(key) = flight else { return };
-        let waiting = self.queue.reads.borrow_mut().end(key, sent_at);
-        waiting.into_iter().for_each(Self::try_again);
-    }
-
-    /// The flight that its read has waited for has ended.
-    fn try_again(self: Rc<Self>) {
-        if matches!(*self.stage.borrow(), Stage::Sharing(_)) {
-            self.stage.replace(Stage::Idle);
-            self.handle_input();
-        }
-    }
-
     /// Whether the client has done nothing since it sent a request of so many bytes.
     fn still_awaits(&self, request_bytes: usize) -> bool {
         (self.socket.input().len() == request_bytes) && self.socket.is_open_both_ways()
@@ -297,25 +256,6 @@ impl LentClient {
         self.socket.state().activity.count_request();
         self.socket.end_exchange();
         self.forwarded.iter().for_each(|it| it.handle_pipeline_end());
-    }
-
-    /// Gives the riders the reply, which `push` adds to a socket. With none, each must ask for itself: an error may be
-    /// of one try alone.
-    fn answer_riders(&self, push: Option<impl Fn(&SocketHandle)>) {
-        for rider in self.riders.take() {
-            let Stage::Sharing(request_bytes) = *rider.stage.borrow() else { continue };
-            let Some(push) = push.as_ref().filter(|_| rider.still_awaits(request_bytes)) else {
-                rider.end();
-                continue;
-            };
-            rider.stage.replace(Stage::Idle);
-            push(&rider.socket);
-            rider.finish_request();
-            if rider.socket.output_bytes() > MAX_BYTES {
-                rider.account.set(Holding::Output, rider.socket.output_bytes());
-                rider.end();
-            }
-        }
     }
 
     fn end(&self) {
@@ -328,8 +268,7 @@ impl LentClient {
         *stage = match std::mem::replace(&mut *stage, Stage::Idle) {
             ended @ Stage::Ended(..) => return *stage = ended,
             Stage::Idle | Stage::Sharing(_) => Stage::Ended(None, None),
-            Stage::Sent(SentRequest { bytes, is_write, flight, node, link, ticket, at }) => {
-                self.end_flight(flight, at);
+            Stage::Sent(SentRequest { bytes, is_write, node, link, ticket, at }) => {
                 let (relay, pending) = link.relayed_replies(at);
                 let pending = pending.closing_if_dropped(is_write);
                 let first_try = FirstTry { request_bytes: bytes, node, link, ticket, pending };
@@ -351,27 +290,37 @@ impl InputTaker for LentClient {
     }
 }
 
+impl Rider for LentClient {
+    fn handle_shared_reply(&self, reply: Option<&Bytes>) {
+        let Stage::Sharing(request_bytes) = *self.stage.borrow() else { return };
+        let Some(reply) = reply.filter(|_| self.still_awaits(request_bytes)) else {
+            return self.end();
+        };
+        self.stage.replace(Stage::Idle);
+        self.socket.push(reply.clone());
+        self.finish_request();
+        if self.socket.output_bytes() > MAX_BYTES {
+            self.account.set(Holding::Output, self.socket.output_bytes());
+            self.end();
+        }
+    }
+}
+
 impl ReplyTaker for LentClient {
     fn take_reply(&self, reply: &[u8]) -> bool {
         let mut stage = self.stage.borrow_mut();
         let Stage::Sent(sent) = &*stage else { return false };
         let is_usual =
-            is_final(reply) && (reply.len() <= MAX_BYTES) && self.still_awaits(sent.bytes);
+            frames::is_final(reply) && (reply.len() <= MAX_BYTES) && self.still_awaits(sent.bytes);
         if is_usual {
-            self.end_flight(sent.flight, sent.at);
             *stage = Stage::Idle;
             self.socket.push_copy(reply);
             self.finish_request();
-            self.answer_riders(Some(|socket: &SocketHandle| socket.push_copy(reply)));
         }
         is_usual
     }
 
     fn handle_outcome(&self, outcome: Replies) {
-        let reply = outcome.replies.first().filter(|reply| is_final(reply));
-        self.answer_riders(
-            reply.map(|reply| |socket: &SocketHandle| socket.push(Bytes::clone(reply))),
-        );
         self.end();
         if let Stage::Ended(_, relay) = &mut *self.stage.borrow_mut()
             && let Some(relay) = relay.take()
