@@ -32,6 +32,8 @@ pub enum FrontsChange {
     KeepDirect(HashSlot, BTreeSet<u16>),
     /// The slot has cooled.
     End(HashSlot),
+    /// These groups of clients may go to fronts again.
+    Release(HashSlot, BTreeSet<u16>),
 }
 
 /// A client's machine. All its connections are shown the same map, whichever node they ask.
@@ -70,6 +72,11 @@ impl FrontsChange {
             Self::KeepDirect(slot, groups) => {
                 if let Some(fronted) = slots.get_mut(slot) {
                     fronted.direct_groups.extend(groups.range(..HOST_GROUPS as u16));
+                }
+            }
+            Self::Release(slot, groups) => {
+                if let Some(fronted) = slots.get_mut(slot) {
+                    fronted.direct_groups.retain(|group| !groups.contains(group));
                 }
             }
             Self::End(slot) => _ = slots.remove(slot),

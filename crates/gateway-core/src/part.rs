@@ -62,7 +62,7 @@ pub struct Part {
     /// Whether it changes nothing, and so may run twice.
     pub is_repeatable: bool,
     /// Whether it is a plain read whose reply would do for another client too.
-    is_plain_read: bool,
+    pub is_plain_read: bool,
     /// Whether a second run would leave the same keys, and give the same reply.
     pub is_harmless_twice: bool,
     /// Whether it publishes with no key, and so must go where its client's earlier messages went.

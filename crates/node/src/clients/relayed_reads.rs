@@ -64,10 +64,12 @@ impl Node {
         has_any
     }
 
-    #[cold]
     pub(super) fn send_relay_message(&mut self, to: NodeId, message: RelayMessage) {
         if let Some(map) = self.membership.map() {
             self.transport.link_for_messages(to, map, self.lanes.outbox_mut());
+            if matches!(message, RelayMessage::Forward(_) | RelayMessage::Replies(_)) {
+                self.transport.insist_on_socket(to);
+            }
             self.lanes.outbox_mut().send(to, &PeerMessage::Relay(message));
         }
     }

@@ -11,15 +11,18 @@
 //!
 //! - This module knows which slots have fronts, and so where a client should be.
 //! - [`heat`] is the owner's view of the need, by which it asks the controllers for fronts.
+//! - [`direct`] chooses the clients that stay with the owner.
 //! - [`batches`] holds what a front has forwarded.
 //! - `clients/pipeline/front.rs` is one connection's part, and `clients/forwarding.rs` carries the messages.
 
 mod batches;
+mod direct;
 mod heat;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use client_guard::Fingerprint;
 use cluster::{
     ClientHost, ClusterMap, FrontsChange, HashSlot, HotKey, MonoTime, NodeId, SlotFronts,
 };
@@ -27,16 +30,17 @@ use commands::Forwardable;
 use rustc_hash::FxHashSet;
 
 pub use self::batches::{BatchAnswer, BatchId, BatchOutcome, Batches, NewBatch};
+use self::direct::DirectClients;
 pub use self::heat::{Heat, SlotLoad};
 
 /// A former front forwards for this long, since a client may refresh its map only now and then.
 const LINGER: Duration = Duration::from_secs(90);
 /// A front sends no client on until every node can be expected to have its map.
 const SETTLING_TIME: Duration = Duration::from_millis(300);
-/// A request that cannot be forwarded waits this long for the map that shows its client the owner.
-const DIRECT_WAIT: Duration = Duration::from_millis(300);
 /// A slot's fronts together send its owner one packet in this time. Each costs that node about 15 µs.
 const PACKET_INTERVAL: Duration = Duration::from_micros(100);
+/// A connection's other requests wait behind its batch, so many fronts send more than that.
+const MAX_SEND_INTERVAL: Duration = Duration::from_millis(4);
 
 #[derive(Default)]
 pub struct Fronts {
@@ -59,14 +63,7 @@ struct SlotState {
     changed_at: MonoTime,
     /// What this node has answered since its last report.
     load: SlotLoad,
-    /// The groups of clients that should be direct, and are not.
-    wanted_direct: BTreeMap<u16, DirectWish>,
-}
-
-/// When a group's clients have sent what cannot be forwarded.
-struct DirectWish {
-    first_at: MonoTime,
-    latest_at: MonoTime,
+    direct: DirectClients,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -105,7 +102,7 @@ impl Fronts {
                 role: Role::Owner,
                 changed_at: now,
                 load: SlotLoad::default(),
-                wanted_direct: BTreeMap::new(),
+                direct: DirectClients::default(),
             });
         }
         self.slots.retain(|slot, state| {
@@ -115,9 +112,9 @@ impl Fronts {
                 self.has_news = true;
             }
             state.owner = map.owner(map.lane_of(*slot)).node;
-            state.wanted_direct.retain(|group, _| {
-                view.as_ref().is_some_and(|it| !it.direct_groups.contains(group))
-            });
+            state
+                .direct
+                .handle_map(view.as_ref().map_or(&BTreeSet::new(), |it| &it.direct_groups), now);
             state.view = view;
             state.role = match (&state.view, state.role) {
                 (Some(view), _) if view.owner == local => Role::Owner,
@@ -187,23 +184,25 @@ impl Fronts {
         }
     }
 
-    /// A client has sent this front what only the owner can run. Returns until when its redirection should wait: the
-    /// client will refresh its map, and should then find the owner there.
-    pub fn ask_for_direct(
+    /// A client has sent this node what only the owner can run. See [`DirectClients::handle_redirection`].
+    pub fn handle_redirection(
         &mut self,
-        slot: HashSlot,
-        host: ClientHost,
+        (slot, host): (HashSlot, ClientHost),
+        request: Option<Fingerprint>,
         now: MonoTime,
     ) -> Option<MonoTime> {
-        let state = self.slots.get_mut(&slot).filter(|it| it.role == Role::Front)?;
-        state.view.as_ref().filter(|view| !view.is_direct(host))?;
-        let wish = state.wanted_direct.entry(host.group()).or_insert_with(|| {
-            self.has_news = true;
-            DirectWish { first_at: now, latest_at: now }
-        });
-        wish.latest_at = now;
-        // With no controller, the later requests need not wait.
-        Some(wish.first_at + DIRECT_WAIT).filter(|until| now < *until)
+        let state =
+            self.slots.get_mut(&slot).filter(|it| it.view.is_some() && (it.role != Role::Owner))?;
+        let until = state.direct.handle_redirection(host, request, now);
+        self.has_news |= until.is_some() && request.is_some();
+        until
+    }
+
+    /// This node has run a request that no front would forward.
+    pub fn handle_direct_request(&mut self, slot: HashSlot, host: ClientHost, now: MonoTime) {
+        if let Some(state) = self.slots.get_mut(&slot) {
+            state.direct.handle_need(host, now);
+        }
     }
 
     /// This node has answered a client's request for the slot, with so many bytes.
@@ -226,7 +225,8 @@ impl Fronts {
     /// How long this front waits between two packets to an owner.
     pub fn send_interval(&self) -> Duration {
         let views = self.slots.values().filter(|it| it.role == Role::Front).flat_map(|it| &it.view);
-        PACKET_INTERVAL * views.map(|view| view.fronts.len() as u32).max().unwrap_or(1)
+        let most_fronts = views.map(|view| view.fronts.len() as u32).max().unwrap_or(1);
+        MAX_SEND_INTERVAL.min(PACKET_INTERVAL * most_fronts)
     }
 
     /// What to tell the owners and the controllers, if it is a tick or there is news.
@@ -242,13 +242,17 @@ impl Fronts {
         for (&slot, state) in &mut self.slots {
             let load = std::mem::take(&mut state.load);
             match state.role {
-                Role::Owner => self.heat.record_load(slot, load),
+                Role::Owner => {
+                    self.heat.record_load(slot, load);
+                    let groups = state.direct.poll_released(now);
+                    changes.extend(
+                        (!groups.is_empty()).then_some(FrontsChange::Release(slot, groups)),
+                    );
+                }
                 Role::Front => reports.push(FrontReport { owner: state.owner, slot, load }),
                 Role::FormerFront { .. } => {}
             }
-            let wanted =
-                state.wanted_direct.iter().filter(|(_, it)| now - it.latest_at < DIRECT_WAIT);
-            let groups = BTreeSet::from_iter(wanted.map(|(group, _)| *group));
+            let groups = state.direct.poll_wanted(now);
             changes.extend((!groups.is_empty()).then_some(FrontsChange::KeepDirect(slot, groups)));
         }
         (reports, changes)

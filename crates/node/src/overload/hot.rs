@@ -24,8 +24,6 @@ const TURNS_PER_CYCLE: u32 = 32;
 pub struct HotFinder {
     slots: Majority<HashSlot>,
     key_hashes: Majority<u64>,
-    /// Whether any request has not been hot while others were. If none has, a line would gain nothing.
-    has_bystanders: bool,
 }
 
 impl HotFinder {
@@ -38,13 +36,11 @@ impl HotFinder {
     pub fn record(&mut self, slot: HashSlot, key_hash: u64) -> bool {
         self.slots.record(slot);
         self.key_hashes.record(key_hash);
-        let is_hot = match (self.key_hashes.winner, self.slots.winner) {
+        match (self.key_hashes.winner, self.slots.winner) {
             (Some(hot), _) => hot == key_hash,
             (None, Some(hot)) => hot == slot,
-            (None, None) => return false,
-        };
-        self.has_bystanders |= !is_hot;
-        is_hot && self.has_bystanders
+            (None, None) => false,
+        }
     }
 }
 

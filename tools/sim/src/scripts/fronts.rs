@@ -22,12 +22,16 @@ fn cluster_with_fronts() -> (World, String, ActorId) {
     world.stop_clients().unwrap();
     let key = world.key_at(0);
     assert_eq!(DirectClient::connect(&mut world, &key).ask(&mut world, &["INCR", &key]), ":1\r\n");
-    let ActorId::Node(owner) = world.holder(0) else { unreachable!("a holder is a node") };
-    world.processes.nodes.get_mut(&owner).unwrap().node.pretend_crowd(key.as_bytes());
+    keep_hot(&mut world, &key);
     world.wait(300);
     let front = shown_node(&world, &key);
     assert_ne!(front, world.holder(0));
     (world, key, front)
+}
+
+fn keep_hot(world: &mut World, key: &str) {
+    let ActorId::Node(owner) = world.holder(0) else { unreachable!("a holder is a node") };
+    world.processes.nodes.get_mut(&owner).unwrap().node.pretend_crowd(key.as_bytes());
 }
 
 fn shown_node(world: &World, key: &str) -> ActorId {
@@ -105,23 +109,34 @@ fn an_owner_steers_a_reader_of_the_hot_key_and_a_former_front_steers_it_back() {
 }
 
 #[test]
-fn a_client_that_sends_what_no_front_forwards_is_shown_the_owner_by_every_node() {
-    let requests: [&[&str]; 4] =
-        [&["WATCH @"], &["MULTI", "INCR @"], &["EVAL return(1) 1 @"], &["BLPOP {@}list 0"]];
+fn a_client_that_repeats_what_no_front_forwards_is_shown_the_owner_while_it_has_the_need() {
+    let requests = ["WATCH @", "MULTI;INCR @;DISCARD", "EVAL return(1) 1 @", "BLPOP {@}list 0.01"];
     for requests in requests {
         let (mut world, key, front) = cluster_with_fronts();
         let (owner, client) = (world.holder(0), DirectClient::connect_to(&mut world, front));
-        let mut reply = String::new();
-        for request in requests {
-            reply = client.ask(&mut world, &Vec::from_iter(request.replace('@', &key).split(' ')));
+        let requests = format!("{}\r\n", requests.replace('@', &key).replace(';', "\r\n"));
+        for shown in [front, owner] {
+            client.send_bytes(&mut world, requests.as_bytes());
+            world.wait(200);
+            let replies = client.take_replies(&mut world);
+            assert!(replies.split_inclusive('\n').any(|it| is_moved_to(it, owner)), "{replies}");
+            assert_eq!(shown_node(&world, &key), shown, "after {requests}");
         }
-        assert!(is_moved_to(&reply, owner), "{requests:?} got {reply}");
-        assert_eq!(shown_node(&world, &key), owner);
         assert!(!world.map().fronts()[0].is_direct(ClientHost::at("another")));
-        assert_eq!(
-            DirectClient::connect(&mut world, &key).ask(&mut world, &["GET", &key]),
-            "$1\r\n1\r\n"
-        );
+
+        let client = DirectClient::connect(&mut world, &key);
+        for (has_need, shown) in [(true, owner), (false, front)] {
+            for _ in 0..30 {
+                keep_hot(&mut world, &key);
+                client.send_bytes(
+                    &mut world,
+                    if has_need { requests.as_bytes() } else { b"PING\r\n" },
+                );
+                world.wait(1000);
+                assert!(!client.take_replies(&mut world).contains("MOVED"));
+            }
+            assert_eq!(shown_node(&world, &key), shown, "with {requests}");
+        }
     }
 }
 
@@ -154,4 +169,17 @@ fn a_forwarded_write_that_is_held_up_runs_once_for_a_client_that_waits() {
     world.inject(Fault::Stall(vec![front], vec![world.holder(0)], millis(240)));
     assert_eq!(client.ask(&mut world, &["INCR", &key]), ":2\r\n");
     assert_eq!(client.ask(&mut world, &["GET", &key]), "$1\r\n2\r\n");
+}
+
+#[test]
+fn a_write_is_redirected_if_its_front_is_too_far_from_the_owner() {
+    let (mut world, key, front) = cluster_with_fronts();
+    let (owner, client) = (world.holder(0), DirectClient::connect_to(&mut world, front));
+    client.send_and_forget(&mut world, &["INCR", &key]);
+    for _ in 0..4 {
+        world.inject(Fault::Stall(vec![front], vec![owner], millis(210)));
+        world.wait(212);
+    }
+    assert!(is_moved_to(&client.take_replies(&mut world), owner));
+    assert_eq!(DirectClient::connect(&mut world, &key).ask(&mut world, &["INCR", &key]), ":2\r\n");
 }

@@ -312,10 +312,8 @@ fn a_hot_key_does_not_delay_the_other_keys_of_its_slot() {
     assert!(served >= 600 && refused >= 1000, "{served} served, {refused} refused");
 }
 
-/// No line forms until some request has been for another key (`journal/2651`).
 #[test]
-#[should_panic(expected = "the bystander waited")]
-fn known_bug_the_first_requests_for_other_keys_wait_behind_a_hot_key() {
+fn the_first_requests_for_other_keys_do_not_wait_behind_a_hot_key() {
     const FANS: usize = 200;
     let mut crowd = Crowd::new(Shortage::Cpu, false);
     let (sockets, tag) = (crowd.connect(FANS + 1), crowd.clients[0].prefixes[OWN_SLOT].clone());

@@ -20,7 +20,7 @@ pub enum FrontRoute {
     Steer(NodeId),
     /// It waits until then, behind a request that has been sent there.
     Wait(MonoTime),
-    /// It cannot be forwarded. If this node is a front of its slot, its client should stay with the owner.
+    /// It cannot be forwarded. If this node is a front of its slot, its client may have to stay with the owner.
     Direct(ClientHost),
 }
 
@@ -54,7 +54,9 @@ impl RequestAttempt<'_, '_, '_> {
                 Some(HostError::Wait)
             }
             FrontRoute::Direct(host) => {
-                let until = self.fronts.ask_for_direct(slot, host, self.now())?;
+                let request =
+                    (self.terms.early_bytes == 0).then(|| self.request.keyed(slot).fingerprint);
+                let until = self.fronts.handle_redirection((slot, host), request, self.now())?;
                 reach(RarePath::ClientMadeDirect);
                 self.wait_until(lane, until)
             }

@@ -63,6 +63,9 @@ impl RequestPipeline {
             FrontRoute::Forward { .. } if outcome.is_forwarded && (step == StepResult::Waiting) => {
                 self.forward(input, runner, node)
             }
+            FrontRoute::Direct(host) if let Some(slot) = request.slot => {
+                runner.fronts.handle_direct_request(slot, host, now)
+            }
             FrontRoute::Counted(slot) if outcome.has_used_keys => {
                 runner.fronts.record_answer(slot, self.replies.len() - before)
             }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use client_guard::{Fingerprint, Habit};
+use client_guard::{Fingerprint, Habit, MIN_PATIENCE};
 use cluster::{ClientHost, HashSlot, LaneRoute, MemberState, MonoTime, NodeId};
 use commands::{Forwardable, SecondRun, StepResult};
 use probes::{RarePath, reach};
@@ -330,6 +330,10 @@ impl RequestPipeline {
                         })
                     }
                     (_, BatchOutcome::Unrun(BatchEnd::Declined)) => Err(Stage::Declined(offset)),
+                    // The round trip is too long for any stamp to arrive in time.
+                    (_, BatchOutcome::Unrun(BatchEnd::Late)) if now - since >= 2 * MIN_PATIENCE => {
+                        Err(Stage::Declined(offset))
+                    }
                     (_, BatchOutcome::Unrun(BatchEnd::Stopped)) if *used == 0 => {
                         Err(Stage::Unrun(now + RETRY_DELAY))
                     }
@@ -353,6 +357,10 @@ impl RequestPipeline {
                         (step, !forwarding.requests.is_empty() || is_reusable)
                     }
                     Err(stage) => {
+                        if let Stage::Declined(_) = stage {
+                            // Its redirection counts as that of a request which has just come.
+                            self.holds.early_bytes = 0;
+                        }
                         forwarding.stage = stage;
                         forwarding.requests.clear();
                         self.forwarding = Some(forwarding);
