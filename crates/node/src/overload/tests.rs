@@ -336,7 +336,7 @@ fn a_slot_is_hot_only_while_it_has_much_of_the_load() {
 fn beside_a_hot_key_the_other_keys_of_its_slot_are_not_hot() {
     let mut finder = HotFinder::default();
     (0..1000).for_each(|key_hash| _ = finder.record(SLOT, key_hash));
-    assert!(!finder.record(SLOT, 1), "no other slot has requests yet");
+    assert!(finder.record(SLOT, 1), "the line forms before any other slot has requests");
     assert!(!finder.record(HashSlot(8), 2) && finder.record(SLOT, 1));
     (0..1000).for_each(|_| _ = finder.record(SLOT, 7));
     assert!(finder.record(SLOT, 7) && !finder.record(SLOT, 1));

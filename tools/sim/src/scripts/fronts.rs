@@ -110,7 +110,7 @@ fn an_owner_steers_a_reader_of_the_hot_key_and_a_former_front_steers_it_back() {
 
 #[test]
 fn a_client_that_repeats_what_no_front_forwards_is_shown_the_owner_while_it_has_the_need() {
-    let requests = ["WATCH @", "MULTI;INCR @;DISCARD", "EVAL return(1) 1 @", "BLPOP {@}list 0.01"];
+    let requests = ["WATCH @", "MULTI;INCR @;EXEC", "EVAL return(1) 1 @", "BLPOP {@}list 0.01"];
     for requests in requests {
         let (mut world, key, front) = cluster_with_fronts();
         let (owner, client) = (world.holder(0), DirectClient::connect_to(&mut world, front));
