@@ -13,7 +13,8 @@
 //! - [`heat`] is the owner's view of the need, by which it asks the controllers for fronts.
 //! - [`direct`] chooses the clients that stay with the owner.
 //! - [`batches`] holds what a front has forwarded.
-//! - `clients/pipeline/front.rs` is one connection's part, and `clients/forwarding.rs` carries the messages.
+//! - `steering.rs` and `forwarded.rs` of `clients/pipeline` are one connection's part, and `clients/forwarding.rs` carries
+//!   the messages.
 
 mod batches;
 mod direct;

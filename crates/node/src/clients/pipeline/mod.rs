@@ -2,9 +2,10 @@
 //! request that has run holds up nothing but later replies.
 
 mod attempt;
-mod front;
+mod forwarded;
 mod holds;
 mod refusals;
+mod steering;
 mod step;
 
 use std::time::Duration;
@@ -14,8 +15,9 @@ use cluster::MonoTime;
 use commands::{ClientId, CommandEngine};
 use probes::{RarePath, reach};
 
-use self::front::{Forwarding, Steering};
+use self::forwarded::Forwarding;
 use self::holds::PipelineHolds;
+use self::steering::Steering;
 use super::fair_queue::VirtualTime;
 use super::host::NodeContext;
 use super::prefetch::{PrefetchLookahead, queue_prefetches};

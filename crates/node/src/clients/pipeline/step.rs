@@ -6,7 +6,7 @@ use commands::StepResult;
 use probes::{RarePath, reach};
 
 use super::attempt::Answer;
-use super::front::FrontStep;
+use super::forwarded::FrontStep;
 use super::{ClientState, RequestPipeline};
 use crate::clients::host::NodeContext;
 use crate::clients::lone_read::LoneReadAttempt;
