@@ -64,13 +64,30 @@ impl ThinNetwork {
 
     /// Limits every host's link, each way. Packets queue for up to half a second, and are then dropped.
     pub fn limit_links(&self, mbit_per_s: usize) -> anyhow::Result<()> {
-        let limit = format!("root tbf rate {mbit_per_s}mbit burst 128k latency 500ms");
+        self.run_at_both_ends(&format!("tc qdisc add dev $DEV root {}", bucket(mbit_per_s)))
+    }
+
+    /// The same, for links that are like tunnels: a packet may be very long, and takes as much time as
+    /// `packet_bytes` more would.
+    pub fn limit_tunnels(&self, mbit_per_s: usize, packet_bytes: usize) -> anyhow::Result<()> {
+        self.run_at_both_ends(&format!(
+            "ip link set $DEV mtu 60000; tc qdisc add dev $DEV root stab overhead {packet_bytes} {}",
+            bucket(mbit_per_s)
+        ))
+    }
+
+    /// Runs `script` at each end of every host's link, with that end's name in `DEV`.
+    fn run_at_both_ends(&self, script: &str) -> anyhow::Result<()> {
         for (index, host) in self.hosts.iter().enumerate() {
-            self.hub.run(&format!("tc qdisc add dev v{index} {limit}"))?;
-            host.run(&format!("tc qdisc add dev eth0 {limit}"))?;
+            self.hub.run(&format!("DEV=v{index}; {script}"))?;
+            host.run(&format!("DEV=eth0; {script}"))?;
         }
         Ok(())
     }
+}
+
+fn bucket(mbit_per_s: usize) -> String {
+    format!("tbf rate {mbit_per_s}mbit burst 128k latency 500ms")
 }
 
 pub struct Namespace {

@@ -30,6 +30,9 @@ pub struct NamespaceDrill {
     /// The speed of each server's link, each way
     #[arg(long)]
     pub link_mbit: usize,
+    /// Make the links like tunnels, in which a packet of any length also costs this many bytes
+    #[arg(long)]
+    pub packet_bytes: Option<usize>,
     /// A new directory, for every machine's record and logs
     #[arg(long, value_name = "DIR")]
     pub records: PathBuf,
@@ -52,7 +55,10 @@ impl NamespaceDrill {
         fs::create_dir_all(&self.records)?;
         let network = ThinNetwork::new(hosts, &self.records.join("network.log"))?;
         network.route_through_hub()?;
-        network.limit_links(self.link_mbit)?;
+        match self.packet_bytes {
+            Some(bytes) => network.limit_tunnels(self.link_mbit, bytes)?,
+            None => network.limit_links(self.link_mbit)?,
+        }
         let servers = Vec::from_iter((0..hosts).map(ThinNetwork::ip));
         let controllers = Vec::from_iter((hosts..hosts + CONTROLLERS).map(ThinNetwork::ip));
         let loaders = Vec::from_iter((0..self.loaders).map(|index| format!("loader{index}")));

@@ -56,9 +56,16 @@ fn drill(trial: &Trial) -> anyhow::Result<RunResult> {
     let (hosts, loaders) = if trial.quick { (24, 1) } else { (240, 4) };
     let records = binaries::target().join(format!("drills/{}", bench::unix_ms()));
     eprintln!("  The records and logs are in {}", records.display());
-    let outcome =
-        NamespaceDrill { hosts, loaders, controller_cores: 3, link_mbit: 8, records, drill_flags }
-            .run()?;
+    let outcome = NamespaceDrill {
+        hosts,
+        loaders,
+        controller_cores: 3,
+        link_mbit: 8,
+        packet_bytes: None,
+        records,
+        drill_flags,
+    }
+    .run()?;
 
     let spans = Vec::from_iter(outcome.spans());
     let mut run = RunResult::default()
