@@ -3,7 +3,7 @@
 //! Requests run in order. Without a dry run, a connection would get one cold key for each decode's
 //! round trip, however many it had asked for. So each request that arrives behind a waiting one is
 //! tried at once. Until the index has been decoded a key takes more than one decode, so all are
-//! tried again from time to time.
+//! tried again when the first has to wait once more.
 
 use std::ops::ControlFlow;
 use std::time::Duration;
@@ -36,19 +36,23 @@ impl DryRun {
         self.cursor.consume(bytes);
     }
 
+    /// Begins another pass, if the pages of the last have had time to come.
+    pub fn restart_if_due(&mut self, now: MonoTime) {
+        if self.next_pass.is_some_and(|due| due <= now) {
+            *self = Self::default();
+        }
+    }
+
     /// Requests the next page that each request in `input` would wait for, going on from where the
-    /// last call stopped.
+    /// last call stopped. Returns whether it has come to the end.
     pub fn run(
         &mut self,
         client: ClientId,
         input: &[u8],
         runner: &mut RequestRunner,
         context: &mut NodeContext<'_>,
-    ) {
+    ) -> bool {
         let (now, stopwatch_us) = (context.txn_options.now, runner.slice.stopwatch_us);
-        if self.next_pass.is_some_and(|due| due <= now) {
-            *self = Self::default();
-        }
         let ends_us = stopwatch_us() + SLICE_US;
         let cursor = &mut self.cursor;
         let flow =
@@ -65,5 +69,6 @@ impl DryRun {
             let gap = if self.found_absent { gap } else { IDLE_INTERVAL_FACTOR * gap };
             self.next_pass.get_or_insert(now + gap);
         }
+        flow.is_continue()
     }
 }
