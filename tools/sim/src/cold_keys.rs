@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use controller::AdminRequest;
+use probes::RarePath;
 
 use crate::actor::{ActorId, NodeAddress};
 use crate::clients::LoadLevel;
@@ -159,6 +160,27 @@ fn the_cold_keys_of_a_pipeline_or_of_one_request_are_decoded_together() {
     let mget = ["MGET".to_owned()].into_iter().chain(keys.map(key)).collect();
     let hops = lane.exchange([mget].into_iter(), VALUE, 500);
     assert!(hops < 100.0, "{hops:.1}");
+}
+
+/// A lone read takes a packet to each of three sources and one back, and meets its absent pages twice: in its own
+/// run and in its dry run.
+#[test]
+fn a_crowd_of_cold_reads_shares_packets_and_is_not_run_again_while_it_waits() {
+    let mut lane = ColdLane::new();
+    let clients =
+        Vec::from_iter(cold_keys().map(|_| DirectClient::connect(&mut lane.world, &key(0))));
+    let counts =
+        |world: &World| [world.network.peer_writes, world.reached[RarePath::PagesMissed as usize]];
+    let before = counts(&lane.world);
+    for (client, index) in clients.iter().zip(cold_keys()) {
+        client.send_and_forget(&mut lane.world, &["GET", &key(index)]);
+        lane.wait(HOP / 4);
+    }
+    lane.wait(40 * HOP);
+    assert!(clients.iter().all(|it| it.take_replies(&mut lane.world).contains(VALUE)));
+    let after = counts(&lane.world);
+    let [packets, misses] = [0, 1].map(|it| (after[it] - before[it]) as f64 / clients.len() as f64);
+    assert!((packets < 4.0) && (1.0..3.0).contains(&misses), "{packets} packets, {misses} misses");
 }
 
 /// A split takes the tails of one bucket's records, which is one tail for each insert.
