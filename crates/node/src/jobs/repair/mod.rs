@@ -83,14 +83,18 @@ impl RepairScheduler {
         let has_slack = self.lanes.first().is_none_or(|&(slack, _)| slack > 0);
         let is_urgent = !has_slack || table.options.now - self.urgent_until < HEARTBEAT_INTERVAL;
         let clients_need_room = table.outbox_mut().take_clients_need_room();
-        self.floor.tick(|id| table.get(id).map_or(0, |lane| lane.reserved_bytes()));
-        let least_sent = self.floor.sources.least_bytes_per_s(is_urgent);
-        table.rate_limiter_mut().tick(clients_need_room && !is_urgent, least_sent);
         let Geometry { page_shift, background_span_pages, .. } = table.limits().geometry;
+        let demand = table.take_demand();
+        self.floor
+            .tick(demand, page_shift, |id| table.get(id).map_or(0, |lane| lane.reserved_bytes()));
+        let RepairFloor { heirs, sources } = &self.floor;
+        let least_sent = sources.least_bytes_per_s(is_urgent).max(sources.aim_bytes_per_s(true));
+        table.rate_limiter_mut().tick(clients_need_room && !is_urgent, least_sent);
         // A fill may take two buffers for each span.
         let memory_pages = (table.budget().backlog_bytes / 2) >> page_shift;
         self.conditions = Conditions {
-            floor_pages_per_s: self.floor.heirs.least_bytes_per_s(is_urgent) >> page_shift,
+            floor_pages_per_s: heirs.least_bytes_per_s(is_urgent) >> page_shift,
+            aim_pages_per_s: heirs.aim_bytes_per_s(clients_need_room) >> page_shift,
             most_pages: (MAX_WINDOW_SPANS * background_span_pages).min(memory_pages as u32),
             is_urgent,
             clients_need_room,

@@ -7,6 +7,9 @@
 //! **The window grows while the worst source's delay is under its target, and shrinks while it is over. But it does
 //! not shrink below what gives the repair its floor.**
 //!
+//! In a pod of real hosts, some path is nearly always late for reasons of its own. So up to the repair's *aim*, it is the
+//! median path that counts, as long as no path is far over its target (`journal/3152`).
+//!
 //! Nodes that share a link see the same queue, and so share it with no message, as flows do under Swift. As there, a
 //! window of less than one span means a rest between two spans. And since the rule soon drains any queue of the
 //! repairs' own making, a delay that outlasts it is put down to others, and the target rises above that.
@@ -33,7 +36,8 @@ const FAIRNESS_SHARE: f32 = 1.0 / 32.0;
 const LONGEST_REST: Duration = Duration::from_millis(40);
 /// A node's target is longer by this share of its rest, so the fastest on a link is the first to slow down.
 const LEEWAY_PER_REST: f32 = 0.05;
-/// How many times its target a delay may be while a stripe with no slack is being repaired.
+/// How many times its target a delay may be while a stripe with no slack is being repaired, or on a few paths for
+/// the sake of the aim.
 const URGENT_TOLERANCE: f32 = 4.0;
 
 /// A delay that has been over its target for this long, and for two round trips, is of others' making.
@@ -49,6 +53,12 @@ const FLOOR_HEADROOM: f32 = 1.15;
 /// floor, more would gain nothing, and living nodes would be taken for silent.
 const FLOOR_DELAY: Duration = Duration::from_millis(50);
 
+/// How far a repair is from its floor and its aim is averaged over about this many rounds.
+const SHORTFALL_ROUNDS: f32 = 8.0;
+/// Where targets are this long, a window is asked for in two batches. Each takes 4k packets whatever its size, and the
+/// burst of a larger one matters little there.
+const LONG_TARGET: Duration = Duration::from_millis(5);
+
 /// If a round takes this much longer than its target, the requests wait at their sources, for a rate limit or for a
 /// core. The window then grows only to [`WAITING_SPANS`], which keeps several sources busy.
 const LONGEST_WAIT: Duration = Duration::from_millis(50);
@@ -59,6 +69,8 @@ const WAITING_SPANS: u32 = 16;
 pub struct Conditions {
     /// The least rate, which no delay takes away.
     pub floor_pages_per_s: u64,
+    /// The rate that only a queue on most paths takes away.
+    pub aim_pages_per_s: u64,
     /// The most that the node has memory for.
     pub most_pages: u32,
     /// Whether a stripe with no slack is being repaired.
@@ -82,6 +94,10 @@ pub struct BackgroundWindow {
     others: (Duration, MonoTime),
     /// Whether the window has been full ever since the last tick.
     is_stuck: bool,
+    /// How many batches the window is asked for in.
+    batches: u32,
+    /// Moving averages of the floor and of the aim, over the rate.
+    shortfalls: [f32; 2],
 }
 
 impl BackgroundWindow {
@@ -96,6 +112,8 @@ impl BackgroundWindow {
             excess: None,
             others: (Duration::ZERO, MonoTime(0)),
             is_stuck: false,
+            batches: LANES_AT_ONCE,
+            shortfalls: [0.25; 2],
         }
     }
 
@@ -107,7 +125,7 @@ impl BackgroundWindow {
     /// What a lane asks for at once. All k replies arrive together, so a small window is cut into small batches.
     pub fn batch(&self) -> SpanAllowance {
         let Geometry { background_span_pages: full_pages, batch_spans, .. } = self.geometry;
-        let pages = (self.pages() / LANES_AT_ONCE).max(self.min_span_pages());
+        let pages = (self.pages() / self.batches).max(self.min_span_pages());
         let span_pages = full_pages.min(1 << pages.ilog2());
         SpanAllowance {
             pages: (pages / span_pages).min(batch_spans as u32) * span_pages,
@@ -146,24 +164,43 @@ impl BackgroundWindow {
         let tolerance = if conditions.is_urgent { URGENT_TOLERANCE } else { 1.0 };
         let rise = if conditions.clients_need_room { Duration::ZERO } else { self.rise(now) };
         let target_of = |path: PathDelay| path.target.mul_f32(tolerance).max(rise);
-        let paths = delays.map(|path| PathDelay { target: target_of(path), ..path });
+        let mut delays = Vec::from_iter(delays);
+        delays.sort_by(|a, b| a.ratio().total_cmp(&b.ratio()));
+        let paths = delays.iter().map(|&path| PathDelay { target: target_of(path), ..path });
         let Some(path) = paths.max_by(|a, b| a.ratio().total_cmp(&b.ratio())) else { return };
         let Some((began, round_pages)) = self.round.replace((now, 0)) else { return };
         let worst = PathDelay { target: path.target + self.rest.mul_f32(LEEWAY_PER_REST), ..path };
+        let median = delays[delays.len() / 2];
 
         let mut pages = self.pages * self.factor_for(worst);
         if now - began > worst.target + LONGEST_WAIT {
             pages = pages.min(self.pages.max(self.waiting_pages()));
         }
-        let floor_pages = conditions.floor_pages_per_s as f32 * (now - began).as_secs_f32();
-        let shortfall = FLOOR_HEADROOM * floor_pages / round_pages as f32;
-        let is_bearable = worst.latest <= self.others.0.mul_f32(OWN_DELAY_FACTOR) + FLOOR_DELAY;
+        let shortfall_of = |pages_per_s: u64| {
+            FLOOR_HEADROOM * pages_per_s as f32 * (now - began).as_secs_f32() / round_pages as f32
+        };
+        // One round's rate is a rough measure, so this goes only half of the way.
+        let step_for = |shortfall: f32| shortfall.sqrt().min(MOST_GROWTH);
+        let most_delay = self.others.0.mul_f32(OWN_DELAY_FACTOR) + FLOOR_DELAY;
+        let shortfall = shortfall_of(conditions.floor_pages_per_s);
+        let is_bearable = worst.latest <= most_delay;
         if is_bearable {
-            // One round's rate is a rough measure, so this goes only half of the way.
-            pages = pages.max(self.pages * shortfall.sqrt().min(MOST_GROWTH));
+            pages = pages.max(self.pages * step_for(shortfall));
         }
         // The rule drains no queue while it is pushing towards the floor.
         let is_draining = !is_bearable || (self.is_small() && (shortfall < 2.0));
+
+        let aim_shortfall = shortfall_of(conditions.aim_pages_per_s);
+        let is_tolerable =
+            |it: &PathDelay| (it.ratio() <= URGENT_TOLERANCE) || (it.standing <= self.rise(now));
+        if delays.iter().all(is_tolerable) {
+            // Clients that need room may owe that to their own decodes, so the target rises here even then.
+            let target = target_of(median).max(self.rise(now));
+            let step = step_for(aim_shortfall).min(self.factor_for(PathDelay { target, ..median }));
+            pages = pages.max((self.pages * step).min(self.waiting_pages()));
+        }
+        let is_draining = self.is_held_at([shortfall, aim_shortfall]) || is_draining;
+        self.batches = if median.target < LONG_TARGET { LANES_AT_ONCE } else { 2 };
         self.follow_others(worst.standing, (worst.ratio() > 1.0) && is_draining, now);
         self.resize(pages.min(conditions.most_pages as f32), path.target);
     }
@@ -176,6 +213,15 @@ impl BackgroundWindow {
         {
             self.resize(self.pages + self.min_span_pages() as f32, Duration::ZERO);
         }
+    }
+
+    /// Takes a round's `shortfalls`, and returns whether the repair is going at its floor or at its aim. Links that
+    /// carry such a rate are not full, so their delay is not the repair's.
+    fn is_held_at(&mut self, shortfalls: [f32; 2]) -> bool {
+        for (mean, latest) in self.shortfalls.iter_mut().zip(shortfalls) {
+            *mean *= (latest.clamp(0.25, 4.0) / *mean).powf(1.0 / SHORTFALL_ROUNDS);
+        }
+        self.shortfalls.iter().any(|mean| (0.5..FLOOR_HEADROOM).contains(mean))
     }
 
     /// One late answer is enough to stop the growth, but only a standing delay is surely a queue.

@@ -14,6 +14,7 @@ const STEP: Duration = Duration::from_micros(50);
 
 const ROOMY: Conditions = Conditions {
     floor_pages_per_s: 0,
+    aim_pages_per_s: 0,
     most_pages: 128 * 64,
     is_urgent: false,
     clients_need_room: false,
@@ -42,6 +43,8 @@ struct SharedLink {
     client_queue: VecDeque<MonoTime>,
     is_urgent: bool,
     clients_need_room: bool,
+    /// Each node's.
+    aim_pages_per_s: u64,
     nodes: Vec<Heir>,
     now: MonoTime,
     /// When all that has been asked for will have been sent.
@@ -73,6 +76,7 @@ impl SharedLink {
             client_queue: VecDeque::new(),
             is_urgent: false,
             clients_need_room: false,
+            aim_pages_per_s: 0,
             nodes: Vec::new(),
             now: MonoTime(0),
             free_at: MonoTime(0),
@@ -165,6 +169,7 @@ impl SharedLink {
             let delay = delay.map(|it| PathDelay { target: it.target + 2 * self.core_wait, ..it });
             let conditions = Conditions {
                 floor_pages_per_s: *floor_pages_per_s,
+                aim_pages_per_s: self.aim_pages_per_s,
                 is_urgent: self.is_urgent,
                 clients_need_room: self.clients_need_room,
                 ..ROOMY
@@ -399,4 +404,108 @@ fn a_window_stays_modest_while_its_requests_wait_for_the_rate_limit() {
         );
     }
     assert_eq!(window.pages(), 16 * 64);
+}
+
+#[test]
+fn an_aim_that_the_link_cannot_carry_does_not_lengthen_the_queue() {
+    for (pages_per_ms, delay, nodes) in [(3.5, MS / 3, 4), (20.0, MS, 18), (100.0, 5 * MS, 2)] {
+        let [without, with] = [0, 200_000].map(|aim_pages_per_s| {
+            let mut link =
+                SharedLink { aim_pages_per_s, ..SharedLink::new(pages_per_ms, delay, nodes) };
+            link.run(2000 * MS);
+            link.run(20_000 * MS)
+        });
+        assert!(
+            with.0 > 0.99 && with.1 < without.1.mul_f32(1.25),
+            "{nodes}: {without:?}, {with:?}"
+        );
+    }
+}
+
+const AIM_PAGES_PER_S: u64 = 6000;
+
+/// What a minute of repair has come to.
+#[derive(Debug)]
+struct PodRepair {
+    pages_per_s: f32,
+    pages_per_batch: f32,
+    longest_wait: Duration,
+}
+
+/// One heir among twenty peers, whose calm round trips take 5 ms. It asks six of them for a whole window, and waits for
+/// the slowest. `extra_wait` is given the peer, the time and the size of the window.
+fn repair_in_a_pod(
+    conditions: Conditions,
+    extra_wait: impl Fn(usize, MonoTime, u32) -> Duration,
+) -> PodRepair {
+    let (mut window, mut now) = (BackgroundWindow::new(&Geometry::REAL), MonoTime(0));
+    let mut rtts: [RttEstimator; 20] = Default::default();
+    rtts.iter_mut().for_each(|rtt| rtt.record(5 * MS));
+    let (mut pages, mut batches, mut longest_wait) = (0, 0, Duration::ZERO);
+    while now < MonoTime(0) + 60_000 * MS {
+        let count = window.begin_turn(0, now);
+        let asked = count * window.batch().pages;
+        let waits: [Duration; 20] =
+            std::array::from_fn(|peer| 5 * MS + extra_wait(peer, now, asked));
+        rtts.iter_mut().zip(waits).for_each(|(rtt, wait)| rtt.record(wait));
+        (pages, batches) = (pages + asked, batches + count);
+        if (count > 0) && window.record_request(asked, now) {
+            let delays = rtts.iter_mut().filter_map(|rtt| rtt.take_delay(Duration::ZERO));
+            window.end_round(delays, conditions, now);
+        }
+        let wait = *waits.iter().step_by(3).take(6).max().unwrap();
+        longest_wait = longest_wait.max(wait);
+        now = now + if count > 0 { wait } else { MS };
+    }
+    let (pages_per_s, pages_per_batch) = (pages as f32 / 60.0, pages as f32 / batches as f32);
+    PodRepair { pages_per_s, pages_per_batch, longest_wait }
+}
+
+fn with_aim(aim_pages_per_s: u64) -> Conditions {
+    Conditions { floor_pages_per_s: AIM_PAGES_PER_S / 10, aim_pages_per_s, ..ROOMY }
+}
+
+/// A number below 100 that is drawn anew for each peer in each `period`.
+fn lot(peer: usize, now: MonoTime, period: Duration) -> u32 {
+    let draw = (now.0 / period.as_micros() as u64, peer);
+    (BuildHasherDefault::<DefaultHasher>::new().hash_one(draw) % 100) as u32
+}
+
+#[test]
+fn hosts_that_are_late_by_turns_do_not_keep_a_repair_from_its_aim() {
+    for (robbed_count, most_ms) in [(4, 40), (6, 40), (6, 100), (4, 300)] {
+        let robbed = |peer, now, _| {
+            let share =
+                lot(peer, now, 500 * MS).saturating_sub(50) * u32::from(peer < robbed_count);
+            MS * lot(peer, now, STEP) / 20 + MS * most_ms * share * share / 2500
+        };
+        let [without, with] =
+            [0, AIM_PAGES_PER_S].map(|aim| repair_in_a_pod(with_aim(aim), robbed));
+        let least_per_s = (AIM_PAGES_PER_S as f32).max(2.0 * without.pages_per_s);
+        let is_met = (with.pages_per_s > least_per_s) && (with.pages_per_batch > 64.0);
+        assert!(is_met, "{robbed_count}, {most_ms}: {without:?}, {with:?}");
+    }
+}
+
+#[test]
+fn a_repair_that_has_reached_its_aim_still_finds_out_that_one_paths_delay_is_not_its_own() {
+    let repair =
+        repair_in_a_pod(with_aim(AIM_PAGES_PER_S), |peer, _, _| 15 * MS * u32::from(peer == 0));
+    assert!(repair.pages_per_s > 10.0 * AIM_PAGES_PER_S as f32, "{repair:?}");
+}
+
+#[test]
+fn an_aim_builds_no_long_queue_at_one_source_whose_link_cannot_carry_it() {
+    for pages_per_s in [500, 2000, 5000] {
+        let thin = |peer, _, pages| 1000 * MS * pages * u32::from(peer == 0) / pages_per_s;
+        let repair = repair_in_a_pod(with_aim(AIM_PAGES_PER_S), thin);
+        assert!(repair.longest_wait < 150 * MS, "{pages_per_s}: {repair:?}");
+    }
+}
+
+#[test]
+fn a_repair_keeps_an_aim_for_the_sake_of_clients_that_need_room() {
+    let conditions = Conditions { clients_need_room: true, ..with_aim(AIM_PAGES_PER_S) };
+    let repair = repair_in_a_pod(conditions, |_, _, _| 25 * MS);
+    assert!((0.9..1.5).contains(&(repair.pages_per_s / AIM_PAGES_PER_S as f32)), "{repair:?}");
 }
