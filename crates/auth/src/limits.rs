@@ -1,7 +1,8 @@
 //! The resources that unauthenticated connections may take at each port.
 //!
 //! A node divides its file descriptors: 1/2 for clients, 1/8 for unauthenticated connections at each
-//! of its two ports, 1/16 for `--http` and 1/32 for clients that are closing. The rest are for its peers.
+//! of its two ports, 1/16 for `--http` and 1/32 for clients that are closing. The rest are for its peers,
+//! and of those 1/32 at most are held back, and 1/16 are for bulk connections.
 
 use std::time::Duration;
 
@@ -71,6 +72,11 @@ impl PortLimits {
     /// How many connections a node may keep to peers that it has no use for yet, in each direction.
     pub fn standby_peers() -> usize {
         MAX_IDLE.min(process::file_limit() / 32)
+    }
+
+    /// How many bulk connections a node may have, in each direction.
+    pub fn bulk_connections() -> usize {
+        process::file_limit() / 32
     }
 
     fn within_files(port: &'static str, divisor: usize) -> Self {

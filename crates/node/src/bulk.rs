@@ -11,6 +11,12 @@ impl Node {
         self.lanes.outbox_mut().bulk.is_enabled = true;
     }
 
+    /// Allows no further bulk connection once the node has this many in that direction. The pages of other peers then
+    /// travel on the links.
+    pub fn limit_bulk_conns(&mut self, most: usize) {
+        self.lanes.outbox_mut().bulk.most_conns = Some(most);
+    }
+
     /// An adder for the pages of this node's lanes, to be run by the driver.
     pub fn page_adder(&self) -> PageAdder {
         PageAdder::new(self.lanes.limits().geometry)

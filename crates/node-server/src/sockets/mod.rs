@@ -34,6 +34,7 @@ use crate::conn_errors::ConnErrorLog;
 use crate::connection::{ConnStage, DialRequest, PEER_READ_BYTES, SocketConn};
 use crate::crew::BATCH_BYTES;
 use crate::delays::{PathNews, PathWatch, has_waited_before_hangup};
+use crate::held_files::HeldFiles;
 use crate::pending_conns::PendingConns;
 use crate::resolver::DnsResolver;
 use crate::standby::StandbyConns;
@@ -78,6 +79,7 @@ pub struct SocketTable {
     pending: PendingConns,
     unauthenticated: UnauthenticatedConns,
     standby: StandbyConns,
+    pub held_files: HeldFiles,
     resolver: DnsResolver,
     crews: Crews,
     /// The log of connections that failed to open.
@@ -134,6 +136,7 @@ impl SocketTable {
             pending: PendingConns::new(),
             unauthenticated: UnauthenticatedConns::new(profile.memory_bytes),
             standby: StandbyConns::new(PortLimits::standby_peers()),
+            held_files: HeldFiles::default(),
             resolver: DnsResolver::new(waker.clone()),
             crews: Crews::new(io_threads, waker),
             errors,
@@ -168,11 +171,12 @@ impl SocketTable {
         self.credentials = credentials;
     }
 
-    /// Closes an unauthenticated connection if the process is out of files, and returns whether
-    /// accepting should be retried.
-    pub fn recovers_from(&mut self, error: &io::Error) -> bool {
-        let surplus = self.unauthenticated.surplus().filter(|_| auth::is_out_of_files(error));
-        surplus.map(|token| self.remove(token)).is_some()
+    /// Frees a descriptor for a connection of this `kind` if the process is out of files, and returns whether
+    /// opening it should be retried. Unauthenticated connections go first.
+    pub fn recovers_from(&mut self, error: &io::Error, kind: ConnKind) -> bool {
+        auth::is_out_of_files(error)
+            && (self.unauthenticated.surplus().map(|token| self.remove(token)).is_some()
+                || self.held_files.handle_shortage(kind != ConnKind::Client))
     }
 
     /// Notes that a socket is ready.

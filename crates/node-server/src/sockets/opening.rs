@@ -267,7 +267,9 @@ impl SocketTable {
         let added = target.map_err(ConnError::Io).and_then(|target| {
             let connection = loop {
                 match SocketConn::dial(dial.clone(), target, &self.credentials) {
-                    Err(ConnError::Io(error)) if self.recovers_from(&error) => {}
+                    // A standby connection is not worth a descriptor that a link may need.
+                    Err(ConnError::Io(error))
+                        if dial.id.is_some() && self.recovers_from(&error, dial.kind) => {}
                     outcome => break outcome?,
                 }
             };

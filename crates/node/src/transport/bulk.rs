@@ -56,6 +56,8 @@ pub enum BulkEvent {
 #[derive(Default)]
 pub struct BulkConns {
     pub is_enabled: bool,
+    /// The most connections in each direction, since each takes a descriptor.
+    pub most_conns: Option<usize>,
     ticks: u32,
     sources: BTreeMap<NodeId, Source>,
     /// Whether a source may be waiting for its dial.
@@ -113,12 +115,20 @@ impl BulkConns {
     /// The state of the connection from `peer`, which is dialled if it has none.
     pub fn path_from(&mut self, peer: NodeId) -> BulkPath {
         let now = self.ticks;
+        if !self.sources.contains_key(&peer)
+            && self.most_conns.is_some_and(|it| self.sources.len() >= it)
+        {
+            return BulkPath::Closed;
+        }
         let wanted = Source { state: SourceState::Wanted, since: now, wanted_at: now, failures: 0 };
         let source = self.sources.entry(peer).or_insert(wanted);
         source.wanted_at = now;
         let backoff_ticks =
             STALL_TICKS << source.failures.saturating_sub(1).min(MAX_BACKOFF_DOUBLINGS);
-        if (source.state == SourceState::Failed) && (now - source.since >= backoff_ticks) {
+        if (source.state == SourceState::Failed)
+            && (self.most_conns != Some(0))
+            && (now - source.since >= backoff_ticks)
+        {
             (source.state, source.since) = (SourceState::Wanted, now);
         }
         self.may_dial |= source.state == SourceState::Wanted;
@@ -294,6 +304,10 @@ impl BulkConns {
         true
     }
 
+    pub(super) fn may_accept(&self, peer: NodeId) -> bool {
+        self.heirs.contains_key(&peer) || self.most_conns.is_none_or(|it| self.heirs.len() < it)
+    }
+
     /// `peer` has dialled this node for pages, and so has given any earlier connection up.
     pub(super) fn handle_accept(&mut self, peer: NodeId, conn: ConnId) {
         let heir = Heir { conn, unsent_batches: 0, progressed_at: self.ticks };
@@ -343,5 +357,28 @@ impl BulkConns {
 
     fn end_gather(&mut self, id: GatherId) -> Option<OpenGather> {
         self.gathers.remove(&id).inspect(|gather| self.gathered_bytes -= gather.size_bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use testkit::samples::node_id;
+
+    use super::*;
+
+    #[test]
+    fn a_node_has_no_more_connections_than_it_is_allowed_in_each_direction() {
+        let mut bulk = BulkConns { most_conns: Some(2), ..BulkConns::default() };
+        let is_opening = [1, 2, 3, 1].map(|it| bulk.path_from(node_id(it)) == BulkPath::Opening);
+        assert_eq!(is_opening, [true, true, false, true]);
+        (1..3).for_each(|it| bulk.handle_accept(node_id(it), ConnId(10 + it as u64)));
+        assert_eq!([1, 3].map(|it| bulk.may_accept(node_id(it))), [true, false]);
+
+        // A node that is out of descriptors does not dial its former sources again either.
+        bulk.most_conns = Some(0);
+        bulk.tick(|_| false);
+        (0..4 * STALL_TICKS).for_each(|_| bulk.tick(|_| true));
+        assert!(bulk.path_from(node_id(1)) == BulkPath::Closed);
+        bulk.dial_sources(|_| panic!("it has no descriptor"));
     }
 }

@@ -10,6 +10,7 @@ use testkit::program::wait_to_print;
 use testkit::raw_client::{RawClient, connect, read_until_closed};
 use testkit::{ChildProcess, ClusterPlan, ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
 
+use crate::fixture::{await_repair, with_cluster};
 use crate::program::small_plan;
 
 const MIB: usize = 1 << 20;
@@ -179,4 +180,25 @@ fn a_node_that_runs_out_of_files_serves_on_and_then_takes_those_who_waited() -> 
     drop(flood);
     assert_eq!(last.call(&["INCR", &key])?, "3");
     cluster.wait_until("protected")
+}
+
+#[test]
+fn nodes_whose_clients_have_taken_every_file_still_link_to_an_heir() {
+    let plan = ClusterPlan { nodes: 3, lanes_per_node: Some(4), ..small_plan() };
+    with_cluster(plan, |cluster, oracle| {
+        let mut floods = Vec::new();
+        for survivor in [0, 1] {
+            let process = cluster.supervised(ProcessId::Node(survivor)).process();
+            let limit = Some(open_files(process)? as u64 + 20);
+            let pid = Pid::from_raw(process.id() as i32);
+            prlimit(pid, Resource::Nofile, Rlimit { current: limit, maximum: limit })?;
+            floods.push(crowd(&cluster.address(survivor), 100)?);
+            wait_to_print(process, "cannot accept")?;
+        }
+        cluster.kill(ProcessId::Node(2));
+        cluster.add_node(&[])?;
+        await_repair(cluster, 2)?;
+        drop(floods);
+        oracle.check()
+    });
 }
