@@ -37,8 +37,10 @@ const INTERVALS_FOR_LAST_WRITES: u32 = 3;
 /// How many lanes are being built or written at once, at most. Each takes memory for itself, and for
 /// the old lane that it is reading.
 const MAX_LANES_AT_ONCE: usize = 4;
-/// The deltas that are read ahead for later lanes take at most this part of the node's room, and this many bytes.
+/// The deltas that are read ahead for later lanes may take this part of the node's room, or this part of what is
+/// still free of it, and no more than this many bytes. They are dropped as their lanes take that room.
 const READ_AHEAD_DIVISOR: u64 = 32;
+const FREE_READ_AHEAD_DIVISOR: u64 = 4;
 const MAX_READ_AHEAD_BYTES: u64 = 256 << 20;
 /// The lane grows this many steps ahead of its writes, so that few steps wait for a claim.
 const STEPS_OF_GROWTH: usize = 8;
@@ -242,7 +244,10 @@ impl RestoreScheduler {
             });
             let unbuilt = unbuilt.map(|(_, it)| it.superblock().slots().into()).collect();
             let room_bytes = table.reservations().restore_limits().total_bytes;
-            let read_ahead_bytes = (room_bytes / READ_AHEAD_DIVISOR).min(MAX_READ_AHEAD_BYTES);
+            let free_bytes = room_bytes.saturating_sub(table.reservations().total_bytes());
+            let read_ahead_bytes = (room_bytes / READ_AHEAD_DIVISOR)
+                .max(free_bytes / FREE_READ_AHEAD_DIVISOR)
+                .min(MAX_READ_AHEAD_BYTES);
             let task = StoreTask::Load {
                 loader,
                 superblock,
