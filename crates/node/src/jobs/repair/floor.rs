@@ -18,6 +18,8 @@ const LONGEST_REPAIR: Duration = Duration::from_secs(300);
 const LONGEST_URGENT_REPAIR: Duration = Duration::from_secs(60);
 /// A repair aims to take no longer than this.
 const AIMED_REPAIR: Duration = Duration::from_secs(30);
+/// A small one aims to move at least this many full spans a second.
+const LEAST_AIMED_SPANS_PER_S: u64 = 50;
 /// It also aims to move this many pages for each that a client has waited for.
 const PAGES_PER_DEMANDED_PAGE: f32 = 3.0;
 /// That demand is averaged over about this many ticks.
@@ -79,11 +81,16 @@ impl LaneSet {
     }
 
     /// While `clients_need_room`, the repair aims only for what will give them some.
-    pub fn aim_bytes_per_s(&self, clients_need_room: bool) -> u64 {
+    pub fn aim_bytes_per_s(&self, clients_need_room: bool, span_bytes: u64) -> u64 {
         if self.lanes.is_empty() {
             return 0;
         }
-        let in_time = if clients_need_room { 0 } else { self.peak_bytes / AIMED_REPAIR.as_secs() };
+        let in_time = match clients_need_room {
+            true => 0,
+            false => {
+                (self.peak_bytes / AIMED_REPAIR.as_secs()).max(LEAST_AIMED_SPANS_PER_S * span_bytes)
+            }
+        };
         in_time.max((PAGES_PER_DEMANDED_PAGE * self.demand_bytes_per_s) as u64)
     }
 }
@@ -100,8 +107,12 @@ mod tests {
         floor.heirs.lanes.push(LaneId { stripe: StripeId(0), place: 0 });
         let mut aims_in_mb_after = |asked| {
             (0..100).for_each(|_| floor.tick(PageDemand { asked, sent: 9 }, 10, |_| 300 << 20));
-            assert_eq!(floor.sources.aim_bytes_per_s(false), 0, "it has no part as a source");
-            [false, true].map(|it| (floor.heirs.aim_bytes_per_s(it) + (1 << 19)) >> 20)
+            assert_eq!(
+                floor.sources.aim_bytes_per_s(false, 64 << 10),
+                0,
+                "it has no part as a source"
+            );
+            [false, true].map(|it| (floor.heirs.aim_bytes_per_s(it, 64 << 10) + (1 << 19)) >> 20)
         };
         assert_eq!(
             [0, 102, 1024, 0].map(&mut aims_in_mb_after),

@@ -87,14 +87,16 @@ impl RepairScheduler {
         let demand = table.take_demand();
         self.floor
             .tick(demand, page_shift, |id| table.get(id).map_or(0, |lane| lane.reserved_bytes()));
+        let span_bytes = u64::from(background_span_pages) << page_shift;
         let RepairFloor { heirs, sources } = &self.floor;
-        let least_sent = sources.least_bytes_per_s(is_urgent).max(sources.aim_bytes_per_s(true));
+        let least_sent =
+            sources.least_bytes_per_s(is_urgent).max(sources.aim_bytes_per_s(true, span_bytes));
         table.rate_limiter_mut().tick(clients_need_room && !is_urgent, least_sent);
         // A fill may take two buffers for each span.
         let memory_pages = (table.budget().backlog_bytes / 2) >> page_shift;
         self.conditions = Conditions {
             floor_pages_per_s: heirs.least_bytes_per_s(is_urgent) >> page_shift,
-            aim_pages_per_s: heirs.aim_bytes_per_s(clients_need_room) >> page_shift,
+            aim_pages_per_s: heirs.aim_bytes_per_s(clients_need_room, span_bytes) >> page_shift,
             most_pages: (MAX_WINDOW_SPANS * background_span_pages).min(memory_pages as u32),
             is_urgent,
             clients_need_room,
