@@ -197,8 +197,10 @@ fn nodes_whose_clients_have_taken_every_file_still_link_to_an_heir() {
         }
         cluster.kill(ProcessId::Node(2));
         cluster.add_node(&[])?;
-        await_repair(cluster, 2)?;
+        // `status` would ask a node, which can take no client.
+        wait_to_print(cluster.supervised(ProcessId::Controller(0)).process(), "protected again")?;
         drop(floods);
+        await_repair(cluster, 2)?;
         oracle.check()
     });
 }
