@@ -310,6 +310,7 @@ impl Caller {
                 {
                     self.status.presence.set(Presence::GivenUp);
                 }
+                self.nodes.overload.handle_trouble(self.nodes.clock.now());
                 self.nodes.refresh(&self.pool).await;
             }
             self.check_claims(parts);

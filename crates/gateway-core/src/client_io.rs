@@ -135,6 +135,10 @@ impl ClientIo {
         &self.socket.state().activity
     }
 
+    pub fn socket(&self) -> &Socket {
+        &self.socket
+    }
+
     pub fn has_input(&self) -> bool {
         self.input_bytes > 0
     }

@@ -7,7 +7,8 @@
 //! The modules form layers:
 //!
 //! 1. `admission` gives each client a `session`, which reads it through `client_io`. `hangup` tells whether a client
-//!    has given up. `short_way` forwards the usual requests while their session sleeps, and `shared_reads` joins
+//!    has given up, and `overload` whether it outruns the cluster.
+//!    `short_way` forwards the usual requests while their session sleeps, and `shared_reads` joins
 //!    equal reads.
 //! 2. `connection`, `transaction`, `blocking`, `subscriber` and `every_node` run the commands that need more than
 //!    forwarding. `split` divides a command whose keys are in several slots, and `watch_reports` speaks to the
@@ -37,6 +38,7 @@ mod hangup;
 mod left_writes;
 mod link;
 mod nodes;
+mod overload;
 mod pacing;
 mod part;
 mod process;

@@ -15,6 +15,7 @@ use crate::clock::Clock;
 use crate::deliveries::Deliveries;
 use crate::frames;
 use crate::link::{Identity, Link, LinkFailure, LinkPlan, LinkUse, Replies};
+use crate::overload::{Overload, TROUBLED_SILENCE};
 use crate::process::{Pauses, Stop};
 use crate::random::RandomNumbers;
 use crate::shared_question::SharedQuestion;
@@ -56,6 +57,7 @@ pub struct Nodes {
     pub random: RandomNumbers,
     pub pauses: Rc<Pauses>,
     pub stop: Stop,
+    pub overload: Overload,
     pub roster: crate::roster::Roster,
     pub ticket_clock: TicketClock,
     pub shared_reads: SharedReads,
@@ -119,6 +121,7 @@ impl Nodes {
             sockets: Rc::default(),
             pauses: Pauses::new(now).into(),
             stop: Stop::default(),
+            overload: Overload::default(),
             ticket_clock: TicketClock::default(),
             shared_reads: SharedReads::default(),
             owners: RefCell::new(vec![None; HashSlot::COUNT.into()]),
@@ -135,6 +138,8 @@ impl Nodes {
         let own = nodes.clone();
         nodes.spawner.spawn(async move {
             tokio::join!(biased; own.pauses.watch(&own.clock), own.close_idle_spares(), own.shared_reads.run(&own));
+            let surveys = own.overload.watch(&own.sockets, &own.gateway.outrunning_clients, &own.clock);
+            tokio::join!(biased; own.pauses.watch(&own.clock), own.close_idle_spares(), surveys);
         });
         nodes
     }
@@ -300,7 +305,7 @@ impl Nodes {
         // A node may go by another address in the map than the one that the gateway was started with.
         let is_seed = self.gateway.settings.seeds.iter().any(|seed| **seed == **address);
         let patience = if is_seed { ANY_NODE_TIMEOUT } else { FORMER_OWNERS_SILENCE };
-        let missed_at = Cell::new(None);
+        let (missed_at, is_shared) = (Cell::new(None), matches!(purpose, LinkUse::Shared));
         let on_silence = move |silence: Duration| {
             let (Some(nodes), Some(pool)) = (Weak::upgrade(&nodes), own_pool.upgrade()) else {
                 return true;
@@ -308,6 +313,9 @@ impl Nodes {
             if nodes.masters.borrow().is_empty() || silence < SUSPICIOUS_SILENCE {
                 missed_at.set(None);
                 return false;
+            }
+            if is_shared && (silence >= TROUBLED_SILENCE) {
+                nodes.overload.handle_trouble(nodes.clock.now());
             }
             // A blocked client's node is silent for as long as it waits, so the suspicion fades.
             nodes.refresh_in_background(&pool, SUSPICIOUS_REFRESH_INTERVAL.max(silence / 4));

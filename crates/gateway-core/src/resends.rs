@@ -160,6 +160,11 @@ impl ForwardedWrites {
         Self { repeats, clock, pipeline: Arc::default(), siblings: OnceCell::new() }
     }
 
+    /// Whether the client's library may send a write again that has run.
+    pub fn may_resend(&self) -> bool {
+        self.siblings.get().is_some()
+    }
+
     /// `client` is all that the client's next connection would have in common with this one.
     pub fn handle_library(&self, name: &str, client: impl Hash) {
         let Some(library) = ResendingLibrary::named(name) else { return };

@@ -270,7 +270,11 @@ impl Session {
             let has_advanced = Box::pin(self.io.review_claims()).await?;
             return Ok((!has_advanced).then_some(Reading::Ahead));
         }
+        if self.refuse_surplus() {
+            return Ok(None);
+        }
         let next = self.gather_wave();
+        self.note_queue(&next);
         if self.io.is_suspect() && self.may_write(&next) {
             Box::pin(self.io.probe()).await?;
         }
@@ -318,7 +322,70 @@ impl Session {
         Ok(None)
     }
 
+    /// Answers the first requests with `OVERLOADED`, if they have queued too long. Returns whether it has.
+    ///
+    /// That error says that nothing was changed, so it is not for a write that may be the repeat of one that has run.
+    fn refuse_surplus(&mut self) -> bool {
+        let Self { io, parser, progress, commands, nodes, .. } = self;
+        let (conn, (offset, _)) = (io.socket().id, io.socket().state().unconsumed());
+        if !nodes.overload.is_surplus(conn, offset)
+            || commands.connection.caller.is_none()
+            || commands.transaction.is_under_way()
+            || self.subscriber.is_some()
+        {
+            return false;
+        }
+        *progress = ParseProgress::default();
+        let (input, mut used, mut count) = (io.input(), 0, 0);
+        let may_resend = commands.connection.forwarded.may_resend();
+        while nodes.overload.is_surplus(conn, offset + used as u64)
+            && let Ok(Some(ParsedRequest { args, length })) =
+                parser.parse(&input[used..], &mut ParseProgress::default(), LIMITS)
+            && !args.is_empty()
+            && args.split_ticket().0.is_none()
+            && let Ok(route) = commands::route(args)
+            && route.slot.is_some()
+            && !runs_alone(&route)
+            && (route.is_repeatable || !may_resend)
+        {
+            (used, count) = (used + length, count + 1);
+        }
+        drop(input);
+        if count > 0 {
+            io.consume(used);
+            let refusal = frames::error(backlog::OVERLOADED_ERROR);
+            (0..count).for_each(|_| io.push(refusal.clone()));
+            self.pipeline_requests += count;
+            nodes.overload.handle_refusals();
+        }
+        count > 0
+    }
+
+    /// Tells the surveys what the client's input now waits for.
+    fn note_queue(&self, next: &NextStep) {
+        let (socket, overload) = (self.io.socket(), &self.nodes.overload);
+        let queue = &socket.state().queue;
+        match next {
+            NextStep::RunWave => {
+                queue.has_read.set(self.wave.parts.iter().any(|part| part.is_repeatable));
+            }
+            NextStep::RunAlone(route, _) if !route.may_block => {}
+            NextStep::Read => {
+                return overload.handle_drained(socket.id, queue, socket.state().unconsumed().0);
+            }
+            _ => return,
+        }
+        queue.is_working.set(true);
+        if self.io.has_input() {
+            overload.handle_queue();
+        }
+    }
+
     fn handle_step_end(&mut self) {
+        self.io.socket().state().queue.is_working.set(false);
+        if self.io.has_input() {
+            self.nodes.overload.handle_queue();
+        }
         self.account.set(Holding::Replies, 0);
         self.is_closing |= self.commands.connection.caller.as_ref().is_some_and(Caller::must_close);
     }
@@ -458,6 +525,7 @@ impl Session {
 
     async fn run_wave(&mut self) -> Result<(), Dropped> {
         let caller = self.commands.connection.caller.as_mut().expect("the client has logged in");
+        let (count, began) = (self.wave.requests.len(), self.nodes.clock.now());
         beside_transfers(
             &mut self.io,
             Reading::Ahead,
@@ -465,6 +533,9 @@ impl Session {
         )
         .await?;
         self.answer_wave();
+        let most_requests =
+            self.nodes.overload.most_requests(count, self.nodes.clock.now() - began);
+        self.wave.most_requests = self.wave.most_requests.min(most_requests);
         Ok(())
     }
 

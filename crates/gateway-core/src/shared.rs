@@ -1,7 +1,7 @@
 //! What all threads of a gateway share.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, AtomicU64};
+use std::sync::atomic::{AtomicI64, AtomicU64, AtomicUsize};
 
 use crate::budget::Budget;
 use crate::cluster_view::Endpoint;
@@ -32,6 +32,7 @@ pub struct Gateway {
     pub(crate) scripts: ScriptBodies,
     pub(crate) repeats: Arc<ExpectedRepeats>,
     pub(crate) long_waiters: Arc<LongWaiters>,
+    pub(crate) outrunning_clients: AtomicUsize,
     pub(crate) surveys: Arc<SurveyBoard>,
     pub(crate) connections: AtomicU64,
     /// These two go into each [`commands::PublisherStamp`].
@@ -49,6 +50,7 @@ impl Gateway {
             scripts: ScriptBodies::default(),
             repeats: ExpectedRepeats::new(random.draw()).into(),
             long_waiters: Arc::default(),
+            outrunning_clients: AtomicUsize::new(0),
             surveys: Arc::default(),
             connections: AtomicU64::default(),
             id: random.draw().cast_signed(),

@@ -14,6 +14,7 @@ use cluster::MonoTime;
 use commands::ConnTraffic;
 
 use crate::client_path::ClientPath;
+use crate::overload::ClientQueue;
 
 /// Shorter output is copied, so that many pieces go out in one write.
 pub const COPIED_BYTES: usize = 16 << 10;
@@ -84,6 +85,7 @@ pub struct SocketState {
     task: RefCell<Option<Waker>>,
     taker: RefCell<Option<Rc<dyn InputTaker>>>,
     pub activity: Activity,
+    pub queue: ClientQueue,
 }
 
 /// What `CLIENT LIST` shows of a client's requests. It is kept here, since the short way touches nothing of a session.
@@ -153,11 +155,19 @@ impl SocketState {
         self.activity.read_bytes.update(|count| count + bytes.len() as u64);
         self.activity.heard_at.set(now);
         self.room_bytes.update(|room| room.saturating_sub(bytes.len()));
+        let (is_first, fills_room) = (self.input.borrow().is_empty(), self.room_bytes.get() == 0);
+        self.queue.handle_piece(bytes, is_first, fills_room, now);
         self.input.borrow_mut().extend_from_slice(bytes);
         match &*self.taker.borrow() {
             Some(taker) => taker.clone().handle_input(),
             None => self.wake(),
         }
+    }
+
+    /// Where the input begins, counting from the connection's first byte, and how much of it there is.
+    pub fn unconsumed(&self) -> (u64, usize) {
+        let bytes = self.input.borrow().len();
+        (self.activity.read_bytes.get() - bytes as u64, bytes)
     }
 
     pub fn handle_input_end(&self, end: InputEnd) {

@@ -9,13 +9,10 @@
 //!   and leases starve. So `pacer` lets requests run only as fast as the links carry them, and the rest
 //!   queue here. The pacer only delays requests.
 //!
-//! `backlog` dates one connection's requests, and `habit` says whether it is a loader's. `backlogs` tells an overload from
-//! a burst, and sets the shares. `hot` lets other keys go ahead of a hot one, which needs no overload. A node that keeps
+//! The crate `backlog` tells an overload from a burst, and sets the shares. `hot` lets other keys go ahead of a hot one,
+//! which needs no overload. A node that keeps
 //! up asks nothing here but [`OverloadControl::is_engaged`] and [`OverloadControl::is_behind`].
 
-mod backlog;
-mod backlogs;
-mod habit;
 mod hot;
 mod pacer;
 #[cfg(test)]
@@ -23,12 +20,11 @@ mod tests;
 
 use std::collections::VecDeque;
 
+use backlog::Backlogs;
+pub use backlog::{BacklogCause, SendingHabit, Surplus};
 use cluster::{HashSlot, MonoTime, OverloadStats};
 use rustc_hash::FxHashMap;
 
-pub use self::backlog::{BacklogCause, BacklogSample, Surplus};
-use self::backlogs::Backlogs;
-pub use self::habit::SendingHabit;
 use self::hot::HotFinder;
 pub use self::hot::HotLine;
 pub use self::pacer::LinkReading;
@@ -43,6 +39,8 @@ const DEPOSIT_BYTES: usize = 2 << 10;
 /// While a hot slot fills the line, this many requests for other slots may go ahead of each turn, or more if they
 /// fit in [`TURN_BYTES`].
 const MAX_OVERTAKERS: u64 = 4;
+
+pub type BacklogSample = backlog::BacklogSample<ConnId>;
 
 /// What to do with a request for keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,7 +76,7 @@ enum Place {
 #[derive(Default)]
 pub struct OverloadControl {
     is_engaged: bool,
-    backlogs: Backlogs,
+    backlogs: Backlogs<ConnId>,
     /// Whether the last turn has left requests over, and whether any has since the last tick.
     is_behind: bool,
     has_been_behind: bool,

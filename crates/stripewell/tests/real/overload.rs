@@ -96,8 +96,10 @@ fn known_bug_a_few_connections_that_only_write_in_large_batches_queue_and_are_no
 
 /// A gateway sends a client's next requests only once the last are answered, so the node sees no queue.
 #[test]
-fn known_bug_pipelines_that_outrun_a_node_queue_in_its_gateway() -> Result<()> {
-    expect_failure(|| outrun_with_batches(25, true))
+fn pipelines_that_outrun_a_node_are_refused_by_its_gateway() -> Result<()> {
+    let outcome = outrun_with_batches(25, true)?;
+    ensure!(matches!(outcome, Outcome::Held), "writes still queued after 2 s");
+    Ok(())
 }
 
 #[test]

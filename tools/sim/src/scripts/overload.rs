@@ -358,3 +358,81 @@ fn writers_in_batches_are_refused_in_time_and_a_loader_beside_them_is_not() {
 fn a_pipeline_that_is_overdue_stays_so_when_one_of_its_requests_yields() {
     assert_eq!(crate::run(1_000_080_018_538, None).violation, None);
 }
+
+impl Crowd {
+    /// Connections to a new gateway, and for each a counter of its own in the crowded lane.
+    fn connect_through_gateway(&mut self, count: usize) -> (Vec<SocketId>, Vec<String>) {
+        self.world.add_gateway();
+        self.world.stop_clients().unwrap();
+        let stopwatches = self.world.processes.nodes.values_mut().flat_map(|it| &mut it.stopwatch);
+        stopwatches.for_each(|it| it.stop_stalling());
+        let dial =
+            |_| self.world.network.dial(ActorId::Nemesis, ActorId::GATEWAY, PortKind::Client);
+        let sockets = (0..count).map(dial).collect();
+        self.world.wait(100);
+        (sockets, self.clients[..count].iter().map(|it| it.prefixes[OWN_SLOT].clone()).collect())
+    }
+}
+
+/// Each connection sends a write and a read every `gap_ms`, for `ms`. All must have been answered 1.5 s later, and each
+/// counter must show just the writes that were not refused. Returns how many were served, and how many refused.
+fn count_through_gateway(
+    world: &mut World,
+    (sockets, tags): &(Vec<SocketId>, Vec<String>),
+    counter: &str,
+    (gap_ms, ms): (usize, usize),
+) -> (usize, usize) {
+    let (replies, _) = exchange(world, sockets, ms + 1500, |elapsed_ms| {
+        let due = tags
+            .iter()
+            .enumerate()
+            .filter(|(nth, _)| elapsed_ms < ms && (elapsed_ms + nth) % gap_ms == 0);
+        due.map(|(nth, tag)| (nth, format!("INCR {tag}{counter}\r\nGET {tag}value\r\n"))).collect()
+    });
+    let (mut served, mut refused) = (0, 0);
+    for replies in replies {
+        let counts = Vec::from_iter(replies.lines().filter(|it| it.starts_with(':')));
+        assert!(counts.iter().zip(1..).all(|(reply, count)| *reply == format!(":{count}")));
+        let answers = counts.len() + replies.matches("$1000").count();
+        let refusals = replies.matches("-OVERLOADED").count();
+        assert_eq!(answers + refusals, 2 * ms / gap_ms, "some still wait, or have failed");
+        (served, refused) = (served + answers, refused + refusals);
+    }
+    (served, refused)
+}
+
+#[test]
+fn a_gateway_refuses_what_outruns_a_node_and_applies_none_of_that() {
+    let mut crowd = Crowd::new(Shortage::Cpu, false);
+    let conns = crowd.connect_through_gateway(8);
+    assert_eq!(count_through_gateway(&mut crowd.world, &conns, "calm", (320, 3200)).1, 0);
+    // A burst is not refused, and shows how much the node serves in a second.
+    let (sockets, tags) = &conns;
+    let burst = |tag| format!("INCR {tag}burst\r\nGET {tag}value\r\n").repeat(100);
+    let mut bursts = Some(Vec::from_iter(tags.iter().map(burst).enumerate()));
+    let (replies, _) =
+        exchange(&mut crowd.world, sockets, 4000, |_| bursts.take().unwrap_or_default());
+    let capacity = 2 * replies.concat().matches("$1000").count() / 4;
+    let (rest, _) = exchange(&mut crowd.world, sockets, 15_000, |_| Vec::new());
+    assert_eq!([replies, rest].concat().concat().matches("$1000").count(), 800);
+    let (served, refused) = count_through_gateway(&mut crowd.world, &conns, "surge", (8, 8000));
+    assert!(
+        served >= 6 * capacity && refused > served,
+        "{served} served, {refused} refused, {capacity} a second"
+    );
+    crowd.world.wait(2000);
+    assert_eq!(count_through_gateway(&mut crowd.world, &conns, "later", (320, 3200)).1, 0);
+}
+
+#[test]
+fn a_gateway_refuses_nothing_that_has_queued_behind_a_failover() {
+    for (power, pause_ms) in [(Some(MachineState::PoweredOff), 0), (None, 400), (None, 2500)] {
+        let mut crowd = Crowd::new(Shortage::Cpu, false);
+        let conns = crowd.connect_through_gateway(8);
+        count_through_gateway(&mut crowd.world, &conns, "calm", (320, 3200));
+        let until = crowd.world.network.now + millis(pause_ms);
+        crowd.world.network.scheduler.pause(crowd.node, until);
+        power.into_iter().for_each(|power| crowd.world.end_all(&[crowd.node], power));
+        assert_eq!(count_through_gateway(&mut crowd.world, &conns, "fault", (320, 4800)).1, 0);
+    }
+}

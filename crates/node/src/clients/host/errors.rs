@@ -35,7 +35,7 @@ pub const ABANDONED_ERROR: &str =
     "TRYAGAIN the client may have given up on this write; nothing was changed";
 /// Stock clients would send a request again after `TRYAGAIN`, and so multiply the load. The text is short,
 /// since it may have to cross a full link.
-pub const OVERLOADED_ERROR: &str = "OVERLOADED nothing was changed";
+pub const OVERLOADED_ERROR: &str = backlog::OVERLOADED_ERROR;
 pub const JUST_BACK_ERROR: &str =
     "TRYAGAIN this node has just come back, and the key's slot is on another; nothing was changed";
 pub const NO_CONTROLLER_ERROR: &str =

@@ -10,14 +10,14 @@
 //! can bear, runs each one's share, and refuses all the rest of its input. The share is what the node has lately served
 //! in such a round, divided among the connections that wait (`journal/2650`).
 
+use std::hash::Hash;
 use std::time::Duration;
 
 use cluster::MonoTime;
 use cluster::timeouts::{PAUSE_THRESHOLD, SHORTEST_CLIENT_TIMEOUT};
 use rustc_hash::FxHashMap;
 
-use super::backlog::{Backlog, BacklogSample, Pressure};
-use crate::ConnId;
+use crate::backlog::{Backlog, BacklogSample, Pressure};
 
 /// The least time between two surveys. Each takes a system call for each backlog, so that grows with their number.
 const SURVEY_INTERVAL: Duration = Duration::from_millis(50);
@@ -39,9 +39,23 @@ const MIN_SHARE: f32 = 16.0;
 /// A larger share would make requests wait, and save nothing more.
 const MAX_SHARE: f32 = 64.0;
 
-#[derive(Default)]
-pub struct Backlogs {
-    conns: FxHashMap<ConnId, Backlog>,
+/// Whether the connections all wait for the same thing.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Sharing {
+    /// They do, and each gets a share of it.
+    #[default]
+    Equal,
+    /// They may not. So one is refused only once its own requests are overdue.
+    None,
+}
+
+/// The backlogs of the connections, each of which a `C` names.
+pub struct Backlogs<C> {
+    conns: FxHashMap<C, Backlog>,
+    sharing: Sharing,
+    /// How many connections were sure to outrun the server at the last survey, and how many of its other threads' are.
+    certain: usize,
+    certain_elsewhere: usize,
     /// Whether a turn has been behind since the last survey, or that survey found anything to follow.
     is_survey_due: bool,
     surveyed_at: MonoTime,
@@ -85,51 +99,105 @@ impl Shares {
     }
 }
 
-impl Backlogs {
+impl<C: Copy + Eq + Hash> Default for Backlogs<C> {
+    fn default() -> Self {
+        Self::new(Sharing::default())
+    }
+}
+
+impl<C: Copy + Eq + Hash> Backlogs<C> {
+    /// No connection has a backlog.
+    pub fn new(sharing: Sharing) -> Self {
+        Self {
+            conns: FxHashMap::default(),
+            sharing,
+            certain: 0,
+            certain_elsewhere: 0,
+            is_survey_due: false,
+            surveyed_at: MonoTime::default(),
+            clock: Duration::ZERO,
+            has_long_queue: false,
+            average_bytes: 0,
+            pressure: Duration::ZERO,
+            abandoned_at: Vec::new(),
+            overloaded_until: None,
+            has_crowd_of_writers: false,
+            served: 0,
+            has_refused: false,
+            shares: Shares::default(),
+        }
+    }
+
+    /// How many connections were sure to outrun the server at the last survey.
+    pub fn certain_count(&self) -> usize {
+        self.certain
+    }
+
+    /// The same for the server's other threads, whose connections count as evidence here too.
+    pub fn set_certain_elsewhere(&mut self, count: usize) {
+        self.certain_elsewhere = count;
+    }
+
+    /// Whether another survey is to follow, in its time.
+    pub fn is_survey_due(&self) -> bool {
+        self.is_survey_due
+    }
+
+    /// Whether requests are being refused.
     #[inline]
     pub fn is_overloaded(&self) -> bool {
         self.overloaded_until.is_some()
     }
 
+    /// Whether clients are outrunning the server, or lately were.
     pub fn is_under_pressure(&self) -> bool {
         self.is_overloaded() || !self.pressure.is_zero()
     }
 
+    /// Whether some backlog has lasted from one survey to the next.
     pub fn has_long_queue(&self) -> bool {
         self.has_long_queue || self.is_overloaded()
     }
 
     /// A connection's backlog, if any of it may be refused.
     #[inline]
-    pub fn refusable(&self, conn: ConnId) -> Option<&Backlog> {
+    pub fn refusable(&self, conn: C) -> Option<&Backlog> {
         let backlog = self.overloaded_until.and_then(|_| self.conns.get(&conn))?;
         may_refuse(backlog, self.has_crowd_of_writers).then_some(backlog)
     }
 
+    /// A request has been refused.
     pub fn handle_refusal(&mut self) {
         self.has_refused = true;
     }
 
-    pub fn handle_served(&mut self, conn: ConnId) {
+    /// A request of the connection has run.
+    pub fn handle_served(&mut self, conn: C) {
         if let Some(backlog) = self.conns.get_mut(&conn) {
             backlog.handle_served();
             self.served += u32::from(may_refuse(backlog, self.has_crowd_of_writers));
         }
     }
 
-    pub fn handle_drained(&mut self, conn: ConnId) {
+    /// The connection's input has run out, in its socket too.
+    pub fn handle_drained(&mut self, conn: C) {
         if let Some(backlog) = self.conns.get_mut(&conn) {
-            self.shares.give_back(backlog.handle_drained());
+            let unused = backlog.handle_drained();
+            if self.sharing == Sharing::Equal {
+                self.shares.give_back(unused);
+            }
         }
     }
 
-    pub fn handle_reset(&mut self, conn: ConnId) {
+    /// The connection has been reset.
+    pub fn handle_reset(&mut self, conn: C) {
         let was_overdue = |backlog: Backlog| backlog.is_late() && backlog.has_overdue_requests();
         if self.conns.remove(&conn).is_some_and(was_overdue) {
             self.abandoned_at.push(self.clock);
         }
     }
 
+    /// Whether it is time for a survey. The server `is_behind` if it has left requests over.
     #[inline]
     pub fn wants_survey(&mut self, is_behind: bool, now: MonoTime) -> bool {
         self.is_survey_due |= is_behind;
@@ -145,10 +213,10 @@ impl Backlogs {
     /// Returns the connections whose first request is now to be refused.
     pub fn handle_survey(
         &mut self,
-        samples: impl Iterator<Item = BacklogSample>,
+        samples: impl Iterator<Item = BacklogSample<C>>,
         calm_round_trip: Duration,
         now: MonoTime,
-    ) -> Vec<ConnId> {
+    ) -> Vec<C> {
         let elapsed = now - std::mem::replace(&mut self.surveyed_at, now);
         let counted = elapsed.min(self.survey_interval() + PAUSE_THRESHOLD / 2);
         self.clock += counted;
@@ -169,7 +237,10 @@ impl Backlogs {
             self.has_long_queue |= backlog.is_long();
             findings.add(&backlog, pressure, sample.bytes, self.has_crowd_of_writers);
             if self.is_overloaded() && may_refuse(&backlog, self.has_crowd_of_writers) {
-                backlog.limit(sample.cause, || self.shares.take());
+                backlog.limit(sample.cause, || match self.sharing {
+                    Sharing::Equal => self.shares.take(),
+                    Sharing::None => u32::MAX,
+                });
                 let is_refused = backlog.surplus(sample.offset, None).is_some();
                 to_refuse.extend(is_refused.then_some(sample.conn));
             }
@@ -186,8 +257,9 @@ impl Backlogs {
 
     /// Begins, prolongs or ends an overload.
     fn judge(&mut self, findings: &Findings, elapsed: Duration) {
-        let is_outrun =
-            (findings.certain >= MIN_CERTAIN_CONNS) || (findings.pressing >= CROWD_CONNS);
+        self.certain = findings.certain;
+        let certain = if self.certain > 0 { self.certain + self.certain_elsewhere } else { 0 };
+        let is_outrun = (certain >= MIN_CERTAIN_CONNS) || (findings.pressing >= CROWD_CONNS);
         self.pressure = if is_outrun {
             (self.pressure + elapsed).min(MAX_BURST)
         } else {

@@ -6,8 +6,7 @@ use std::time::Duration;
 use cluster::HashSlot;
 use cluster::timeouts::REQUEST_HOLD_TIMEOUT;
 
-use super::habit::SendingHabit;
-use crate::ConnId;
+use crate::habit::SendingHabit;
 
 /// A backlog of this size may have filled its socket, so that the rest of the queue is in the client.
 pub const FULL_BYTES: usize = 48 << 10;
@@ -20,12 +19,16 @@ const OVERDUE: Duration = Duration::from_millis(800);
 
 /// One connection's backlog, as a survey finds it.
 #[derive(Clone, Copy)]
-pub struct BacklogSample {
-    pub conn: ConnId,
+pub struct BacklogSample<C> {
+    /// The connection.
+    pub conn: C,
     /// Where its first request begins, counting from the connection's first byte.
     pub offset: u64,
+    /// How much input waits.
     pub bytes: usize,
+    /// What that waits for.
     pub cause: BacklogCause,
+    /// How the client has sent its requests so far.
     pub habit: SendingHabit,
     /// Whether there was a read among the latest requests that the node has looked at.
     pub has_read: bool,
@@ -36,7 +39,9 @@ pub struct BacklogSample {
 /// What the first request of a backlog waits for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum BacklogCause {
+    /// A thread.
     Cpu,
+    /// Room in the network.
     Links,
     /// A failover, or pages that are being decoded. To refuse others would not shorten that wait.
     Recovery,
@@ -44,7 +49,7 @@ pub enum BacklogCause {
 
 /// What a backlog says about its client.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Pressure {
+pub(crate) enum Pressure {
     /// It is served in time, or waits for its replies.
     None,
     /// It may have more requests than it gets answers. So may a benchmark or a job, so it takes a crowd of these.
@@ -100,29 +105,29 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    pub fn looks_like_loader(&self) -> bool {
+    pub(crate) fn looks_like_loader(&self) -> bool {
         self.looks_like_loader
     }
 
-    pub fn has_pressed(&self) -> bool {
+    pub(crate) fn has_pressed(&self) -> bool {
         self.has_pressed
     }
 
     /// So many clients have given up that this one, if it is late, is unlikely to be a loader.
-    pub fn handle_crowd_leaving(&mut self) {
+    pub(crate) fn handle_crowd_leaving(&mut self) {
         self.has_pressed |= self.is_late;
     }
 
-    pub fn is_late(&self) -> bool {
+    pub(crate) fn is_late(&self) -> bool {
         self.is_late
     }
 
     /// Whether it has waited from one survey to the next.
-    pub fn is_long(&self) -> bool {
+    pub(crate) fn is_long(&self) -> bool {
         self.marks.len() > 1
     }
 
-    pub fn has_overdue_requests(&self) -> bool {
+    pub(crate) fn has_overdue_requests(&self) -> bool {
         self.marks.front().is_some_and(|first| first.end <= self.overdue_until)
     }
 
@@ -142,7 +147,7 @@ impl Backlog {
 
     /// Limits how many requests run until the input next runs out, unless that is settled or the client waits for its
     /// replies. An overdue backlog gets none, since its round has taken too long already.
-    pub fn limit(&mut self, cause: BacklogCause, take_share: impl FnOnce() -> u32) {
+    pub(crate) fn limit(&mut self, cause: BacklogCause, take_share: impl FnOnce() -> u32) {
         match cause {
             _ if !self.sends_ahead => {}
             BacklogCause::Cpu if self.has_overdue_requests() => self.share = Some(0),
@@ -153,12 +158,12 @@ impl Backlog {
         }
     }
 
-    pub fn handle_served(&mut self) {
+    pub(crate) fn handle_served(&mut self) {
         self.served = self.served.saturating_add(1);
     }
 
     /// The input has run out, in the socket too. Returns how much of its share the connection has left unused.
-    pub fn handle_drained(&mut self) -> u32 {
+    pub(crate) fn handle_drained(&mut self) -> u32 {
         self.first_end = None;
         self.has_grown_slowly = false;
         // With TLS, the marks are ahead of the requests that they stand for.
@@ -170,9 +175,9 @@ impl Backlog {
 
     /// Dates the backlog by the surveys' `clock`. A request may wait `allowance` for probes and leases, however little
     /// the node has to do.
-    pub fn handle_survey(
+    pub(crate) fn handle_survey<C>(
         &mut self,
-        sample: BacklogSample,
+        sample: BacklogSample<C>,
         allowance: Duration,
         clock: Duration,
     ) -> Pressure {
@@ -213,7 +218,7 @@ impl Backlog {
     }
 
     /// `late` is the newest mark that is late.
-    fn pressure_of(&mut self, sample: BacklogSample, late: Option<Mark>) -> Pressure {
+    fn pressure_of<C>(&mut self, sample: BacklogSample<C>, late: Option<Mark>) -> Pressure {
         let BacklogSample { bytes, habit, .. } = sample;
         let is_full = bytes >= FULL_BYTES;
         // A loader fills its socket long before it is late, and its backlog then grows only with the socket's buffer.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use cluster::MonoTime;
 
-use super::backlog::FULL_BYTES;
+use crate::backlog::FULL_BYTES;
 
 /// A loader that is fed through a pipe sends a buffer of 4 KiB or more at a time, less the request that did not fit.
 const MAX_SMALL_PIECE_BYTES: usize = 3 << 10;
@@ -16,6 +16,7 @@ const REPEATS: u8 = 16;
 /// Batches that are closer together than this may be parts of one pipeline.
 const MIN_BATCH_GAP: Duration = Duration::from_millis(50);
 
+/// What the pieces of one connection's input have shown.
 #[derive(Clone, Copy, Default)]
 pub struct SendingHabit {
     /// The small pieces that have arrived, less one for as many bytes of the large ones. It stays at [`REPEATS`].
@@ -45,7 +46,7 @@ impl SendingHabit {
         }
     }
 
-    pub fn sends_large_pieces(self) -> bool {
+    pub(crate) fn sends_large_pieces(self) -> bool {
         self.small_pieces == 0
     }
 

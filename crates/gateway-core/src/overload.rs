@@ -1,0 +1,147 @@
+//! Refuses the requests that queue here because their clients outrun the nodes (`journal/3404`).
+//!
+//! A session sends a wave only once the last has been answered, so no node can see that queue. The thread judges it by
+//! a node's rules, but gives no shares: its clients do not all wait for the same node.
+
+use std::cell::{Cell, RefCell};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use backlog::{BacklogCause, BacklogSample, Backlogs, SendingHabit, Sharing};
+use cluster::MonoTime;
+use tokio::sync::Notify;
+
+use crate::clock::Clock;
+use crate::socket::{ConnId, SocketTable};
+
+/// A shared link that is silent for this long waits for a failover or a lock, and not for a busy node.
+pub const TROUBLED_SILENCE: Duration = Duration::from_millis(400);
+/// For this long after a sign of a failure, no queue is put down to load.
+const TROUBLE_TIME: Duration = Duration::from_millis(600);
+/// What has been forwarded can no longer be refused, so a wave takes about this long while the queues grow.
+const SHORT_WAVE_TIME: Duration = Duration::from_millis(200);
+const LOOK_INTERVAL: Duration = Duration::from_millis(25);
+
+/// What a survey must know of one client, besides its input.
+#[derive(Default)]
+pub struct ClientQueue {
+    habit: Cell<SendingHabit>,
+    /// Whether some of its requests wait for the cluster, and not for an element or for the client itself.
+    pub is_working: Cell<bool>,
+    /// Whether its latest wave had a read.
+    pub has_read: Cell<bool>,
+    /// Whether the latest read took all that it was allowed, so that more may wait in the socket.
+    pub may_have_more: Cell<bool>,
+    /// How often its input has run out, and how much it had sent by the last time.
+    drains: Cell<(u64, u64)>,
+}
+
+impl ClientQueue {
+    #[inline]
+    pub fn handle_piece(&self, piece: &[u8], is_first: bool, fills_room: bool, now: MonoTime) {
+        let mut habit = self.habit.get();
+        habit.handle_piece(piece, is_first && !self.is_working.get(), false, now);
+        self.habit.set(habit);
+        self.may_have_more.set(fills_room);
+    }
+}
+
+pub struct Overload {
+    backlogs: RefCell<Backlogs<ConnId>>,
+    troubled_at: Cell<Option<MonoTime>>,
+    has_queue: Notify,
+}
+
+impl Default for Overload {
+    fn default() -> Self {
+        Self {
+            backlogs: Backlogs::new(Sharing::None).into(),
+            troubled_at: Cell::default(),
+            has_queue: Notify::new(),
+        }
+    }
+}
+
+impl Overload {
+    /// Some client has requests behind those that it waits for.
+    pub fn handle_queue(&self) {
+        self.has_queue.notify_one();
+    }
+
+    pub fn handle_trouble(&self, now: MonoTime) {
+        self.troubled_at.set(Some(now));
+    }
+
+    /// A client has no request left, having sent `offset` bytes.
+    pub fn handle_drained(&self, conn: ConnId, queue: &ClientQueue, offset: u64) {
+        if !queue.may_have_more.get() {
+            queue.drains.update(|(count, last)| (count + u64::from(offset > last), offset));
+            self.backlogs.borrow_mut().handle_drained(conn);
+        }
+    }
+
+    /// The most requests for a client's next wave, if its last had so many and `took` so long.
+    pub fn most_requests(&self, last_count: usize, took: Duration) -> usize {
+        match self.backlogs.borrow().is_under_pressure() {
+            true => (last_count as f32 * SHORT_WAVE_TIME.div_duration_f32(took)).max(1.0) as usize,
+            false => usize::MAX,
+        }
+    }
+
+    /// Whether the request that begins at `offset` in a client's input should be refused.
+    #[inline]
+    pub fn is_surplus(&self, conn: ConnId, offset: u64) -> bool {
+        self.backlogs.borrow().refusable(conn).is_some_and(|it| it.surplus(offset, None).is_some())
+    }
+
+    pub fn handle_refusals(&self) {
+        self.backlogs.borrow_mut().handle_refusal();
+    }
+
+    /// Takes surveys for as long as any client has a queue. All threads count the clients that outrun them in `total`.
+    pub async fn watch(&self, sockets: &SocketTable, total: &AtomicUsize, clock: &Clock) {
+        loop {
+            self.has_queue.notified().await;
+            self.backlogs.borrow_mut().wants_survey(true, clock.now());
+            while self.backlogs.borrow().is_survey_due() {
+                clock.sleep(LOOK_INTERVAL).await;
+                if self.backlogs.borrow_mut().wants_survey(false, clock.now()) {
+                    self.survey(sockets, total, clock.now());
+                }
+            }
+        }
+    }
+
+    fn survey(&self, sockets: &SocketTable, total: &AtomicUsize, now: MonoTime) {
+        let is_troubled = self.troubled_at.get().is_some_and(|at| now - at < TROUBLE_TIME);
+        let cause = if is_troubled { BacklogCause::Recovery } else { BacklogCause::Cpu };
+        let sockets = sockets.by_id.borrow();
+        let working = sockets.iter().filter(|(_, socket)| socket.queue.is_working.get());
+        let samples = working.filter_map(|(&conn, socket)| {
+            let ((offset, bytes), queue) = (socket.unconsumed(), &socket.queue);
+            let (drains, drained_offset) = queue.drains.get();
+            (bytes > 0).then(|| BacklogSample {
+                conn,
+                offset,
+                bytes,
+                cause,
+                habit: queue.habit.get(),
+                has_read: queue.has_read.get(),
+                usual_pipeline_bytes: drained_offset / drains.max(1),
+            })
+        });
+        let mut backlogs = self.backlogs.borrow_mut();
+        let was_overloaded = backlogs.is_overloaded();
+        let former_count = backlogs.certain_count();
+        backlogs.set_certain_elsewhere(total.load(Relaxed) - former_count);
+        // Each session looks for its surplus when its wave ends.
+        backlogs.handle_survey(samples, Duration::ZERO, now);
+        total.fetch_add(backlogs.certain_count().wrapping_sub(former_count), Relaxed);
+        if backlogs.is_overloaded() && !was_overloaded {
+            tracing::warn!(
+                "clients outrun the cluster: requests that have queued too long are refused"
+            );
+        }
+    }
+}
