@@ -24,9 +24,11 @@ A node knows what each request waits for, and a gateway does not. So for 0.6 s a
 
 In the simulator, eight clients offered a node about fifteen times what it could serve, for 8 s. It served 1,077 requests, where a burst that nobody refuses gets 128 a second. Every request had an answer 1.5 s after the surge. **Real processes have only run the test of four writers.**
 
-## A wrong guess
+## Wrong guesses
 
-Waves were first cut to 32 requests under pressure. With eight clients and that node, each still took 2 s, and a wave cannot be refused once it has left. They are now cut to what the last one would have done in 0.2 s.
+Waves were first cut to 32 requests under pressure. With eight clients and that node, each still took 2 s, and a wave cannot be refused once it has left. They are now cut to what the last one would have done in 0.2 s, and in calm too, since the second wave of a surge leaves before any survey.
+
+The rule spared any queue that was shrinking. A burst of 0.6 s that left 7 s of work was then refused or not by a few milliseconds: at a node it was, and at a gateway it was not. A queue now counts as draining only if it will be gone before clients time out. That changes nodes too.
 
 ## What it spares
 

@@ -265,7 +265,10 @@ impl<C: Copy + Eq + Hash> Backlogs<C> {
         } else {
             self.pressure.saturating_sub(elapsed)
         };
-        let is_draining = findings.bytes < self.average_bytes;
+        // The average is three surveys behind. A queue that will outlast its clients' patience does not count as draining.
+        let drained_bytes = self.average_bytes.saturating_sub(findings.bytes) as f32;
+        let is_draining = drained_bytes * SHORTEST_CLIENT_TIMEOUT.div_duration_f32(3 * elapsed)
+            > findings.bytes as f32;
         self.average_bytes = (3 * self.average_bytes + findings.bytes) / 4;
 
         let begins = ((self.pressure == MAX_BURST) && !is_draining)

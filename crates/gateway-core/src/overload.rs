@@ -19,8 +19,10 @@ use crate::socket::{ConnId, SocketTable};
 pub const TROUBLED_SILENCE: Duration = Duration::from_millis(400);
 /// For this long after a sign of a failure, no queue is put down to load.
 const TROUBLE_TIME: Duration = Duration::from_millis(600);
-/// What has been forwarded can no longer be refused, so a wave takes about this long while the queues grow.
+/// What has been forwarded can no longer be refused, so a wave takes about this long at most.
 const SHORT_WAVE_TIME: Duration = Duration::from_millis(200);
+/// Unless the queues are growing, it may have this many requests, however long the last one took.
+const CALM_WAVE_REQUESTS: usize = 16;
 const LOOK_INTERVAL: Duration = Duration::from_millis(25);
 
 /// What a survey must know of one client, besides its input.
@@ -83,10 +85,8 @@ impl Overload {
 
     /// The most requests for a client's next wave, if its last had so many and `took` so long.
     pub fn most_requests(&self, last_count: usize, took: Duration) -> usize {
-        match self.backlogs.borrow().is_under_pressure() {
-            true => (last_count as f32 * SHORT_WAVE_TIME.div_duration_f32(took)).max(1.0) as usize,
-            false => usize::MAX,
-        }
+        let least = if self.backlogs.borrow().is_under_pressure() { 1 } else { CALM_WAVE_REQUESTS };
+        least.max((last_count as f32 * SHORT_WAVE_TIME.div_duration_f32(took)) as usize)
     }
 
     /// Whether the request that begins at `offset` in a client's input should be refused.
