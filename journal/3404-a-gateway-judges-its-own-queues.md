@@ -28,7 +28,8 @@ In the simulator, eight clients offered a node about fifteen times what it could
 
 Waves were first cut to 32 requests under pressure. With eight clients and that node, each still took 2 s, and a wave cannot be refused once it has left. They are now cut to what the last one would have done in 0.2 s, and in calm too, since the second wave of a surge leaves before any survey.
 
-The rule spared any queue that was shrinking. A burst of 0.6 s that left 7 s of work was then refused or not by a few milliseconds: at a node it was, and at a gateway it was not. A queue now counts as draining only if it will be gone before clients time out. That changes nodes too.
+The rule spared any queue that was shrinking. By its surveys, a burst of 0.6 s that left 7 s of work was then refused or not by a few milliseconds. A queue now counts as draining only if it will be gone before clients time out. That changes nodes too.
+It was not why the real test failed, though. Its four clients were on four threads, none of which saw several. The threads now add up their counts.
 
 ## What it spares
 

@@ -137,9 +137,10 @@ impl Nodes {
         });
         let own = nodes.clone();
         nodes.spawner.spawn(async move {
-            tokio::join!(biased; own.pauses.watch(&own.clock), own.close_idle_spares(), own.shared_reads.run(&own));
-            let surveys = own.overload.watch(&own.sockets, &own.gateway.outrunning_clients, &own.clock);
-            tokio::join!(biased; own.pauses.watch(&own.clock), own.close_idle_spares(), surveys);
+            let surveys =
+                own.overload.watch(&own.sockets, &own.gateway.outrunning_clients, &own.clock);
+            let (pauses, reads) = (own.pauses.watch(&own.clock), own.shared_reads.run(&own));
+            tokio::join!(biased; pauses, own.close_idle_spares(), reads, surveys);
         });
         nodes
     }
