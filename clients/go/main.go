@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -25,6 +26,9 @@ func main() {
 	if os.Args[1] == "--move" {
 		runMove(os.Args[2:])
 		return
+	}
+	if interval, err := time.ParseDuration(os.Getenv("REFRESH_SECONDS") + "s"); err == nil {
+		connect.RefreshInterval = interval
 	}
 	var client redis.Cmdable
 	if os.Args[1] == "--gateway" {

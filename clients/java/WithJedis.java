@@ -18,11 +18,15 @@ import redis.clients.jedis.providers.ClusterConnectionProvider;
 
 /** Jedis, set up to recover quickly and to send no write twice. See docs/develop.md. */
 public class WithJedis {
+  /** How often the map is fetched while no call fails. Make it 30 s in a large cluster. */
+  static final Duration REFRESH_PERIOD =
+      Duration.ofSeconds(Long.parseLong(System.getenv().getOrDefault("REFRESH_SECONDS", "1")));
+
   static UnifiedJedis toCluster(String[] addresses) {
     var second = Duration.ofSeconds(1);
     var config = DefaultJedisClientConfig.builder().timeoutMillis(1000).build();
     var seeds = Arrays.stream(addresses).map(HostAndPort::from).collect(Collectors.toSet());
-    var nodes = new ClusterConnectionProvider(seeds, config, new ConnectionPoolConfig(), second);
+    var nodes = new ClusterConnectionProvider(seeds, config, new ConnectionPoolConfig(), REFRESH_PERIOD);
     // Jedis would send a request again after a lost reply, and its only limit on that also limits redirections.
     var sendOnce =
         new ClusterCommandExecutor(nodes, 5, second, StaticCommandFlagsRegistry.registry()) {
@@ -31,6 +35,7 @@ public class WithJedis {
             try {
               return super.execute(connection, command);
             } catch (JedisConnectionException error) {
+              nodes.renewSlotCache();
               throw new JedisException("UNCERTAIN " + error.getMessage(), error);
             }
           }

@@ -1,5 +1,6 @@
 import io.lettuce.core.RedisChannelWriter;
 import io.lettuce.core.RedisClient;
+import io.lettuce.core.RedisCommandTimeoutException;
 import io.lettuce.core.RedisException;
 import io.lettuce.core.RedisURI;
 import io.lettuce.core.SocketOptions;
@@ -9,6 +10,9 @@ import io.lettuce.core.cluster.ClusterClientOptions;
 import io.lettuce.core.cluster.ClusterTopologyRefreshOptions;
 import io.lettuce.core.cluster.RedisClusterClient;
 import io.lettuce.core.cluster.SlotHash;
+import io.lettuce.core.event.command.CommandListener;
+import io.lettuce.core.event.command.CommandStartedEvent;
+import io.lettuce.core.protocol.AsyncCommand;
 import io.lettuce.core.protocol.CommandHandler;
 import io.lettuce.core.protocol.CommandWrapper;
 import io.lettuce.core.protocol.RedisCommand;
@@ -24,6 +28,8 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Scanner;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Lettuce, set up to recover quickly and to send no write twice. See docs/develop.md. */
 public class WithLettuce {
@@ -86,19 +92,51 @@ public class WithLettuce {
   static final ClientResources SEND_ONCE =
       ClientResources.builder().nettyCustomizer(new SendOnce()).build();
 
+  /** How often the map is fetched while no call fails. Make it 30 s in a large cluster. */
+  static final Duration REFRESH_PERIOD =
+      Duration.ofSeconds(Long.parseLong(System.getenv().getOrDefault("REFRESH_SECONDS", "1")));
+
+  // Lettuce 7 has the adaptive triggers by default, and Lettuce 6 needs them enabled.
+  @SuppressWarnings("deprecation")
   static RedisClusterClient toCluster(String[] addresses) {
     var seeds = Arrays.stream(addresses).map(at -> RedisURI.create("redis://" + at + "?timeout=1s"));
     var client = RedisClusterClient.create(SEND_ONCE, seeds.toList());
     var refresh =
         ClusterTopologyRefreshOptions.builder()
-            .enablePeriodicRefresh(Duration.ofSeconds(1))
+            .enablePeriodicRefresh(REFRESH_PERIOD)
+            .enableAllAdaptiveRefreshTriggers()
+            .adaptiveRefreshTriggersTimeout(Duration.ofSeconds(1))
             .dynamicRefreshSources(false);
     client.setOptions(
         ClusterClientOptions.builder()
             .socketOptions(SocketOptions.builder().connectTimeout(Duration.ofSeconds(1)).build())
             .topologyRefreshOptions(refresh.build())
             .build());
+    client.addListener(new RefreshOnTimeout(client));
     return client;
+  }
+
+  /** A silent node sets off none of Lettuce's own triggers. */
+  record RefreshOnTimeout(RedisClusterClient client, AtomicBoolean isRefreshing) implements CommandListener {
+    RefreshOnTimeout(RedisClusterClient client) {
+      this(client, new AtomicBoolean());
+    }
+
+    @Override
+    public void commandStarted(CommandStartedEvent event) {
+      AsyncCommand<?, ?, ?> call = CommandWrapper.unwrap(event.getCommand(), AsyncCommand.class);
+      if (call != null) {
+        call.whenComplete((reply, error) -> check(error));
+      }
+    }
+
+    void check(Throwable error) {
+      // The synchronous API cancels a command that has timed out.
+      var isTimeout = error instanceof RedisCommandTimeoutException || error instanceof CancellationException;
+      if (isTimeout && !isRefreshing.getAndSet(true)) {
+        client.refreshPartitionsAsync().whenComplete((done, failure) -> isRefreshing.set(false));
+      }
+    }
   }
 
   static RedisClient toGateway(String address) {

@@ -11,7 +11,9 @@ function handleAsking(node) {
 }
 
 const words = process.argv.slice(2);
-const client = words[0] === "--gateway" ? toGateway(words[1]) : toCluster(words).on("+node", handleAsking);
+const refreshSeconds = Number(process.env.REFRESH_SECONDS ?? 1);
+const client =
+  words[0] === "--gateway" ? toGateway(words[1]) : toCluster(words, refreshSeconds).on("+node", handleAsking);
 client.on("error", (error) => console.error(error.message));
 
 async function main() {

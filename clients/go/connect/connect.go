@@ -4,6 +4,7 @@ package connect
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"regexp"
@@ -16,16 +17,48 @@ import (
 // CallTimeout is for the context of each call to a cluster. Without one, go-redis tries a silent node for 7 s.
 const CallTimeout = time.Second
 
+// RefreshInterval is how often the map is fetched while no call fails. Make it 30 s in a large cluster.
+var RefreshInterval = time.Second
+
 func ToCluster(addresses []string) *redis.ClusterClient {
-	return redis.NewClusterClient(&redis.ClusterOptions{
+	cluster := redis.NewClusterClient(&redis.ClusterOptions{
 		Addrs:                      addresses,
 		Dialer:                     dialSendOnce,
 		ContextTimeoutEnabled:      true,
 		DialTimeout:                time.Second,
 		ReadTimeout:                time.Second,
 		MaxRedirects:               8,
-		ClusterStateReloadInterval: time.Second,
+		ClusterStateReloadInterval: RefreshInterval,
 	})
+	cluster.AddHook(refreshOnFailure{cluster})
+	return cluster
+}
+
+// refreshOnFailure has the map refreshed when a call gets no answer. go-redis does that only after a redirection.
+type refreshOnFailure struct{ cluster *redis.ClusterClient }
+
+func (refreshOnFailure) DialHook(next redis.DialHook) redis.DialHook { return next }
+
+func (it refreshOnFailure) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
+	return func(ctx context.Context, cmd redis.Cmder) error { return it.check(ctx, next(ctx, cmd)) }
+}
+
+func (it refreshOnFailure) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPipelineHook {
+	return func(ctx context.Context, cmds []redis.Cmder) error {
+		err := next(ctx, cmds)
+		for _, cmd := range cmds {
+			_ = it.check(ctx, cmd.Err())
+		}
+		return err
+	}
+}
+
+func (it refreshOnFailure) check(ctx context.Context, err error) error {
+	var answer redis.Error
+	if err != nil && !errors.As(err, &answer) && !errors.Is(err, context.Canceled) {
+		it.cluster.ReloadState(ctx)
+	}
+	return err
 }
 
 func ToGateway(address string) *redis.Client {

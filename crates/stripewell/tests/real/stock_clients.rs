@@ -48,6 +48,37 @@ macro_rules! through_failures {
 through_failures!(redis_py, go_redis, ioredis, jedis, lettuce, redis_rs);
 through_failures!(node_redis, valkey_go, lettuce_6, spring_session);
 
+macro_rules! with_a_rare_refresh {
+    ($($client:ident),*) => {
+        mod with_a_rare_refresh {$(
+            #[test]
+            fn $client() -> anyhow::Result<()> {
+                super::leaves_a_frozen_node_after_an_error(super::$client()?)
+            }
+        )*}
+    };
+}
+
+with_a_rare_refresh!(go_redis, ioredis, jedis, lettuce, lettuce_6);
+
+/// No periodic refresh comes within this test, and the client is idle until the failover is over.
+fn leaves_a_frozen_node_after_an_error(mut command: Command) -> Result<()> {
+    let mut cluster = TestCluster::start(ClusterPlan::new(BINARY))?;
+    let key = testkit::raw_client::RawClient::connect(cluster.address(0))?.own_key()?;
+    let mut client =
+        StockClient::start(command.env("REFRESH_SECONDS", "3600").args(cluster.addresses()))?;
+    assert_eq!(client.ask(&format!("{key} old"))?, "OK");
+    cluster.pause(VICTIM);
+    wait_for("the node to be replaced", TEST_TIMEOUT, || {
+        let status = cluster.check_health("protected")?;
+        ensure!(status.living_at(&cluster.address(0)).is_none_or(|it| it.lanes() == 0));
+        Ok(())
+    })?;
+    assert_eq!(client.ask_until_ok(&key)?, "old");
+    assert_eq!(client.ask_until_ok(&format!("{key} new"))?, "OK");
+    cluster.check_alive()
+}
+
 /// The client caches for an hour, so only an invalidation lets it see a new value.
 #[test]
 fn valkey_go_caches_and_sees_every_change_through_a_death() -> Result<()> {
