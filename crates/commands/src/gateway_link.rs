@@ -18,6 +18,7 @@
 //!   otherwise run in a second, behind them (journal/2253).
 //! - A read with a ticket gets a receipt too. If its reply is long, that receipt is the refusal [`UNKEPT`].
 //! - `TICKETS` asks for the node's time in microseconds. The reply is null if the cluster's version has no tickets.
+//! - `VERSION` asks for the version of the node's map. The reply is null if the routes could change without it.
 //! - `SETTLE` gives a ticket's receipt in a slot. If there is none it saves [`UNRUN`], so that no try can run later.
 //! - `SHARE` says that the next request with some ticket is one slot's share of a divided request. It gets a receipt of
 //!   its own, and yet obeys and raises its client's `oldest` and `fence`.

@@ -46,6 +46,10 @@ const ASKED_NODES: usize = 3;
 /// A login counts as checked for this long, so a password that is withdrawn works for that much longer.
 const LOGIN_LIFETIME: Duration = Duration::from_secs(1);
 
+/// A node of release 0.3.0 answers neither of these with a number above 1.
+const ASK_VERSION: &[&str] = &["STRIPEWELL", "GATEWAY", "VERSION"];
+const ASK_TIME: &[&str] = &["STRIPEWELL", "GATEWAY", "TICKETS"];
+
 /// A node's address for clients.
 pub type Address = Rc<str>;
 
@@ -68,6 +72,10 @@ pub struct Nodes {
     moves: Cell<u64>,
     /// When the last reading of the map began that has ended.
     refreshed_at: Cell<Option<MonoTime>>,
+    /// When a node was last asked whether the map has changed.
+    checked_at: Cell<Option<MonoTime>>,
+    /// The version of the map that `owners` shows, if a node has named it.
+    map_version: Cell<Option<i64>>,
     reading: SharedQuestion,
     deliveries: RefCell<FxHashMap<Address, Weak<Deliveries>>>,
     pools: RefCell<BTreeMap<Identity, Rc<LinkPool>>>,
@@ -124,6 +132,8 @@ impl Nodes {
             overload: Overload::default(),
             ticket_clock: TicketClock::default(),
             shared_reads: SharedReads::default(),
+            checked_at: Cell::new(None),
+            map_version: Cell::new(None),
             owners: RefCell::new(vec![None; HashSlot::COUNT.into()]),
             masters: RefCell::default(),
             moves: Cell::default(),
@@ -151,6 +161,7 @@ impl Nodes {
 
     pub fn handle_move(&self, slot: HashSlot, owner: Address) {
         self.owners.borrow_mut()[usize::from(slot.0)] = Some(owner);
+        self.map_version.set(None);
         self.moves.update(|moves| moves + 1);
     }
 
@@ -319,7 +330,7 @@ impl Nodes {
                 nodes.overload.handle_trouble(nodes.clock.now());
             }
             // A blocked client's node is silent for as long as it waits, so the suspicion fades.
-            nodes.refresh_in_background(&pool, SUSPICIOUS_REFRESH_INTERVAL.max(silence / 4));
+            nodes.check_in_background(&pool, SUSPICIOUS_REFRESH_INTERVAL.max(silence / 4));
             // Nor does that wait count against a node that has only just given its slots away.
             let since = missed_at.get().unwrap_or(nodes.clock.now());
             missed_at.set(Some(since).filter(|_| !nodes.is_known(&node)));
@@ -340,7 +351,7 @@ impl Nodes {
 
     /// What to add to the time for a ticket at `node`. There is none while the cluster takes no tickets.
     pub fn ticket_offset_at(self: &Rc<Self>, node: &Address, pool: &Rc<LinkPool>) -> Option<u64> {
-        self.refresh_in_background(pool, self.ticket_clock.question_interval());
+        self.check_in_background(pool, self.ticket_clock.question_interval());
         self.ticket_clock.offset_at(node)
     }
 
@@ -352,6 +363,39 @@ impl Nodes {
             let (nodes, pool, asked_at) = (self.clone(), pool.clone(), self.clock.now());
             self.spawner.spawn(async move { nodes.refresh_since(&pool, asked_at).await });
         }
+    }
+
+    /// The same, but first asks whether the map has changed at all. A large cluster's is hundreds of kilobytes, and a
+    /// blocked client's node looks silent again and again.
+    fn check_in_background(self: &Rc<Self>, pool: &Rc<LinkPool>, interval: Duration) {
+        let (now, last_at) = (self.clock.now(), self.refreshed_at.get().max(self.checked_at.get()));
+        if self.reading.is_open() || last_at.is_some_and(|at| now - at < interval) {
+            return;
+        }
+        self.checked_at.set(Some(now));
+        let (nodes, pool) = (self.clone(), pool.clone());
+        self.spawner.spawn(async move {
+            if !nodes.has_current_map(&pool).await {
+                nodes.refresh_since(&pool, now).await;
+            }
+        });
+    }
+
+    async fn has_current_map(self: &Rc<Self>, pool: &Rc<LinkPool>) -> bool {
+        let Some(known) = self.map_version.get() else { return false };
+        let questions = [ASK_VERSION, ASK_TIME];
+        let replies = self.ask_any(&questions, |address| self.shared_link(address, pool)).await;
+        let Ok([version, time]) = replies.as_deref() else { return false };
+        let is_current = frames::parse(version).as_integer() == Some(known);
+        if is_current {
+            self.handle_time(time);
+        }
+        is_current
+    }
+
+    fn handle_time(&self, reply: &[u8]) {
+        let unix_us = frames::parse(reply).as_integer().and_then(|it| u64::try_from(it).ok());
+        self.ticket_clock.handle_answer(unix_us.filter(|it| *it > 1), self.clock.now());
     }
 
     /// Returns once a reading of the map has ended that began after this call. Many callers share one.
@@ -377,14 +421,14 @@ impl Nodes {
             self.clock.sleep_until(earliest).await;
         }
         let began = self.clock.now();
-        let questions: [&[&str]; 2] =
-            [&["CLUSTER", "SLOTS"], &["STRIPEWELL", "GATEWAY", "TICKETS"]];
+        // The version comes first, so that the slots are no older.
+        let questions = [ASK_VERSION, &["CLUSTER", "SLOTS"], ASK_TIME];
         let replies = self.ask_any(&questions, |address| self.shared_link(address, pool)).await;
         self.refreshed_at.set(Some(began));
-        let Ok([slots, time]) = replies.as_deref() else { return };
+        let Ok([version, slots, time]) = replies.as_deref() else { return };
         let Some(owners) = parse_owners(slots) else { return };
-        let unix_us = frames::parse(time).as_integer().and_then(|it| u64::try_from(it).ok());
-        self.ticket_clock.handle_answer(unix_us.filter(|it| *it > 1), self.clock.now());
+        self.handle_time(time);
+        self.map_version.set(frames::parse(version).as_integer().filter(|it| *it > 1));
         let mut runs = owners.clone();
         runs.dedup();
         self.masters.replace(BTreeSet::from_iter(runs.into_iter().flatten()).into_iter().collect());

@@ -102,6 +102,14 @@ pub fn gateway(context: &mut RequestContext, args: RequestArgs) -> CommandResult
                 context.host.tell_of_gap(NodeId(node.integer()?.cast_unsigned()));
             }
         }
+        // With a halted stripe, the routes may be a standstill's, which has no version of its own.
+        (Some(_), 3) if verb.is_keyword("version") => {
+            match context.host.map().filter(|map| map.stripes.iter().all(|it| !it.halted)) {
+                Some(map) => context.reply.integer(map.version().0.cast_signed()),
+                None => context.reply.null(),
+            }
+            return Ok(());
+        }
         (Some(_), 3) if verb.is_keyword("tickets") => {
             match context.host.map().is_some_and(|it| it.settings.cluster_version >= TICKET_VERSION)
             {

@@ -195,6 +195,30 @@ fn scans_scripts_and_messages_cover_the_whole_cluster_through_any_gateway() -> R
 }
 
 #[test]
+fn a_gateway_does_not_keep_fetching_the_map_for_its_blocked_clients() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let fetches_at = |address: String| -> Result<u64> {
+        let stats = RawClient::connect(address)?.exchange(b"INFO commandstats\r\n")?;
+        let stats = String::from_utf8(stats)?;
+        let Some((_, rest)) = stats.split_once("cmdstat_cluster|slots:calls=") else {
+            return Ok(0);
+        };
+        Ok(rest.split(',').next().unwrap_or_default().parse()?)
+    };
+    let fetches = || cluster.addresses().into_iter().map(fetches_at).sum::<Result<u64>>();
+    let mut waiter = gateway.client()?;
+    assert_eq!(waiter.call(&["BLPOP", "jobs", "0.5"])?, "Null");
+    let before = fetches()?;
+    for _ in 0..4 {
+        assert_eq!(waiter.call(&["BLPOP", "jobs", "0.7"])?, "Null");
+    }
+    // A busy machine may have the map change once or twice meanwhile. Polling would fetch it eight times.
+    ensure!(before > 0 && fetches()? <= before + 2, "{before}, and then {}", fetches()?);
+    Ok(())
+}
+
+#[test]
 fn a_blocked_client_of_a_gateway_holds_nobody_up_and_gets_one_element() -> Result<()> {
     let cluster = TestCluster::start(small_plan())?;
     let gateway = TestGateway::start(&cluster, "")?;
