@@ -26,7 +26,7 @@ pub enum MapUpdate {
 }
 
 /// A map that only ever moves forward, with its latest changes for receivers that are behind.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct MapLog {
     map: Option<Arc<ClusterMap>>,
     /// Each change leads to the next, and the last to `map`.
@@ -55,6 +55,19 @@ impl MapLog {
             }
         }
         Ok(moved)
+    }
+
+    /// Goes on to a `map` that the caller has made by applying this `change` to the present one, and so need not be
+    /// checked or compared. Returns `false`, with nothing done, if the present map is another by now.
+    pub fn advance(&mut self, map: Arc<ClusterMap>, change: MapChange) -> bool {
+        assert_eq!((map.cluster, map.version()), (change.cluster, change.to));
+        let present = self.map.as_ref().map(|it| (it.cluster, it.version()));
+        let follows = present == Some((change.cluster, change.from));
+        if follows {
+            self.map = Some(map);
+            self.record(Arc::new(change));
+        }
+        follows
     }
 
     /// The update for a process whose map is at `version`, if this map descends from that one.

@@ -30,6 +30,7 @@ const MAX_DOUBLINGS: u32 = 7;
 ///   A controller that merely finishes or stores the change does not. [ask-for-promises]
 /// - If any promise names an accepted change, the one with the highest ballot is proposed. [finish-accepted]
 /// - A change that has won stays in [`Stage::Won`] until the store has it, since no other can win.
+#[derive(Clone)]
 pub struct Proposer {
     /// See [`Ballot::proposer`].
     id: u64,
@@ -46,6 +47,7 @@ pub struct Proposer {
     resumes_at: MonoTime,
 }
 
+#[derive(Clone)]
 enum Stage {
     /// The controller has no ballot.
     Idle,
@@ -58,6 +60,7 @@ enum Stage {
 }
 
 /// One proposal, and its answers so far.
+#[derive(Clone)]
 pub struct Poll {
     proposal: Proposal,
     /// The members that an operator has said are stopped, in the request for which this poll began.
@@ -71,6 +74,7 @@ pub struct Poll {
 }
 
 /// How a node was last asked.
+#[derive(Clone)]
 struct Question {
     route: u64,
     asked_at: MonoTime,

@@ -72,7 +72,7 @@ impl WorkClocks {
 }
 
 /// Rate-limits a log message that other processes can cause at will.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct LogThrottle {
     quiet_until: MonoTime,
 }

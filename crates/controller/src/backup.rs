@@ -70,7 +70,7 @@ impl BackupConfig {
 
 /// The latest report on each lane. It outlives the lane's owner, so that a backup which is behind is
 /// still seen to be so after a failover, and so that the cost of restoring a lost lane is known.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct BackupLedger {
     /// The [`BackupSettings::began`] of the backup, and when this controller first saw it.
     backup: Option<(MapVersion, MonoTime)>,

@@ -15,7 +15,7 @@ const MEDIAN_LIFETIME: Duration = Duration::from_millis(50);
 /// How far a clock is ahead of this controller's, at least and at most.
 type ClockOffset = (i64, i64);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct HostClocks {
     last_reading: ClockReading,
     /// When this controller's own clock was last set. What was measured against it before is void.

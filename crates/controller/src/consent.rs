@@ -11,7 +11,7 @@ use cluster::{NodeId, StripeId};
 use crate::plan::{self, Liveness};
 use crate::{Controller, LossList};
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct DefaultConsent {
     /// See [`AdminRequest::NoteShownLoss`](crate::AdminRequest::NoteShownLoss).
     pub shown: Option<LossList>,

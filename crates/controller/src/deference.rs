@@ -7,7 +7,7 @@
 use cluster::MonoTime;
 use cluster::timeouts::DEPARTURE_TIMEOUT;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Deference {
     /// When the other controller last contradicted this one, if this one defers.
     overruled_at: Option<MonoTime>,

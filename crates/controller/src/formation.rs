@@ -84,7 +84,7 @@ pub enum MembersRecord {
 }
 
 /// What a controller with no map knows of earlier clusters.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct ClusterTraces {
     record: MembersRecord,
     /// See [`Controller::set_running_nodes`].

@@ -30,7 +30,7 @@ const MAX_SLOW_DOUBLINGS: u32 = 7;
 /// costs its pod some late writes, so such a relapse counts as this many.
 const RELAPSES_ON_PAROLE: u32 = 3;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Probations {
     /// When each cause last began a probation, and how many it had begun shortly before that.
     relapses: BTreeMap<ProbationCause, (MonoTime, u32)>,
@@ -92,7 +92,7 @@ impl Probations {
 
 /// When each of some things was first and last seen, with no gap of [`SLOWNESS_WINDOW`]. Shorter gaps
 /// are forgiven, since on a crowded machine a node or the controller misses a moment every few seconds.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Streaks<K>(BTreeMap<K, (MonoTime, MonoTime)>);
 
 impl<K> Default for Streaks<K> {

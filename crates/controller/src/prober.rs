@@ -43,7 +43,7 @@ pub(crate) struct IndirectProbe {
     pub peer: NodeId,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct ProbeScheduler {
     probed_at: BTreeMap<NodeId, MonoTime>,
     /// The same, for longer.

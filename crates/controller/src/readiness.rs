@@ -19,7 +19,7 @@ const SURVEY_INTERVAL_PER_NODE: Duration = Duration::from_millis(1);
 /// How long the controller believes that `init` is still waiting, which repeats itself far more often.
 const EXPECTATION_LIFETIME: Duration = Duration::from_secs(5);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct ReadinessWatch {
     latest: Option<Survey>,
     /// Until when an operator is taken to be waiting for the nodes of a new cluster.
@@ -27,6 +27,7 @@ pub(crate) struct ReadinessWatch {
 }
 
 /// What one status showed.
+#[derive(Clone)]
 struct Survey {
     at: MonoTime,
     /// Since when no survey has found an obstacle, or else the obstacle.

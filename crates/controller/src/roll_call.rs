@@ -49,7 +49,7 @@ pub(crate) struct Finding {
     pub nodes: BTreeSet<NodeId>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct RollCall {
     /// Answers carry this, so that one to an earlier call does not count. The last step has a new number.
     number: u64,
@@ -119,7 +119,7 @@ impl RollCall {
 }
 
 /// The calls in progress, at most one for each host.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct RollCalls {
     calls: BTreeMap<String, RollCall>,
     numbers_used: u64,

@@ -16,7 +16,7 @@ use crate::sessions::NodeRecord;
 use crate::{Controller, ControllerOutput, MapQuorum};
 
 /// For each sentry, the nodes that have named it. Some may have stopped resting since.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Sentries(FxHashMap<NodeId, Vec<NodeId>>);
 
 impl Controller {

@@ -9,6 +9,7 @@ use cluster::{ClusterMap, MemberState, MonoTime, NodeId, Standstill, ToNode};
 use crate::{Controller, ControllerOutput, MapQuorum, SessionId, plan};
 
 /// What a controller with no quorum has found.
+#[derive(Clone)]
 pub(crate) struct StandstillReport {
     standstill: Arc<Standstill>,
     /// See [`Standstill::view_of`].

@@ -24,7 +24,7 @@ use crate::roll_call::Finding;
 /// A pod is noisy after this many brief stops. One may be chance.
 const STOPS_WHEN_NOISY: usize = 2;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Stops {
     stopped: BTreeMap<NodeId, Stop>,
     /// The stops of the last [`HOST_HICCUP_MEMORY`] that ended within the usual timeout. The nodes of one
@@ -42,7 +42,7 @@ struct Stop {
 }
 
 /// The stops that began together in a pod that was whole.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Episode {
     /// Other hosts may join it until then.
     open_until: MonoTime,

@@ -10,7 +10,7 @@ use cluster::{ClusterMap, MonoTime, NodeId, PodId, Stripe, StripeId};
 
 use crate::evidence::Evidence;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Transfers {
     /// The pods with a holder in a stripe that is filling a lane, each with the former holders of such stripes.
     filling: BTreeMap<PodId, BTreeSet<NodeId>>,
@@ -18,7 +18,7 @@ pub(crate) struct Transfers {
 }
 
 /// One pod's transfers, with no gap between them in which its nodes would have forgotten their delays.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct TransferRun {
     pub began: MonoTime,
     /// The nodes whose absence began it. There are none if that was a move or a scrub.

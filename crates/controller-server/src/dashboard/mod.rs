@@ -22,6 +22,7 @@ use crate::metrics::{StoreStats, of_controller};
 const MAX_SAMPLES: usize = 300;
 
 /// Holds the latest snapshot that the controller's loop published. The HTTP thread renders it.
+#[derive(Clone)]
 pub struct DashboardServer(Arc<Mutex<Arc<DashboardSnapshot>>>);
 
 #[derive(Default)]
@@ -35,12 +36,12 @@ struct DashboardSnapshot {
 impl DashboardServer {
     pub fn serve(listener: TcpListener, hosts: AllowedHosts) -> io::Result<Self> {
         let page = Self(Arc::default());
-        let reader = Self(page.0.clone());
+        let reader = page.clone();
         http::serve(listener, hosts, move |path| reader.latest().respond(path, clock::instant()))?;
         Ok(page)
     }
 
-    /// Call this every second.
+    /// Call this every second or two.
     pub fn publish(&self, status: ClusterStatus, store: StoreStats, now: ClockReading) {
         let mut trend = self.latest().trend.clone();
         trend.push_back(TrendSample::of(&status, now));

@@ -11,7 +11,7 @@ const MOMENT: Duration = Duration::from_millis(150);
 /// A congested pod reports thousands, and a few hundred tell as much.
 const MAX_WAITS_PER_POD: usize = 512;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct LongWaits {
     /// Each pod's long waits of the last [`SLOWNESS_WINDOW`], oldest first, with the ends of their links.
     by_pod: BTreeMap<PodId, Vec<(MonoTime, [NodeId; 2])>>,

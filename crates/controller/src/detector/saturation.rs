@@ -29,7 +29,7 @@ const MAX_PUNCTUAL_LATENESS: Duration = Duration::from_millis(5);
 /// In a surge, the hosts of a large cluster take turns at being saturated.
 const WARNING_INTERVAL: Duration = Duration::from_secs(20);
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct SaturatedHosts {
     long_waits: LongWaits,
     /// The nodes whose heartbeats have come late since the last update.

@@ -10,7 +10,7 @@ use rustc_hash::FxHasher;
 use super::Placement;
 
 /// The pods in which the last search found no move to start, each with its [`fingerprints`] entry at that time.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct SettledPods {
     pods: BTreeMap<PodId, u64>,
     last_forgotten: Option<PodId>,

@@ -6,7 +6,7 @@ use cluster::timeouts::{LEAVING_LANE_REPORT_PERIOD, UNPINNED_WATCH_TIMEOUT};
 use cluster::{LaneId, MonoTime, NodeId};
 
 /// The lanes that wait for their owners' reports, and since when.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct WatchNotices {
     of_last_plan: BTreeMap<(NodeId, LaneId), MonoTime>,
     of_this_plan: BTreeMap<(NodeId, LaneId), MonoTime>,

@@ -113,6 +113,11 @@ pub(crate) fn is_worth_a_probe(report: &LatePeer) -> bool {
     2 * u32::from(report.misses) >= MIN_MISSES
 }
 
+/// Whether a host could be [in doubt](Lateness::is_in_doubt_within) with no worse report than this.
+pub(super) fn may_raise_doubt(report: &LatePeer) -> bool {
+    u32::from(report.misses) * DOUBT_DIVISOR >= MIN_MISSES
+}
+
 /// The lateness of each host that some other has reported. Of two that are accused as widely, the one that is greater
 /// by `preference` is taken first.
 pub(super) fn tally<'a, P: Ord>(

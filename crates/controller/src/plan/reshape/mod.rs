@@ -45,7 +45,7 @@ const MAX_WATCH_WAIT: Duration = UNPINNED_WATCH_TIMEOUT.saturating_add(LEAVING_L
 const RUNS_PER_SHARE: u32 = 8;
 
 /// What one controller remembers of a reshape. Another that takes over only starts these waits again.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct ReshapeTimers {
     closed_since: BTreeMap<ReshapeBatchId, MonoTime>,
     /// Since when each batch has waited for nothing but its clients' watches.
@@ -56,7 +56,7 @@ pub(crate) struct ReshapeTimers {
     yielding_since: Option<MonoTime>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Batch {
     sources: Vec<StripeId>,
     targets: Vec<StripeId>,
