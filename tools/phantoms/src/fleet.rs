@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use cluster::{MapUpdate, MemberState, MonoTime, NodeId, NodeProfile, VersionRange};
+use cluster::{MapUpdate, MemberState, MonoTime, NodeId, NodeProfile, VersionRange, stable_hash};
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::time::Instant;
 
@@ -13,6 +13,7 @@ use crate::tally::Tally;
 
 pub const NODES_PER_HOST: usize = 4;
 pub const NODE_MEMORY_BYTES: u64 = 14 << 30;
+const STORM_SPELL_MS: u64 = 400;
 const HOSTS_PER_SUBNET: usize = 250;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +44,8 @@ pub struct Fleet {
     pub noise_percent: u64,
     /// Without rests, a controller has the heartbeats of a cluster in which every node has news.
     pub may_rest: bool,
+    /// While this is not zero, all hosts keep pausing, and each node reports so many peers as stalled.
+    pub storm_suspects: usize,
 }
 
 impl Fleet {
@@ -61,11 +64,19 @@ impl Fleet {
             has_traffic: true,
             noise_percent: 0,
             may_rest: true,
+            storm_suspects: 0,
         }
     }
 
     pub fn now(&self) -> MonoTime {
         MonoTime(0) + self.began.elapsed()
+    }
+
+    /// The number of the present spell of a storm at the node's host, unless the host is paused in it.
+    pub fn storm_spell(&self, node: NodeId) -> Option<u64> {
+        let host = node.0 / NODES_PER_HOST as u64;
+        let spell = (self.began.elapsed().as_millis() as u64 + host) / STORM_SPELL_MS;
+        (self.storm_suspects == 0 || !stable_hash((host, spell)).is_multiple_of(3)).then_some(spell)
     }
 
     /// The state of a phantom's host. A real node has none.

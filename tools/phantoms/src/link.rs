@@ -148,6 +148,9 @@ impl Link {
 
     fn tick(&mut self, outbox: &mut Vec<FromNode>) {
         let (phantom, fleet) = (&mut *self.phantom.borrow_mut(), &*self.fleet.borrow());
+        if fleet.storm_spell(self.id).is_none() {
+            return;
+        }
         self.ticks += 1;
         // Each phantom counts from another number, as real nodes do.
         let tick = Some(self.ticks + self.id.0).filter(|_| self.ticks > 1);

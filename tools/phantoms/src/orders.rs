@@ -23,6 +23,7 @@ pub const HELP: &str = "Orders, one on each line of the standard input:
   traffic 0|1      whether peers miss a frozen host by themselves, as under clients' requests [1]
   rests 0|1        whether nodes with no news leave their heartbeats to a sentry [1]
   noise PERCENT    how many nodes report a late answer of some peer [0]
+  storm N          starve all hosts: each pauses a third of the time, and its nodes report N stalled peers [0]
   lane-bytes N     the size that the statistics give each lane [0]
   rebuild-ms N     how long a new lane takes to become whole [0]
   state            the size of the latest map, and whether it is at rest
@@ -36,6 +37,7 @@ pub enum Order {
     Traffic(bool),
     Rests(bool),
     Noise(u64),
+    Storm(usize),
     LaneBytes(u32),
     RebuildTime(Duration),
     State,
@@ -59,6 +61,7 @@ impl FromStr for Order {
             ("traffic", &[flag @ (0 | 1)]) => Self::Traffic(flag == 1),
             ("rests", &[flag @ (0 | 1)]) => Self::Rests(flag == 1),
             ("noise", &[percent @ 0..=100]) => Self::Noise(percent as u64),
+            ("storm", &[suspects]) => Self::Storm(suspects),
             ("lane-bytes", &[bytes]) => Self::LaneBytes(bytes.try_into()?),
             ("rebuild-ms", &[time]) => Self::RebuildTime(Duration::from_millis(time as u64)),
             ("state", []) => Self::State,
@@ -83,6 +86,7 @@ pub fn obey(
         Order::Traffic(has_traffic) => fleet.borrow_mut().has_traffic = has_traffic,
         Order::Rests(may_rest) => fleet.borrow_mut().may_rest = may_rest,
         Order::Noise(percent) => fleet.borrow_mut().noise_percent = percent,
+        Order::Storm(suspects) => fleet.borrow_mut().storm_suspects = suspects,
         Order::LaneBytes(bytes) => fleet.borrow_mut().lane_bytes = bytes,
         Order::RebuildTime(time) => fleet.borrow_mut().rebuild_time = time,
         Order::State => return Ok(state(&fleet.borrow())),

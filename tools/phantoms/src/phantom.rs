@@ -112,6 +112,10 @@ impl Phantom {
             unfinished.map(|it| (it, self.unfinished.get(&it).copied().unwrap_or(now))).collect();
         let whole = self.unfinished.iter().filter(|&(_, &at)| now - at >= fleet.rebuild_time);
 
+        let stalled = self.stalled_in_storm(fleet);
+        let longest_wait = stalled
+            .first()
+            .map(|&peer| (peer, ACK_TIMEOUT + USUAL_WAIT * (self.sequence % 200) as u32));
         let map = self.view.as_ref().map(|view| &*view.map);
         self.awaited.retain(|&peer, _| {
             fleet.state_of(peer) != HostState::Running
@@ -127,8 +131,10 @@ impl Phantom {
             map: map.map(|map| (map.cluster, map.version())),
             has_open_vote: map.is_some_and(|map| self.vote.is_open(map)),
             whole: whole.map(|(&lane, _)| lane).collect(),
-            suspects: suspects.collect(),
-            latency: self.latency(fleet),
+            suspects: suspects
+                .chain(stalled.iter().map(|&it| (it, PeerFailure::Stalled(ACK_TIMEOUT))))
+                .collect(),
+            latency: LatencyReport { longest_wait, ..self.latency(fleet) },
             ..Heartbeat::default()
         }
     }
@@ -141,6 +147,21 @@ impl Phantom {
         let controllers_heard = fleet.alarms[self.id.0 as usize].len() as u64;
         let stats = NodeStats { lane_bytes, memory, controllers_heard, ..NodeStats::default() };
         FromNode::Stats(Box::new(stats))
+    }
+
+    /// Some of the node's peers, and others in each spell.
+    fn stalled_in_storm(&self, fleet: &Fleet) -> Vec<NodeId> {
+        let (Some(map), Some(spell), 1..) =
+            (self.map(), fleet.storm_spell(self.id), fleet.storm_suspects)
+        else {
+            return Vec::new();
+        };
+        let peers = self.lanes().iter().flat_map(|(lane, _)| map.stripe(lane.stripe).placed());
+        let mut peers = Vec::from_iter(peers.map(|(_, it)| it.node).filter(|&it| it != self.id));
+        peers.sort_by_cached_key(|&peer| stable_hash((self.id, peer, spell)));
+        peers.dedup();
+        peers.truncate(fleet.storm_suspects);
+        peers
     }
 
     fn latency(&self, fleet: &Fleet) -> LatencyReport {
