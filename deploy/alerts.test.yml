@@ -93,6 +93,10 @@ tests:
     input_series:
       - { series: 'stripewell_node_room_bytes{instance="n"}', values: 30x20 10x20 }
       - { series: 'stripewell_node_resident_bytes{instance="n"}', values: 70x20 90x20 }
+      - { series: 'stripewell_node_evicted_keys_total{instance="n"}', values: 0x40 }
+      - { series: 'stripewell_node_room_bytes{instance="cache"}', values: 10x40 }
+      - { series: 'stripewell_node_resident_bytes{instance="cache"}', values: 90x40 }
+      - { series: 'stripewell_node_evicted_keys_total{instance="cache"}', values: 0+100x40 }
     alert_rule_test:
       - { alertname: StripewellNodeNearlyFull, eval_time: 20m }
       - alertname: StripewellNodeNearlyFull

@@ -122,9 +122,11 @@ groups:
           summary: "Memory is over 1.7x the raw data. `stripewell status` shows where it goes."
 
       # Writes get OOM while room is left for rebuilds: 13% in a pod of 24 hosts, and 29% in one of 8.
-      # Raise the threshold to suit a small pod.
+      # Raise the threshold to suit a small pod. A cache that evicts is meant to be full.
       - alert: StripewellNodeNearlyFull
-        expr: stripewell_node_room_bytes / (stripewell_node_room_bytes + stripewell_node_resident_bytes) < 0.2
+        expr: >
+          stripewell_node_room_bytes / (stripewell_node_room_bytes + stripewell_node_resident_bytes) < 0.2
+          unless increase(stripewell_node_evicted_keys_total[6h]) > 0
         for: 10m
         labels: { severity: ticket }
         annotations:

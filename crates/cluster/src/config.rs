@@ -54,6 +54,8 @@ impl ClusterConfig {
     pub fn values(&self) -> Vec<(&'static str, String)> {
         let threshold = self.slowlog_threshold_us.map_or("-1".to_owned(), |it| it.to_string());
         vec![
+            ("maxmemory-policy", self.eviction.policy.name().to_owned()),
+            ("maxmemory-prefixes", self.eviction.prefixes_text()),
             ("slowlog-log-slower-than", threshold),
             ("slowlog-max-len", self.slowlog_entries.to_string()),
             ("timeout", self.timeout_s.to_string()),
@@ -63,6 +65,8 @@ impl ClusterConfig {
     /// Changes one value. The errors are in Redis's words.
     pub fn set(&mut self, name: &str, value: &str) -> Result<(), String> {
         match name {
+            "maxmemory-policy" => self.eviction.policy = crate::EvictionPolicy::parse(value)?,
+            "maxmemory-prefixes" => self.eviction.set_prefixes(value)?,
             "slowlog-log-slower-than" => {
                 self.slowlog_threshold_us = integer(value, -1, i64::MAX)?.try_into().ok();
             }

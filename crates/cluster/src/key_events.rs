@@ -76,6 +76,8 @@ impl KeyEventFlags {
     pub const SORTED_SET: Self = Self(1 << 5);
     /// Keys that have expired.
     pub const EXPIRED: Self = Self(1 << 6);
+    /// Keys that have been evicted.
+    pub const EVICTED: Self = Self(1 << 7);
     /// Commands for streams.
     pub const STREAM: Self = Self(1 << 8);
     /// Keys that are new.

@@ -45,6 +45,10 @@ enum SettingName {
     ClusterVersion,
     /// What to do when a rack or zone is lost and too few are left for a stripe: record what it misses, record-all whatever the memory, wait, or rebuild in the others
     LostRack,
+    /// Which keys a full cluster evicts: noeviction, volatile-lru, volatile-ttl, volatile-random, allkeys-lru or allkeys-random
+    MaxmemoryPolicy,
+    /// Confines eviction to the keys that begin with one of these, such as 'page: feed:', or '*' for all keys
+    MaxmemoryPrefixes,
     /// The seconds after which a node closes an idle client, or 0 for never
     Timeout,
     /// The microseconds from which a command goes into SLOWLOG, or -1 for never
@@ -114,13 +118,11 @@ pub async fn run(
             };
             (AdminRequest::SetKeyEventScope(scope), effect.to_owned())
         }
-        SettingName::Timeout | SettingName::SlowlogLogSlowerThan | SettingName::SlowlogMaxLen => {
-            let name = setting.to_possible_value().expect("none is hidden").get_name().to_owned();
-            ClusterConfig::default().set(&name, &value).map_err(anyhow::Error::msg)?;
-            let confirmation = format!("`{name}` is now `{value}` on every node.");
-            let change = ConfigChange { values: vec![(name, value)], revision: None };
-            (AdminRequest::ChangeConfig(change), confirmation)
-        }
+        SettingName::MaxmemoryPolicy
+        | SettingName::MaxmemoryPrefixes
+        | SettingName::Timeout
+        | SettingName::SlowlogLogSlowerThan
+        | SettingName::SlowlogMaxLen => return change_config(setting, value, target).await,
         SettingName::ClusterVersion => {
             let version = value.parse().context("write the version as a number, such as 2")?;
             (
@@ -130,6 +132,26 @@ pub async fn run(
         }
     };
     target.controller_client().await?.request(request).await?;
+    print_line(confirmation);
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn change_config(
+    setting: SettingName,
+    value: String,
+    target: TargetArgs,
+) -> anyhow::Result<ExitCode> {
+    let name = setting.to_possible_value().expect("none is hidden").get_name().to_owned();
+    ClusterConfig::default().set(&name, &value).map_err(anyhow::Error::msg)?;
+    let mut confirmation = format!("`{name}` is now `{value}` on every node.");
+    let change = ConfigChange { values: vec![(name, value)], revision: None };
+    let mut controller = target.controller_client().await?;
+    controller.request(AdminRequest::ChangeConfig(change)).await?;
+    // Two settings decide what may be deleted, and the operator should see what they come to.
+    if matches!(setting, SettingName::MaxmemoryPolicy | SettingName::MaxmemoryPrefixes) {
+        let keys = controller.status().await?.eviction.settings.describe_keys();
+        confirmation += &format!(" A full cluster evicts {keys}.");
+    }
     print_line(confirmation);
     Ok(ExitCode::SUCCESS)
 }

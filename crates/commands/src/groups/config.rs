@@ -26,7 +26,7 @@ const CONFIG: &[CommandSpec] = &[
     node("config|set", -4, &[NoMulti], set, "Changes settings.")
         .admin()
         .tips(FOR_ALL_NODES)
-        .with_difference("Sets only [`notify-keyspace-events`](../messaging.md#events-of-keys) and [a few others](../diagnosing.md#settings). A change holds for the whole cluster, and outlasts restarts."),
+        .with_difference("Sets only [`notify-keyspace-events`](../messaging.md#events-of-keys), [those of eviction](../eviction.md) and [a few others](../diagnosing.md#settings). A change holds for the whole cluster, and outlasts restarts."),
     node("config|resetstat", 2, &[NoMulti], reset_statistics, "Sets this node's counts in `INFO` back to 0.")
         .admin()
         .tips(FOR_ALL_NODES)
@@ -44,7 +44,6 @@ fn get(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
         ("latency-tracking", "yes".to_owned()),
         ("maxclients", context.host.counters().max_clients.to_string()),
         ("maxmemory", max_memory(context).to_string()),
-        ("maxmemory-policy", "noeviction".to_owned()),
         (KEY_EVENTS, of_cluster.map(|it| it.key_events.flags).unwrap_or_default().to_string()),
         ("proto-max-bulk-len", keyspace::MAX_STRING_BYTES.to_string()),
         ("save", String::new()),

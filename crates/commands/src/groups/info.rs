@@ -118,7 +118,8 @@ fn memory(
         format_args!("{:.2}", memory.resident as f64 / used.max(1) as f64),
     );
     report.field("maxmemory", max_memory(context));
-    report.field("maxmemory_policy", "noeviction");
+    let policy = context.host.map().map(|map| map.settings.config.eviction.policy);
+    report.field("maxmemory_policy", policy.unwrap_or_default().name());
     report.field("mem_raw", memory.raw);
     report.field("mem_compression_saved", compression.saved_bytes);
     report.field("mem_dictionaries", compression.dictionary_bytes);
@@ -169,7 +170,7 @@ fn stats(report: &mut InfoWriter, context: &RequestContext, stats: &NodeStats) {
         counters.rejected_connections - before.host.rejected_connections,
     );
     report.field("expired_keys", counters.expired_keys.saturating_sub(before.host.expired_keys));
-    report.field("evicted_keys", 0);
+    report.field("evicted_keys", counters.evicted_keys.saturating_sub(before.host.evicted_keys));
     report.field("keyspace_hits", requests.lookups.keys - requests.lookups.misses);
     report.field("keyspace_misses", requests.lookups.misses);
     let topics = context.shared.observers.pubsub.subscriptions.table();
