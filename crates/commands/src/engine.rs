@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 
 use client_guard::WatchKind;
 use cluster::WorkClocks;
+use probes::{Rule, follows_rule};
 
 use crate::acl::UserTable;
 use crate::gateway_link::{GatewayLinkId, PublisherStamp};
@@ -13,6 +14,7 @@ use crate::hot_keys::HotKeys;
 use crate::lookahead::{Lookahead, PeekedKey};
 use crate::lost_watches::LostWatches;
 use crate::meter::RequestMeter;
+use crate::observers::TxnObservers;
 use crate::pubsub::{Message, PubSubAction, Subscriptions};
 use crate::random::SplitMix64;
 use crate::request::{ClientId, ClientSession, SharedState};
@@ -311,6 +313,20 @@ impl CommandEngine {
     /// Drops the keys that were listed for an import's way back, once there is none.
     pub fn forget_changes(&mut self) {
         self.shared.observers.changes.clear();
+    }
+
+    /// Whether some client watches `key` or is blocked on it, or a long request has locked it or its slot. Such a key is
+    /// not evicted. [evict-spares-held]
+    pub fn holds_key(&mut self, key: &[u8]) -> bool {
+        let TxnObservers { watches, long, .. } = &mut self.shared.observers;
+        let is_slot_locked =
+            long.has_contested_slots() && long.lock_of(crate::slot_of(key)).is_some();
+        (is_slot_locked || watches.contains(key)) && follows_rule(Rule::EvictSparesHeld)
+    }
+
+    /// The node has evicted `key`. Its clients that cache hear of that as they do of an expiry.
+    pub fn handle_eviction(&mut self, key: &[u8]) {
+        self.shared.observers.changes.record_write(key);
     }
 
     /// The state of `CLIENT TRACKING`.

@@ -135,6 +135,10 @@ impl WatchTable {
         }
     }
 
+    pub fn contains(&self, key: &[u8]) -> bool {
+        !self.keys.is_empty() && self.keys.contains_key(&self.hash_of(key))
+    }
+
     pub fn hash_of(&self, key: &[u8]) -> u64 {
         self.hasher.hash(key)
     }

@@ -1,6 +1,6 @@
-//! Describing keys to background work, with no change to the lane.
+//! Describing keys to background work, which may then evict some.
 
-use crate::memory::TxnAbort;
+use crate::memory::{ExpiredItem, TxnAbort};
 use crate::operations::Keyspace;
 
 /// One of a lane's live keys.
@@ -59,6 +59,14 @@ impl Keyspace<'_> {
             }
         }
         Ok(progress)
+    }
+
+    /// Removes a live key to make room. That is a write like any other, but no request has named the key.
+    pub fn evict(&mut self, key: &[u8]) -> Result<(), TxnAbort> {
+        if self.remove(key)? {
+            self.memory.record_expiry(key, ExpiredItem::EvictedKey);
+        }
+        Ok(())
     }
 
     /// For at least how long no client has used `key`.

@@ -56,6 +56,8 @@ pub enum ExpiredItem {
     Key,
     /// One or more fields of a hash.
     Field,
+    /// A whole key, which has not expired but is [evicted](crate::Keyspace::evict).
+    EvictedKey,
 }
 
 /// How large a transaction has grown. That decides how long it will take to commit or roll back.

@@ -28,6 +28,12 @@ impl ClientConns {
         }
     }
 
+    /// Eviction asks it which keys are held, and tells it which have gone.
+    #[inline]
+    pub fn engine_mut(&mut self) -> &mut commands::CommandEngine {
+        &mut self.runner.engine
+    }
+
     /// The process has been paused, and may have been replaced meanwhile. Clients that kept their
     /// connections must hear so before any reply makes the node look healthy.
     pub fn handle_pause(&mut self) {

@@ -130,6 +130,9 @@ impl RequestRunner {
                 ExpiredItem::Key => {
                     Message::of_key_event(flags, KeyEventFlags::EXPIRED, "expired", key)
                 }
+                ExpiredItem::EvictedKey => {
+                    Message::of_key_event(flags, KeyEventFlags::EVICTED, "evicted", key)
+                }
                 ExpiredItem::Field => {
                     Message::of_key_event(flags, KeyEventFlags::HASH, "hexpired", key)
                 }
@@ -263,7 +266,9 @@ impl Node {
             runner.messaging.key_event_flags = flags;
             runner.engine.set_key_event_flags(flags);
             let has_expiries =
-                flags.contains(KeyEventFlags::EXPIRED) || flags.contains(KeyEventFlags::HASH);
+                [KeyEventFlags::EXPIRED, KeyEventFlags::HASH, KeyEventFlags::EVICTED]
+                    .into_iter()
+                    .any(|it| flags.contains(it));
             peers.lanes.expiries().set_announcing(flags.announce_any() && has_expiries);
             runner.messaging.broker.handle_map(runner.engine.subscriptions(), peers);
         });

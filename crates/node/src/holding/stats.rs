@@ -103,7 +103,7 @@ impl Holding {
         stats.layer_bytes =
             heirs.map(|(id, origin, it)| (id, origin, it.lane.size_bytes())).collect();
         memory.dormant = self.dormant.iter().map(|(.., it)| it.lane.size_bytes()).sum();
-        memory.buffers += (lanes.txn_buffer_bytes() + lanes.use_marks_mut().size_bytes()) as u64;
+        memory.buffers += lanes.txn_buffer_bytes() as u64 + lanes.use_mark_bytes();
         memory.buffers += memory.dormant + lanes.deferred_free().size_bytes();
         // Parity pages cannot be checked locally. Damage to a recovered data page is the only sign
         // that the directory's other files may be damaged too.

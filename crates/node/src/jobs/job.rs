@@ -132,6 +132,10 @@ impl<'a> JobTable<'a> {
         self.table.receipt_budget_mut()
     }
 
+    pub fn take_claim_denial(&mut self) -> Option<crate::memory::reservations::ClaimDenial> {
+        self.table.reservations_mut().take_denial()
+    }
+
     pub fn use_marks_mut(&mut self) -> &mut crate::lanes::use_marks::UseMarks {
         self.table.use_marks_mut()
     }

@@ -23,6 +23,8 @@ const MAX_PREFIX_BYTES: usize = 48;
 const MARK_BYTES_PER_KEY: u64 = 8;
 /// The marks take no more than one byte for so many of the records, which the ledger's overhead pays for.
 const RECORD_BYTES_PER_MARK_BYTE: u64 = 256;
+/// The same while eviction goes by them. The ledger is then charged for them.
+const RECORD_BYTES_PER_FULL_MARK_BYTE: u64 = 16;
 
 #[derive(Default)]
 pub struct KeySurveyor {
@@ -31,6 +33,8 @@ pub struct KeySurveyor {
     visits_per_lane: usize,
     round: RoundSums,
     pub report: KeySurvey,
+    /// Whether eviction goes by the marks, so that they are worth more memory.
+    pub has_full_marks: bool,
 }
 
 #[derive(Default)]
@@ -50,7 +54,7 @@ struct Estimate {
 
 impl Job for KeySurveyor {
     fn tick(&mut self, table: &mut JobTable<'_>) {
-        tick_marks(table);
+        tick_marks(table, self.has_full_marks);
         if self.pending.is_empty() {
             self.report = std::mem::take(&mut self.round).into_report();
             let lanes = Vec::from_iter(table.data_lanes().map(|(id, _)| id));
@@ -63,7 +67,7 @@ impl Job for KeySurveyor {
     }
 }
 
-fn tick_marks(table: &mut JobTable<'_>) {
+fn tick_marks(table: &mut JobTable<'_>, is_full: bool) {
     let now = table.options.now;
     let (mut keys, mut record_bytes, mut least_bytes) = (0, 0, 0);
     let small_node_bytes = table.limits().use_mark_bytes;
@@ -73,7 +77,9 @@ fn tick_marks(table: &mut JobTable<'_>) {
         record_bytes += data.progress().usage.record_bytes;
         least_bytes = small_node_bytes;
     }
-    let wanted_bytes = (keys * MARK_BYTES_PER_KEY).min(record_bytes / RECORD_BYTES_PER_MARK_BYTE);
+    let divisor =
+        if is_full { RECORD_BYTES_PER_FULL_MARK_BYTE } else { RECORD_BYTES_PER_MARK_BYTE };
+    let wanted_bytes = (keys * MARK_BYTES_PER_KEY).min(record_bytes / divisor);
     table.use_marks_mut().tick(now, least_bytes.max(wanted_bytes as usize));
 }
 

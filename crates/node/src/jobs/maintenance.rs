@@ -71,6 +71,7 @@ impl Job for MaintenanceScheduler {
             if data.owner().is_whole() && !data.is_halted() {
                 let (tolerated_bytes, frugality) = match data.is_short_of_room(unix_ms) {
                     true => (0, OVERDRAWN_FRUGALITY),
+
                     false => (tolerated_bytes, frugality),
                 };
                 data.progress_mut().maintenance.tolerated_bytes = tolerated_bytes;
@@ -162,6 +163,20 @@ impl MaintenanceScheduler {
             }
         }
         self.unsaved.truncate(paced_steps);
+    }
+
+    /// Runs a step of compaction for a write that waits, which the pacer cannot refuse either. Returns whether another
+    /// would gain more.
+    pub fn compact_for_write(&mut self, table: &mut JobTable<'_>, id: LaneId) -> bool {
+        let Some((data, _)) = table.data_mut(id).filter(|it| it.0.owner().is_whole()) else {
+            return false;
+        };
+        data.progress_mut().maintenance.tolerated_bytes = 0;
+        let paced_steps = self.unsaved.len();
+        let is_urgent = self.compact(table, id, table.options);
+        self.unsaved.truncate(paced_steps);
+        table.mark_dirty(id);
+        is_urgent
     }
 
     /// Runs steps until `slice` is over, and returns how long they took.

@@ -5,6 +5,7 @@
 
 mod backup;
 mod duty_cycle;
+mod eviction;
 mod job;
 mod journals;
 mod key_survey;
@@ -22,6 +23,7 @@ use cluster::{ClusterMap, LaneId, MonoTime, NodeId, NodeStats};
 
 use self::backup::BackupWriter;
 pub use self::backup::backup_bytes;
+use self::eviction::Evictor;
 pub use self::job::{Job, JobTable, TurnBudget};
 use self::journals::JournalScheduler;
 use self::key_survey::KeySurveyor;
@@ -48,6 +50,7 @@ pub struct Jobs {
     journals: JournalScheduler,
     maintenance: MaintenanceScheduler,
     key_survey: KeySurveyor,
+    evictor: Evictor,
     training: TrainingScheduler,
     backup: Option<BackupWriter>,
     restore: Option<RestoreScheduler>,
@@ -71,6 +74,7 @@ impl Jobs {
             journals: JournalScheduler::new(stopwatch_us),
             maintenance: MaintenanceScheduler::new(stopwatch_us),
             key_survey: KeySurveyor::default(),
+            evictor: Evictor::new(stopwatch_us),
             training: TrainingScheduler::new(limits.training, table.compressor_mut(), now),
             backup: None,
             restore: None,
@@ -180,6 +184,7 @@ impl Jobs {
             backup: self.backup.as_ref().map(|it| it.stats(table, table.clocks.instant)),
             restore: self.restore.as_ref().map(|it| it.stats(table, self.store_reads)),
             import: self.import.clone(),
+            evicted_keys: self.evictor.evicted_keys,
             key_survey: self.key_survey.report.clone(),
             page_check_passes: self.page_check.passes,
             page_check_bytes: self.page_check.checked_bytes,
@@ -190,6 +195,24 @@ impl Jobs {
     #[inline]
     pub fn reshaper(&mut self) -> &mut Reshaper {
         &mut self.reshaper
+    }
+
+    /// See [`Evictor::run`].
+    #[inline]
+    pub fn evict(&mut self, table: &mut JobTable<'_>, engine: &mut commands::CommandEngine) {
+        self.evictor.run(table, engine, &mut self.maintenance);
+    }
+
+    pub fn evictor(&mut self) -> &mut Evictor {
+        &mut self.evictor
+    }
+
+    pub fn has_full_marks(&self) -> bool {
+        self.key_survey.has_full_marks
+    }
+
+    pub fn evicted_keys(&self) -> u64 {
+        self.evictor.evicted_keys
     }
 
     pub fn set_store_reads(&mut self, reads: u64) {
@@ -216,6 +239,7 @@ impl Jobs {
         visit(&mut self.page_check);
         visit(&mut self.journals);
         visit(&mut self.key_survey);
+        visit(&mut self.evictor);
         visit(&mut self.maintenance);
         visit(&mut self.training);
         visit(&mut self.restore);
@@ -229,6 +253,7 @@ impl Jobs {
 impl Job for Jobs {
     fn handle_map(&mut self, table: &mut JobTable<'_>, map: &ClusterMap, node: NodeId) {
         self.each(|job| job.handle_map(table, map, node));
+        self.key_survey.has_full_marks = self.evictor.needs_marks();
     }
 
     #[inline]
@@ -249,6 +274,7 @@ impl Job for Jobs {
             self.repairs.deadline(table, load, now),
             self.journals.deadline(table, load, now),
             self.maintenance.deadline(table, load, now),
+            self.evictor.deadline(table, load, now),
             self.page_check.deadline(table, load, now),
             self.backup.deadline(table, load, now),
             self.restore.deadline(table, load, now),

@@ -35,6 +35,7 @@ pub struct JobProgress {
     pub maintenance_due: bool,
     /// The keyspace's usage, as of the last report that could read it.
     pub usage: KeyspaceUsage,
+    pub eviction: LaneEviction,
     /// Where the next sample of the lane's keys begins.
     pub survey_cursor: u32,
     /// Set while a restore keeps the lane closed.
@@ -60,7 +61,74 @@ impl JobProgress {
         self.maintenance_retry_at = None;
         self.audit_retry_at = None;
         self.usage = KeyspaceUsage::default();
+        self.eviction = LaneEviction::default();
     }
+}
+
+/// How far a lane has got with making room.
+#[derive(Default)]
+pub struct LaneEviction {
+    /// By how much a write that waits would lengthen the lane.
+    pub wanted_bytes: u64,
+    /// How many thousandths of itself it has been asked to give to other lanes.
+    pub permille: u16,
+    /// What the lane has yet to evict, once that has been worked out.
+    pub owed_bytes: Option<u64>,
+    /// Whether it is to give its holes up, rather than keep them for its own writes.
+    pub is_giving_up: bool,
+    /// What it used when it had last made room.
+    pub settled_used_bytes: u32,
+    /// Until then, it waits for pages and followers.
+    pub pressed_until: MonoTime,
+    pub starved: Option<Starvation>,
+    pub cursor: u32,
+    /// What the cursor has met since the debt began.
+    pub passed_records: u64,
+    pub has_met_covered_key: bool,
+    pub candidates: Vec<EvictionCandidate>,
+    pub barren: Option<BarrenLane>,
+}
+
+impl LaneEviction {
+    pub fn end_debt(&mut self, settled_used_bytes: u32) {
+        let Self { pressed_until, starved, cursor, .. } = *self;
+        *self = Self {
+            settled_used_bytes,
+            pressed_until,
+            starved,
+            cursor,
+            barren: self.barren.take(),
+            ..Self::default()
+        };
+    }
+}
+
+/// The first and the latest try of the writes that wait for room, and the lane's length at the latest.
+#[derive(Clone, Copy)]
+pub struct Starvation {
+    pub since: MonoTime,
+    pub latest: MonoTime,
+    pub length: u32,
+}
+
+impl Starvation {
+    pub fn is_recent(self, now: MonoTime) -> bool {
+        now - self.latest < cluster::timeouts::HEARTBEAT_INTERVAL
+    }
+}
+
+pub struct EvictionCandidate {
+    pub name: Box<[u8]>,
+    pub bytes: u32,
+    pub rank: u64,
+}
+
+/// What a lane was like when all its keys were found to be outside the policy.
+pub struct BarrenLane {
+    pub until: MonoTime,
+    pub keys: u64,
+    pub expiring_keys: u64,
+    pub settings: cluster::EvictionSettings,
 }
 
 /// How much of a rebuilt lane's index has been decoded ahead of the rest.

@@ -24,6 +24,15 @@ pub fn untried_restore_room(map: &ClusterMap, node: NodeId) -> RestoreRoom {
     RestoreRoom { total_bytes, parity_bytes, lane_bytes }
 }
 
+/// The claims that have been granted less than one lane may have.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ClaimDenial {
+    /// Whether the node as a whole was full, and not only its parities' part.
+    pub is_node_full: bool,
+    /// The most that a claim has lacked, in thousandths of what is full.
+    pub lacked_permille: u64,
+}
+
 pub struct MemoryReservations {
     limits: GrowthLimits,
     /// The lanes that are being restored, with their parities, and the limits for those.
@@ -48,6 +57,7 @@ pub struct MemoryReservations {
     room_bytes: u64,
     /// How much more the node's recorders may take.
     room_to_record_bytes: u64,
+    denial: Option<ClaimDenial>,
 }
 
 impl MemoryReservations {
@@ -65,6 +75,7 @@ impl MemoryReservations {
             file_limit_bytes: u64::MAX,
             room_bytes: u64::MAX,
             room_to_record_bytes: 0,
+            denial: None,
         }
     }
 
@@ -180,11 +191,24 @@ impl MemoryReservations {
         let spare_bytes = self.room_bytes.saturating_sub(limit_bytes);
         let most_bytes = limit_bytes + self.transient_bytes.min(spare_bytes);
         let mut granted = most_bytes.saturating_sub(self.total_bytes).min(wanted);
+        let is_node_full = granted < wanted;
         if self.is_parity(lane) {
             granted = granted.min(limits.parity_bytes.saturating_sub(self.parity_bytes));
         }
+        if granted < wanted {
+            let full_bytes = if is_node_full { self.total_bytes } else { self.parity_bytes };
+            let denial = self.denial.get_or_insert_default();
+            denial.is_node_full |= is_node_full;
+            denial.lacked_permille =
+                denial.lacked_permille.max(1000 * (wanted - granted) / full_bytes.max(1));
+        }
         self.add(lane, granted);
         held + granted as u32
+    }
+
+    /// The claims that have been denied since the last call, if any.
+    pub fn take_denial(&mut self) -> Option<ClaimDenial> {
+        self.denial.take()
     }
 
     /// Replaces the totals with the sum of each lane's present reservation.

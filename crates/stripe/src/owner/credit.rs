@@ -77,6 +77,16 @@ impl Owner {
         }
     }
 
+    /// By how much the lane may grow with no further claim.
+    pub fn granted_growth(&self) -> u32 {
+        self.granted_length() - self.length
+    }
+
+    /// By how much a transaction has lately been refused to lengthen the lane, or 0.
+    pub fn take_refused_growth(&mut self) -> u32 {
+        std::mem::take(&mut self.refused_growth_bytes)
+    }
+
     /// Whether the lane is longer than the usual limits have allowed.
     #[inline]
     pub fn is_overdrawn(&self) -> bool {
@@ -110,6 +120,7 @@ impl Owner {
     fn reserve_usual_space(&mut self, length: u32, io: &mut dyn LaneIo) -> Result<(), TxnError> {
         let (headroom, wanted) = self.headroom_and_claim(length, io);
         if length > wanted {
+            self.refused_growth_bytes = length.saturating_sub(self.length).max(1);
             return Err(TxnError::Full);
         }
         if self.granted_length() < length.saturating_add(headroom / 2).min(wanted)
@@ -132,6 +143,7 @@ impl Owner {
             Ok(())
         } else if was_refused && !self.may_yet_be_granted(length) {
             reach(RarePath::SpaceRefused);
+            self.refused_growth_bytes = length.saturating_sub(self.length).max(1);
             Err(TxnError::Full)
         } else {
             self.awaited_space = true;
@@ -158,6 +170,7 @@ impl Owner {
     /// because another holder refused to match them. So no lane keeps more than its parities do.
     pub(super) fn release_space(&mut self, io: &mut dyn LaneIo) {
         self.overdraft_refused = false;
+        self.refused_growth_bytes = 0;
         let was_awaited = std::mem::take(&mut self.awaited_space);
         let (headroom, wanted) = match (std::mem::take(&mut self.space_refused), &self.overdraft) {
             // Other lanes may need what this one has not used of its overdraft.
@@ -166,6 +179,18 @@ impl Owner {
             (false, _) if was_awaited => return,
             (false, _) => self.headroom_and_claim(self.length, io),
         };
+        self.release_beyond(wanted, headroom, io);
+    }
+
+    /// Gives up all the room that the lane has not grown into, since other lanes are short of it.
+    pub fn release_headroom(&mut self, io: &mut dyn LaneIo) {
+        if self.is_serving() && self.overdraft.is_none() && !self.awaited_space {
+            self.release_beyond(self.length, 0, io);
+        }
+    }
+
+    /// Lowers to `wanted` each reservation that is over it by more than `headroom`.
+    fn release_beyond(&mut self, wanted: u32, headroom: u32, io: &mut dyn LaneIo) {
         let excessive = |bytes| bytes > wanted.saturating_add(headroom);
         if excessive(self.reserved_bytes) {
             self.reserved_bytes = wanted;

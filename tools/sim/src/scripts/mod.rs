@@ -15,6 +15,7 @@ mod covered_failures;
 mod crossings;
 mod damage;
 mod diagnosis;
+mod eviction;
 mod expiry;
 mod fewest_holders;
 mod forgetful_store;

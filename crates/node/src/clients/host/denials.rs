@@ -10,6 +10,7 @@ use keyspace::TxnAbort;
 
 use super::errors::*;
 use super::{NodeContext, RequestAttempt};
+use crate::clients::wait::WaitReason;
 use crate::clients::{StopPhase, WakeCondition};
 use crate::lanes::TxnDenial;
 
@@ -17,6 +18,8 @@ use crate::lanes::TxnDenial;
 const MAP_SKEW: Duration = Duration::from_millis(10);
 /// How often a request looks whether a long script's journal has been applied.
 const BUSY_RETRY_DELAY: Duration = Duration::from_millis(2);
+/// How often a write looks for room that compaction or other lanes have made. An eviction in its own lane wakes it.
+const EVICTION_RETRY_DELAY: Duration = Duration::from_millis(10);
 
 impl RequestAttempt<'_, '_, '_> {
     pub(super) fn unreachable(&self, stripe: &Stripe) -> impl Iterator<Item = NodeId> {
@@ -116,6 +119,16 @@ impl RequestAttempt<'_, '_, '_> {
             TxnDenial::NotServing => self.redirect(lane, map),
             TxnDenial::Aborted(TxnAbort::WrongSuperblock | TxnAbort::DamagedValue) => {
                 HostError::Refused(UNREADABLE_LANE_ERROR)
+            }
+            TxnDenial::Aborted(TxnAbort::Full)
+                if let NodeContext { jobs, lanes, txn_options, .. } = &mut *self.node
+                    && jobs.evictor().handle_full(lanes, lane, *txn_options) =>
+            {
+                let wait = WakeCondition::on(lane, Some(now + EVICTION_RETRY_DELAY));
+                self.hold_or(
+                    wait.because(WaitReason::Memory),
+                    HostError::Refused(OUT_OF_MEMORY_ERROR),
+                )
             }
             TxnDenial::Aborted(TxnAbort::Full) => HostError::Refused(OUT_OF_MEMORY_ERROR),
             TxnDenial::AwaitsCompaction => self.hold_or(

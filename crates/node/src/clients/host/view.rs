@@ -64,7 +64,7 @@ impl NodeView for RequestAttempt<'_, '_, '_> {
             output_bytes: self.stats.output_bytes,
             largest_buffer_bytes: self.stats.largest_buffer_bytes,
             expired_keys: self.node.lanes.expired_key_count(),
-            evicted_keys: 0,
+            evicted_keys: self.node.jobs.evicted_keys(),
             cpu: (self.node.settings.cpu_times)(),
         }
     }
