@@ -108,7 +108,7 @@ type options struct {
 	compress                             string
 	secret, confirmReads, backup, noDirs bool
 	upgradeTo                            string
-	clocks, ownMounts                    bool
+	clocks, ownMounts, hasFronts         bool
 }
 
 func shell(input string, words ...string) {
@@ -144,6 +144,9 @@ func newCluster(rec *Record, l layout, o options, binary, logs string) *cluster 
 	script := "link set lo up\nlink add br0 type bridge\nlink set br0 address 02:00:00:00:00:01 up\n"
 	for _, ip := range []string{operatorIP, clientIP(0), clientIP(1), clientIP(2)} {
 		script += "addr add " + ip + "/24 dev br0\n"
+	}
+	for i := range fanAddresses {
+		script += "addr add " + fanIP(i) + "/24 dev br0\n"
 	}
 	group := func(name string, count, firstIP int) (machines []*machine) {
 		for i := range count {
@@ -191,6 +194,9 @@ func newCluster(rec *Record, l layout, o options, binary, logs string) *cluster 
 		}
 		if m.words = append(m.words, "--insecure", "--host", m.name, "--controller", joined(c.controllers, "IP:6999")); o.confirmReads {
 			m.words = append(m.words, "--confirm-reads")
+		}
+		if o.hasFronts {
+			m.words = append(m.words, "--hot-key-reads", fmt.Sprint(hotKeyReads))
 		}
 		if o.ownMounts {
 			m.wrapper = []string{"unshare", "--mount"}

@@ -46,6 +46,15 @@ var episodes = []episode{
 	{"gateway-links", "the same with subscribers, while replies to the gateway are late or lost", withSpares, besideGateway(withChannels(withTurns((*run).gatewayLinks)))},
 	{"gateway-messages", "publishers and subscribers at a gateway too", withSpares, besideGateway(withChannels(random("move", "destroy", "restart", "pause", "cut")))},
 	{"gateway-flush", "FLUSHALL through a gateway while lanes move and nodes come and go", withSpares, besideGateway(flushes((*run).flushAtGateway))},
+	{"fronts", "crowds read hot keys, whose owners and fronts fail", withSpares, withFans(random("destroy", "restart", "restart", "pause", "pause", "cut", "cut", "split", "move", "control"))},
+	{"fronts-late", "the same while packets between hosts are late, and those of the crowds are lost", withSpares, withFans(amid(delayFronts, amid(cutFans, random("cut", "pause", "restart"))))},
+	{"fronts-reshape", "the same while the code and the number of stripes change", forReshapes, withFans(reshapes("destroy", "restart", "pause", "cut"))},
+	{"gateway-fronts", "the same beside a gateway and blocked pops", withSpares, besideGateway(withQueues(withFans(random("destroy", "restart", "pause", "cut", "move"))))},
+	{"game-fronts", "stock clients in joins and drains, while their busiest slots get fronts and lose them", withSpares, withGame(atDefaults, withFans((*run).gameMoves))},
+	{"game-fronts-mix", "as game-mix, while the same happens", withSpares, withGame(asInGuide, withFans((*run).gameMix))},
+	{"game-fronts-stops", "as game-restarts, while the same happens", withSpares, withGame(atDefaults, withFans((*run).gameRestarts))},
+	{"journals", "no spare host: hosts fail just after long scripts have been answered", noSpares, (*run).strandJournals},
+	{"eviction", "full nodes evict a cache, and no other key, amid faults", []string{"4+2/8", "6+2/10"}, withEviction(random("destroy", "destroy", "restart", "pause", "cut", "move"))},
 	{"petitions", "hosts restart, some on old directories, while all controllers or all of etcd are out", anyLayout, sometimesContested((*run).restartUncontrolled)},
 	{"overload-turns", "as overload, beside pipelines that read and write one key by turns", anyLayout, withTurns((*run).overload)},
 	{"full", "nodes with --memory are filled until they refuse, and then fail", []string{"4+2/8", "6+2/10", "4+2/9r3"}, random("destroy", "destroy", "restart", "pause", "cut")},
@@ -149,8 +158,12 @@ func play(rec *Record, e episode, binary, logs string) {
 		keys, pause, depth, o.repairRate = 1_750_000, 150*time.Millisecond, 160, GiB
 		rec.tested("P6")
 	}
+	isCache := e.name == "eviction"
 	if isFull {
-		keys, o.memoryMiB, o.repairRate = 60_000*l.hosts, 128, GiB
+		keys = 60_000 * l.hosts
+	}
+	if isFull || isCache {
+		o.memoryMiB, o.repairRate, o.backup = 128, GiB, false
 		rec.NodeLimit = int64(o.memoryMiB) << 20
 		rec.tested("P23")
 	}
@@ -172,6 +185,7 @@ func play(rec *Record, e episode, binary, logs string) {
 		o.repairRate = MiB
 	}
 	o.clocks = e.name == "clocks" || e.name == "until" || e.name == "mix" && runtime.GOARCH == "amd64" && rng.Intn(2) == 0
+	o.hasFronts = strings.Contains(e.name, "fronts")
 	o.ownMounts = strings.HasSuffix(e.name, "-backup")
 	if e.name == "reject" {
 		o.noDirs = rng.Intn(2) == 0
@@ -195,6 +209,12 @@ func play(rec *Record, e episode, binary, logs string) {
 	if strings.HasSuffix(e.name, "large") {
 		r.load.addLargeKeys()
 	}
+	if e.name == "journals" {
+		r.load.addRolls()
+	}
+	if o.hasFronts {
+		r.load.addStages()
+	}
 	if isFull {
 		left, _ := r.load.fill(shuffled(rng, r.load.keys), 1)
 		must(len(left) > 0, "the nodes did not become full")
@@ -202,11 +222,15 @@ func play(rec *Record, e episode, binary, logs string) {
 		left, err := r.load.fill(r.load.keys, 30*second)
 		must(len(left) == 0, "%d keys could not be loaded: %s", len(left), err)
 	}
+	if isCache {
+		r.load.addPages()
+	}
 	r.setRepairRate(o.repairRate)
 	if !isMove {
 		r.load.start(pause, depth)
 		rec.tested("P3")
 	}
+	go r.watchStarvation()
 	go r.watch(int64(keys+1500) * (meanValueBytes + 11))
 	sleep(2)
 	rec.tested("P1", "P2", "P4", "P10", "P13", "P14", "P29")
@@ -250,6 +274,10 @@ func random(kinds ...string) func(*run) {
 // no more are destroyed than the count allows.
 func (r *run) round(kinds []string, count int) {
 	hosts, budget, taken := shuffled(r.rng, r.liveHosts()), r.m-r.losses, map[string]bool{}
+	if r.pickTarget != nil {
+		at := max(0, slices.Index(hosts, r.pickTarget()))
+		hosts[0], hosts[at] = hosts[at], hosts[0]
+	}
 	spread := oneOf(r.rng, 0.01, 0.3, 1, 3)
 	var bodies []func()
 	for tries := 0; len(bodies) < count && len(hosts) > 3 && tries < 30; tries++ {

@@ -20,9 +20,11 @@ type run struct {
 	load    *load
 	game    *game // Only in the episodes of planned operations.
 	gateway *machine
-	options options
-	rng     *rand.Rand
-	mu      sync.Mutex
+	// If set, it may give the host that a round of faults begins with.
+	pickTarget func() *machine
+	options    options
+	rng        *rand.Rand
+	mu         sync.Mutex
 	// Machines destroyed since protection was last seen. This count is the check's own.
 	losses     int
 	lastLoss   int64

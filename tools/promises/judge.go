@@ -33,7 +33,7 @@ type Verdict struct {
 }
 
 // Promises that any wrong answer or loss breaks, in an episode whose faults put them to the test.
-var byContext = []string{"P7", "P8", "P9", "P18", "P23", "P25", "P35", "P40", "P45", "P76", "P78", "P82", "P83", "P84", "P91", "P93"}
+var byContext = []string{"P7", "P8", "P9", "P18", "P23", "P25", "P35", "P40", "P45", "P76", "P78", "P82", "P83", "P84", "P89", "P91", "P93", "P94", "P95"}
 
 func judge(r *Record) (Verdict, []Breach) {
 	v := Verdict{Episode: r.Episode, Layout: r.Layout, Options: r.Options, Seed: r.Seed, Requests: r.Requests,
@@ -72,7 +72,8 @@ func judge(r *Record) (Verdict, []Breach) {
 			}
 		}
 		if count := counts[b.Promise+b.What]; count > 0 {
-			v.Examples = append(v.Examples, fmt.Sprintf("%s %s, %d times. First at %.2f s: %s", b.Promise, b.What, count, seconds(b.At), b.Detail))
+			v.Examples = append(v.Examples, fmt.Sprintf("%s %s, %d times. First at %.2f s, when a thread waited for a core %.0f%% of the time: %s",
+				b.Promise, b.What, count, seconds(b.At), 100*r.starvationAt(b.At), b.Detail))
 			delete(counts, b.Promise+b.What)
 		}
 	}
@@ -156,7 +157,7 @@ func (r *Record) judgeHistories() (breaches []Breach) {
 			}
 			f := judgeCell(r.Cells[cell].Type, chosen)
 			if f == nil && extra == final && r.Cells[cell].Type == register {
-				f = lateWrite(ops)
+				f = lateWrite(slices.DeleteFunc(slices.Clone(ops), r.mayBeLateUnseen))
 			}
 			if f == nil {
 				continue
@@ -188,6 +189,13 @@ func (r *Record) judgeHistories() (breaches []Breach) {
 		}
 	})
 	return breaches
+}
+
+// mayBeLateUnseen tells whether a fan's write may have reached its node late with no sign of that. It then runs, as it would
+// at the owner, and a write at another front is no proof that its lane has moved.
+func (r *Record) mayBeLateUnseen(op Op) bool {
+	return op.Out == unknown && len(r.HeldRequests) > 0 && isOnStage(r.Cells[op.Cell].Slot) &&
+		slices.ContainsFunc(r.HeldRequests, func(span Span) bool { return span.Start <= op.Ret && op.Call <= span.End })
 }
 
 // situation tells, from the check's own doings, how things stood at a moment.

@@ -25,12 +25,15 @@ type family struct {
 }
 
 type load struct {
-	rec       *Record
-	cluster   *cluster
-	families  []family
-	keys      []*key
-	largeKeys []*key // Not among the others, since only their own clients use them.
-	lasting   map[string]*key
+	rec          *Record
+	cluster      *cluster
+	families     []family
+	keys         []*key
+	largeKeys    []*key // Not among the others, since only their own clients use them.
+	lasting      map[string]*key
+	rolls, pages []*key
+	stages       []*stage
+	fanCrowds    []*crowd
 	// The first crowd refreshes its map often, the second hardly unless it is told MOVED, and the third,
 	// which measures and reads back, is never cut off by itself.
 	crowds            [3]*crowd
@@ -53,16 +56,7 @@ func newLoad(cl *cluster, lastingKeys int, willFlush, isNoise, hasInventories bo
 			if k.slot = slotOf(k.name); s == noise && i%3 == 1 && !isNoise {
 				k.style = json_
 			}
-			for j := range width {
-				cell := Cell{Key: k.name, Slot: k.slot, Type: map[keyType]CellType{setKey: presence, counterKey: counter, bankKey: bank, diaryKey: counter}[kind]}
-				if kind == inventoryKey && isCounterField(j) {
-					cell.Type = counter
-				}
-				if width > 1 {
-					cell.Field = field(j)
-				}
-				l.rec.Cells = append(l.rec.Cells, cell)
-			}
+			l.addCells(k)
 			if f.keys = append(f.keys, k); kind == lastingString && !isNoise {
 				l.lasting[k.name] = k
 			}
@@ -86,21 +80,41 @@ func newLoad(cl *cluster, lastingKeys int, willFlush, isNoise, hasInventories bo
 		add(36, 40, "pouch:%d", inventoryKey, inventoryFields, item)
 		add(10, 1000, "diary:%d", diaryKey, 1, item)
 	}
-	for i := range l.crowds {
-		l.crowds[i] = &crowd{ip: clientIP(i)}
-		c := l.newClient(l.crowds[i], 500*time.Millisecond)
-		for try := 0; c.crowd.table.Load() == nil; try++ {
-			must(try < 100, "no node gives a map of the slots")
-			c.refresh(cl.anyNode(c.rng))
-			time.Sleep(20 * time.Millisecond)
-		}
-		interval, pick := [...]int64{second / 3, 4 * second, second / 5}[i], cl.anyNode
-		if i == 2 {
-			pick = cl.soundNode
-		}
-		go c.follow(interval, pick)
-	}
+	l.crowds = [3]*crowd{l.newCrowd(clientIP(0), second/3, cl.anyNode), l.newCrowd(clientIP(1), 4*second, cl.anyNode), l.newCrowd(clientIP(2), second/5, cl.soundNode)}
 	return l
+}
+
+// addKey makes a key that is filled and read back with the others, but that only its own clients use.
+func (l *load) addKey(name string, kind keyType, width int32, s style) *key {
+	k := &key{name: name, cell: int32(len(l.rec.Cells)), width: width, slot: slotOf(name), kind: kind, style: s}
+	l.addCells(k)
+	l.keys = append(l.keys, k)
+	return k
+}
+
+func (l *load) addCells(k *key) {
+	for j := range k.width {
+		cell := Cell{Key: k.name, Slot: k.slot, Type: map[keyType]CellType{setKey: presence, counterKey: counter, bankKey: bank, diaryKey: counter}[k.kind]}
+		if k.kind == inventoryKey && isCounterField(j) {
+			cell.Type = counter
+		}
+		if k.width > 1 {
+			cell.Field = field(j)
+		}
+		l.rec.Cells = append(l.rec.Cells, cell)
+	}
+}
+
+// newCrowd refreshes its map at this interval, at a node that `pick` gives.
+func (l *load) newCrowd(ip string, interval int64, pick func(*rand.Rand) int16) *crowd {
+	c := l.newClient(&crowd{ip: ip}, 500*time.Millisecond)
+	for try := 0; c.crowd.table.Load() == nil; try++ {
+		must(try < 100, "no node gives a map of the slots")
+		c.refresh(l.cluster.anyNode(c.rng))
+		time.Sleep(20 * time.Millisecond)
+	}
+	go c.follow(interval, pick)
+	return c.crowd
 }
 
 // pick is skewed: a key's chance falls as one over its rank, but a fifth of the picks are even.
@@ -139,7 +153,7 @@ func (l *load) start(pause time.Duration, depth int) {
 		l.spawn(&l.running, 2, time.Second, (*client).chase)
 	}
 	for node := range int16(len(l.cluster.hosts) * l.cluster.perHost) {
-		l.spawn(&l.running, 1, 20*time.Second, func(c *client) { c.track(node) })
+		l.spawn(&l.running, 1, 20*time.Second, func(c *client) { c.track(node, c.pick) })
 		l.spawn(&l.running, 1, 700*time.Millisecond, func(c *client) { c.keepWatch(node) })
 	}
 	if len(l.lasting) > 0 {
@@ -274,7 +288,7 @@ func (l *load) ambush(host *machine) (spring func()) {
 }
 
 // track keeps a cache of a node's keys with CLIENT TRACKING.
-func (c *client) track(node int16) {
+func (c *client) track(node int16, pick func(*rand.Rand) *key) {
 	type entry struct {
 		k  *key
 		op Op
@@ -320,7 +334,7 @@ func (c *client) track(node int16) {
 			}
 			// A read at a node in trouble would only hold the PINGs up.
 			for try := 0; try < 200 && c.cluster.hosts[int(node)/c.cluster.perHost].faults.Load() == 0; try++ {
-				if k := c.pick(c.rng); k.kind <= fickleString && c.owner(k.slot) == node && cache[k.name].k == nil {
+				if k := pick(c.rng); k.kind <= fickleString && c.owner(k.slot) == node && cache[k.name].k == nil {
 					last = last[:0]
 					before := len(c.ops)
 					if c.run(node, c.readAll(k))[0].Out == done && len(c.ops) > before && !slices.Contains(last, nil) && !slices.Contains(last, reply(k.name)) {
@@ -388,7 +402,10 @@ func (c *client) scan(node int16) {
 	hasMoved := false
 	for name, k := range c.lasting {
 		if at := k.savedAt.Load(); at != 0 && at < start && !found[name] && stayed[k.slot] {
-			missed = k
+			// A front is shown with its slot, but a round of scans finds those keys at the owner.
+			if len(c.stages) == 0 || c.trueOwner(k) == node {
+				missed = k
+			}
 		} else if at != 0 && !found[name] && atFirst[k.slot] {
 			hasMoved = true
 		}

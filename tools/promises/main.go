@@ -76,9 +76,13 @@ P81 blocked clients are woken
 P82 a change of the code does no harm
 P83 large values are old or new
 P84 a gateway changes no answer
+P88 a ticket runs once
+P89 long scripts are whole
 P91 writes go on without a zone
 P92 repairs leave sound pages
-P93 a restart needs no controller`, "\n")
+P93 a restart needs no controller
+P94 fronts change no answer
+P95 only a cache is evicted`, "\n")
 
 var (
 	length     = flag.Duration("time", 10*time.Minute, "go on starting episodes for this long; each that is chosen runs at least once")

@@ -29,9 +29,9 @@ func outOfTurn(k *key, count int64, commands []command, replies []reply, outcome
 	return -1, count
 }
 
-// takeTurns uses one new diary until it is long, or its length is in doubt.
-func (c *client) takeTurns(nodeFor func(*key) int16, isOver *atomic.Bool) {
-	k := &key{name: fmt.Sprint("log:", c.ids.Add(1))}
+// takeTurns uses one new diary, with this hash tag if any, until it is long, or its length is in doubt.
+func (c *client) takeTurns(tag string, nodeFor func(*key) int16, isOver *atomic.Bool) {
+	k := &key{name: fmt.Sprint(tag, "log:", c.ids.Add(1))}
 	k.slot = slotOf(k.name)
 	for count := int64(0); 0 <= count && count < 150 && !isOver.Load(); sleep(0.05 * c.rng.Float64()) {
 		node := nodeFor(k)
@@ -71,7 +71,7 @@ func withTurns(episode func(*run)) func(*run) {
 		for i := range 12 {
 			r.load.spawn(&group, 0, 20*time.Second, func(c *client) {
 				for !isOver.Load() {
-					c.takeTurns(func(k *key) int16 {
+					c.takeTurns("", func(k *key) int16 {
 						node := c.owner(k.slot)
 						if i%2 == 0 && r.hosts[int(node)/r.perHost].faults.Load() == 0 {
 							sleep(0.003)
