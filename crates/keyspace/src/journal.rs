@@ -230,6 +230,7 @@ impl Keyspace<'_> {
             }
         }
         let (is_last, effects) = (count == list.len(), decode(&encoded)?);
+        self.request_keys(&effects)?;
         let has_trims = matches!(effects.first(), Some(Effect::Trim { .. }));
         if has_trims && !self.apply_effects(&effects)? {
             return Ok(true);
@@ -243,6 +244,22 @@ impl Keyspace<'_> {
             self.mark_journal(None)?;
         }
         Ok(!is_last)
+    }
+
+    /// Has the pages of all the effects' keys decoded together. An heir would otherwise wait for each in turn.
+    fn request_keys(&mut self, effects: &[Effect]) -> Result<(), TxnAbort> {
+        let mut outcome = Ok(());
+        for effect in effects {
+            let (Effect::Copy(KeyCopy { key, .. })
+            | Effect::Expire { key, .. }
+            | Effect::Trim { key, .. }
+            | Effect::StringPart { key, .. }) = effect;
+            match self.find_record(key[..].into()) {
+                Err(TxnAbort::Absent) => outcome = Err(TxnAbort::Absent),
+                found => _ = found?,
+            }
+        }
+        outcome
     }
 
     /// Whether `batch` takes a key or a field for expired that this transaction does not. A lane that can save nothing
