@@ -1,6 +1,6 @@
 # 3302 Patterns pay for what they do
 
-Subject: messaging. Kind: bug. State: current.
+Subject: clients. Kind: bug. State: current.
 
 Matching one message against a node's patterns could take a turn of 90 ms. It is now charged for its real work, against a fifth of the old bound.
 

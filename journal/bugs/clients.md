@@ -143,3 +143,5 @@
 - [2801 A gateway claims the keys that a client has left](../2801-a-gateway-claims-the-keys-that-a-client-has-left.md). When a client hangs up behind a long request, every key that it has yet to write is claimed at its node, wherever the write itself still is.
 - [2802 A repeat tells of a gap](../2802-a-repeat-tells-of-a-gap.md). A receipt keeps the channels on which its request has published, and a repeat closes their subscribers before it is answered.
 - [2902 Freeing a script's long strings took one turn](../2902-freeing-long-strings-took-one-turn.md). A script that had made hundreds of long strings freed them all in one turn of 58 to 87 ms.
+- [3302 Patterns pay for what they do](../3302-patterns-pay-for-what-they-do.md). Matching one message against a node's patterns could take a turn of 90 ms. It is now charged for its real work, against a fifth of the old bound.
+- [3402 A zone took a sender and its witnesses](../3402-a-zone-took-a-sender-and-its-witnesses.md). A member that has been silent for 3 s now counts as ended, where a node counts the hosts that could have hidden a gap.

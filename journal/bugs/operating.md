@@ -68,3 +68,4 @@
 - [2000 A dead source kept the lanes closed](../2000-a-dead-source-kept-the-lanes-closed.md). A second `go-back` reopens the lanes before it looks at the source.
 - [2001 One consent replaced two copies](../2001-one-consent-replaced-two-copies.md). `import --replace-copy` needs the masters' addresses if several have restarted.
 - [2002 A second cut-over skipped the last step](../2002-a-second-cut-over-skipped-the-last-step.md). A second `cut-over --unsaved-fence` has the append-only files written anew.
+- [3300 Updates beside pods that are not ready](../3300-updates-beside-unready-pods.md). The chart refuses an upgrade that restarts the servers while any of them is not ready.

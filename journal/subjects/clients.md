@@ -34,7 +34,7 @@
 - [1005 A gateway](../1005-a-gateway.md). Clients with no cluster mode go through a separate process that is itself a client of the cluster.
 - [1030 A lost watch leaves a mark](../1030-a-lost-watch-leaves-a-mark.md). A `WATCH` of ioredis saves one bit in its lane, so that whoever owns the lane next refuses the transaction that has lost that watch.
 - [1031 A write that comes again after a timeout](../1031-a-write-that-comes-again-after-a-timeout.md). A node remembers the writes that it has applied for a client which then hung up, and answers their repeats with `UNCERTAIN`, because no deadline holds on a node that is short of CPU. *Open.*
-- [1072 Opening the mesh slowly](../1072-opening-the-mesh-slowly.md). A census still links a home to every member, but those links open eight at a time, and cost less while idle. *Open.*
+- [1072 Opening the mesh slowly](../1072-opening-the-mesh-slowly.md). A census still links a home to every member, but those links open eight at a time, and cost less while idle.
 - [1091 `XREAD $` after a move, and drafts in `DBSIZE`](../1091-a-dollar-after-a-move.md). A gateway turns `$` into an id before it waits, a node goes on answering `MOVED` as Redis does, and a lane's header counts its drafts.
 - [1092 A gateway divides only what caches send](../1092-a-gateway-divides-only-what-caches-send.md). A transaction on several slots is refused unless it only reads, or only sets, expires and deletes keys. *Replaced by [1307](../1307-a-gateway-divides-no-transaction-by-default.md).*
 - [1093 Two million members](../1093-two-million-members.md). Searches of lists, reads of streams and payloads of up to 200 MiB now run in slices, while `SORT`, and pops or samples of very many members at once, are still refused. *Open.*
@@ -70,3 +70,7 @@
 - [2400 A long script runs on a fork of its lane](../2400-a-long-script-runs-on-a-fork.md). A script or a transaction that passes a limit of one turn runs again in a coroutine, on a private copy of its lane, and commits through a journal in the lane's own bytes.
 - [2703 What a ticket costs](../2703-what-a-ticket-costs.md). A ticket adds a fifth to a pipelined write's CPU time, and more to its instructions. *Open.*
 - [2803 A flush needs no ticket](../2803-a-flush-needs-no-ticket.md). A gateway repeats a flush whose link has failed, once that link can run nothing more.
+- [3053 Refreshing the map on errors](../3053-refreshing-the-map-on-errors.md). The guide's files for go-redis, ioredis, Jedis and Lettuce now refresh the map when a call gets no answer, so a large cluster's clients may poll every 30 s. A gateway asks for the map's version before it fetches the map.
+- [3350: GLIDE scans by the epoch, and two libraries check addresses](../3350-glide-scans-by-the-epoch.md). ## GLIDE's scan
+- [3400 A hub in each pod](../3400-a-hub-in-each-pod.md). In a cluster of over 128 nodes, links that carry messages to another pod begin on a detour through one node of that pod. A message for every node then costs its publisher a third as much, and the cluster has a fifth of the sockets.
+- [3403 Reading through a journal](../3403-reading-through-a-journal.md). A journal that cannot be applied to its lane is applied to a private view, and its slot is read from that.

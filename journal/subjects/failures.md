@@ -42,3 +42,5 @@
 - [2600 One rule for slow hosts](../2600-one-rule-for-slow-hosts.md). Peers count the deadlines that each host misses, and one that keeps missing far more than its pod is put aside until it is prompt. That replaces three detectors, which between them let a sick host keep its lanes.
 - [2704 Edits, surveys and restores against Valkey](../2704-edits-surveys-and-restores-against-valkey.md). Five million answers of real clusters matched Valkey's, through kills, expiry, a full memory and restores.
 - [2960 An attempt to break overload and restarts](../2960-an-attempt-to-break-overload-and-restarts.md). Overloads, restarts with no controller and sick hosts were tried from outside on real processes: no answer was wrong, but an idle node that is cut off calls itself overloaded, and a sick relay can put a sound host aside. *Open.*
+- [3055 Trying to break the stages of a probation](../3055-trying-to-break-the-stages-of-a-probation.md). A separate check of [3100](../3100-a-cure-no-dearer-than-the-illness.md) on real processes found no wrong answer and no loss. It found that a large host with long stops can have its data lanes taken and given back again and again.
+- [3100 A cure no dearer than the illness](../3100-a-cure-no-dearer-than-the-illness.md). A slow host loses only its parities at first, to heirs that fetch nothing. Every remedy that copies bytes waits until the illness has lasted as long as that remedy would.

@@ -40,3 +40,6 @@
 - [1453 A host remembers an accepted loss](../1453-a-host-remembers-an-accepted-loss.md). The empty nodes that run when a loss is accepted now record that on their hosts, so the lost directories cannot undo the loss when they come back there. *Open.*
 - [1580 A reshape follows a queue](../1580-a-reshape-follows-a-queue.md). The copy of a list or a stream follows its edits, so a long queue in use no longer keeps its slots closed while it is copied.
 - [1604 A copy follows a trim](../1604-a-copy-follows-a-trim.md). A trim of a large sorted set is sent to a reshape's targets as its two bounds, so a sliding window no longer keeps its slots closed.
+- [3051 Reviews and changes in a large cluster](../3051-reviews-and-changes-in-a-large-cluster.md). A review now costs one pass over the members, and the rest follows what is in doubt. A change of the map still reads the whole map several times. *Open.*
+- [3052 A sentry for each host](../3052-a-sentry-for-each-host.md). Above 1,000 nodes, one node of each host sends every heartbeat, and the others send one in five while they have no news.
+- [3054 The chance of losing keys](../3054-the-chance-of-losing-keys.md). `cargo xtask odds` works out the chance of a loss from real maps, and [the guide](../../docs/sizing.md#the-chance-of-losing-keys) advises 8+3 from about 200 servers.

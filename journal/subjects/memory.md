@@ -29,3 +29,4 @@
 - [1853 A long string needs room beside the old](../1853-a-long-string-needs-room-beside-the-old.md). Overwriting a string of over 1 MiB takes room for both strings, and that stays a known issue.
 - [2020 A payload is sorted in windows](../2020-a-payload-is-sorted-in-windows.md). `RESTORE` reads a payload several times if it cannot hold all the members at once, so a small node takes back what it has dumped.
 - [2202 One budget for a node's receipts](../2202-one-budget-for-a-node-s-receipts.md). The lanes of a node share one budget for buckets of receipts and one for long replies, since a bound for each lane was both too large and too small.
+- [3352 Eviction](../3352-eviction.md). A full cache refused 61% of its writes. With a policy, a node that denies a claim now has every lane that takes its room make some holes. No write of a growing cache is refused, and the hit rate is Valkey's.

@@ -10,3 +10,5 @@
 - [912 A build with no protoc, and a Helm chart](../912-a-newcomer-and-kubernetes.md). The controller speaks etcd's few messages itself, leaves compaction to etcd, and has a chart that was run on a real control plane.
 - [1100 A manual by task](../1100-a-manual-by-task.md). The guides were rewritten with one job for each page, plain sentences, and no budget of words.
 - [1101 A reader follows the manual](../1101-a-reader-follows-the-manual.md). A cluster was deployed, broken, upgraded and given another code from the guides alone; no write was lost, one step of the upgrade was harmful, and several steps were missing.
+- [3301 Who does what: clients, `MONITOR` and latencies](../3301-who-does-what.md). `CLIENT LIST` measures connections only when asked, a monitor misses lines rather than queue them, and `CONFIG SET` writes to the map.
+- [3351 Marks of use, and a survey of keys](../3351-marks-of-use.md). An operator could not find the keys that nobody uses, nor the prefix that fills the memory. A node now keeps three bytes' worth of marks for each use in one table outside its lanes, and samples its keys in the background.

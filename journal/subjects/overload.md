@@ -16,3 +16,7 @@
 - [1728 A writer in batches is a bulk load](../1728-a-writer-in-batches-is-a-bulk-load.md). Connections that only write, in batches, show on one machine the requests that queue in an overload, and no rule can refuse them without refusing loaders. *Replaced in part by [2650](../2650-a-share-of-each-round.md).*
 - [2650 A share of each round](../2650-a-share-of-each-round.md). An overloaded node goes round its connections as slowly as clients can bear, runs each one's share and refuses the rest by a short way, which ends the timeouts but leaves goodput short of its goal. *Open.*
 - [2651 A line for the hot key](../2651-a-line-for-the-hot-key.md). A node that is behind reads each connection's first requests at once, and makes only those for its hot key wait.
+- [3000 Fronts for a hot slot](../3000-fronts-for-a-hot-slot.md). Other masters take a hot slot's clients and forward to its owner, where equal reads share one request.
+- [3001 When a key gets fronts](../3001-when-a-key-gets-fronts.md). A key gets fronts once eight connections or more make it a third of its node's requests, at a load of 20,000 short reads a second.
+- [3003 Direct clients wear off](../3003-direct-clients-wear-off.md). A client becomes direct only if it does not follow a redirection or needs many, and only for as long as it has the need.
+- [3404 A gateway judges its own queues](../3404-a-gateway-judges-its-own-queues.md). A gateway runs a node's code over its clients' waiting input, and refuses what is overdue once several clients outrun the cluster.

@@ -26,3 +26,5 @@
 - [2501 One rule for the window](../2501-one-rule-for-the-window.md). The window of background pages follows one rule, and is asked for in batches. The pacer of spans, its audit, the floor's own window and the rising targets of each path are gone.
 - [2551 How even a dead host's sources can be](../2551-how-even-a-dead-hosts-sources-can-be.md). A new pod's groups are shuffled until their hosts overlap about as little as they can, which at 24 hosts still leaves the busiest source with 1.5 times the mean.
 - [2900 A survey in the order of the heap](../2900-a-survey-in-the-order-of-the-heap.md). A new owner lists where its records end, and then reads them once, in the order of the heap, for both the free map and the times of expiry. With small keys, a restart takes under a quarter of the CPU that it did.
+- [3151 Cold reads in rounds](../3151-cold-reads-in-rounds.md). A request that waits for a page sleeps until that page has come, and a lane's decodes for clients share packets.
+- [3152 An aim above the floor](../3152-an-aim-above-the-floor.md). A repair aims to end in 30 s, and to move three pages for each that is decoded for a client. Up to that rate its window goes by the median path, and not by the worst.

@@ -1,5 +1,6 @@
 //! Describing keys to background work, which may then evict some.
 
+use crate::key::SeededHash;
 use crate::memory::{ExpiredItem, TxnAbort};
 use crate::operations::Keyspace;
 
@@ -71,6 +72,6 @@ impl Keyspace<'_> {
 
     /// For at least how long no client has used `key`.
     pub fn idle_ms(&self, key: &[u8]) -> u64 {
-        self.memory.idle_ms(crate::SeededHash::of(key, self.hash_seed()).value())
+        self.memory.idle_ms(SeededHash::of(key, self.hash_seed()).value())
     }
 }
