@@ -36,5 +36,6 @@ A thread for the sockets was not built. It would keep heartbeats from waiting be
 ## What is left
 
 - In the storm the controller still takes a whole core, half of it for reviews of 20,000 stalled links. It keeps up, but has turns of 0.3 s.
+- 4,000 real nodes, with TLS and three controllers on etcd, never became calm in five tries. A whole pod shared each virtual machine, and a quarter of those lost 25 to 60% of their time. With the index, recording heartbeats took 0.7% and the profile was flat. But the controllers stayed at 1.1 cores, stalled for 0.2 to 0.7 s, and called 1,076 nodes silent. `status` never answered within its 2 s, since its handshake waits behind the nodes' tasks. The next step is to read and decode on several threads, with operators on one of their own.
 - Forming a cluster of 4,000 nodes is one turn of 2.6 s or more.
 - When 4,000 nodes dial at once, about 3,000 are turned away and dial again, since the port takes 1,024 unfinished connections.

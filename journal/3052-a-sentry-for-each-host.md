@@ -33,6 +33,8 @@ The controller never tells a node to rest. It only sends `Wake`, which lasts 2 s
 - **An accused node's silence is dated back by up to 200 ms.** More would make a well node count as unheard before it could answer.
 - **The node's own stops are no news.** The first version woke a node whose `stop_length` was not zero. Timers are never exact, so no node ever rested. The phantoms did not show that, and five of seven scripts passed. The script that counts the heartbeats left out did show it.
 
+On 32 real nodes of eight hosts, made to rest by `STRIPEWELL_REST_AT_ANY_SIZE` in a debug build, the controller got 127 packets a second in place of 320, both idle and under 3,000 requests a second. Three nodes that were frozen alone were called silent after 0.53 to 0.77 s. On starved virtual machines, no node rested.
+
 ## What it costs
 
 - A node that hangs alone is missed later: within 0.7 s under load in a pod that is not whole, and within 1.2 s if no peer needs it. In a whole pod under load, the roll call is as quick as before.
