@@ -14,3 +14,5 @@ Lone and pipelined reads of a hot key ride the same requests, which a gateway's 
 |**One table of hot reads for the short way and the sessions.**|Chosen. It replaces the short way's own flights.|
 
 Each read is counted in one of 256 counters. A lone read rides from the second in 10 ms. A pipelined one rides from the sixteenth, since its whole pipeline may wait one round trip more. It rides only if its pipeline has nothing but copies of it for that slot, so there is no order to keep.
+
+On real machines the pipelines were 25 deep, and half of them had a write of the same key. So a run of equal reads is also sent as one, which leaves such a pipeline three requests.

@@ -70,7 +70,7 @@ struct SessionCommands {
 
 #[derive(Default)]
 struct Wave {
-    /// Each request, and how many of `parts` are its own.
+    /// Each request, and how many of `parts` are its own. One with none is the same read as the request before it.
     requests: Vec<(Joining, usize)>,
     parts: Vec<Part>,
     predecessors: Predecessors,
@@ -497,6 +497,10 @@ impl Session {
                     break NextStep::Refuse(error);
                 }
             };
+            if wave.parts.last().is_some_and(|it| it.is_shareable() && (it.request == request)) {
+                wave.requests.push((Joining::Whole, 0));
+                continue;
+            }
             let is_bare = ticket.is_none() && request.starts_with(b"*");
             let request =
                 if is_bare { Bytes::copy_from_slice(request) } else { frames::request_of(args) };
@@ -544,13 +548,16 @@ impl Session {
         let Self { io, commands, wave, .. } = self;
         let (mut parts, count, mut reply_bytes) = (&mut wave.parts[..], wave.requests.len(), 1);
         wave.had_long_reply = false;
-        for (joining, part_count) in wave.requests.drain(..) {
-            let reply = joining
-                .join(parts.split_off_mut(..part_count).expect("each request has its parts"));
+        let (mut requests, mut copied) = (wave.requests.drain(..).peekable(), None);
+        while let Some((joining, part_count)) = requests.next() {
+            let own = parts.split_off_mut(..part_count).expect("each request has its parts");
+            let reply = copied.take().unwrap_or_else(|| joining.join(own));
+            copied = requests.peek().filter(|(_, count)| *count == 0).map(|_| reply.clone());
             reply_bytes += reply.len();
             wave.had_long_reply |= reply.len() > MAX_KEPT_READ_BYTES;
             io.push(if is_lone { reply } else { commands.connection.prevent_resend(reply) });
         }
+        drop(requests);
         wave.most_requests = (count * WAVE_BYTES / reply_bytes)
             .clamp(1, MAX_WAVE_REQUESTS.min(FIRST_WAVE_REQUESTS * count));
         wave.parts.clear();
