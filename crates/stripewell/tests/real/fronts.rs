@@ -197,3 +197,31 @@ fn a_slot_keeps_its_fronts_through_the_deaths_of_one_and_of_its_owner_until_it_c
     assert_eq!(client.ask(&key)?, "second");
     cluster.check_alive()
 }
+
+/// The program's own requests keep the slot warm.
+fn sees_no_planned_operation(mut program: Command) -> Result<()> {
+    let mut cluster = start_cluster()?;
+    let owner = shown_node(&cluster)?;
+    let front = beside_crowd(&owner, || await_shown(&cluster, "a front", |it| it != owner))?;
+    let node_at = |address: &str| cluster.node_at(address).context("it is no node");
+    let (front_node, owner_node) = (node_at(&front)?, node_at(&owner)?);
+    let seed =
+        cluster.nodes().find(|it| ![front_node, owner_node].contains(it)).context("no seed")?;
+    program.env("KEY_PREFIX", SLOT.key("plain")).env("WORKS", "command,pipeline");
+    let mut client = StockClient::start(program.arg(cluster.address(seed)))?;
+    run_round(&mut client, "calm")?;
+    for node in [owner_node, front_node] {
+        under_load(&mut client, || cluster.terminate(ProcessId::Node(node)))?;
+    }
+    cluster.check_alive()
+}
+
+#[test]
+fn go_redis_sees_no_error_when_an_owner_and_a_front_stop() -> Result<()> {
+    sees_no_planned_operation(with_argument(go_redis()?, "--workload")?)
+}
+
+#[test]
+fn ioredis_sees_no_error_when_an_owner_and_a_front_stop() -> Result<()> {
+    sees_no_planned_operation(with_argument(node("clients/node/workload.js")?, "ioredis")?)
+}

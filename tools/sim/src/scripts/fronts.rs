@@ -183,3 +183,33 @@ fn a_write_is_redirected_if_its_front_is_too_far_from_the_owner() {
     assert!(is_moved_to(&client.take_replies(&mut world), owner));
     assert_eq!(DirectClient::connect(&mut world, &key).ask(&mut world, &["INCR", &key]), ":2\r\n");
 }
+
+#[test]
+fn a_forwarded_request_has_the_rights_that_its_user_has_at_the_owner() {
+    let (mut world, key, front) = cluster_with_fronts();
+    for (actor, rights) in [(front, "+@all"), (world.holder(0), "+get")] {
+        let ActorId::Node(address) = actor else { unreachable!("both are nodes") };
+        let file = format!("user default on nopass ~* +@all\nuser fan on >secret ~* {rights}");
+        let users = commands::UserTable::new(Some(&file), &[]).unwrap();
+        world.processes.nodes.get_mut(&address).unwrap().node.set_users(users);
+    }
+    let client = DirectClient::connect_to(&mut world, front);
+    let pipeline =
+        format!("STRLEN {key}\r\nAUTH fan secret\r\nSTRLEN {key}\r\nGET {key}\r\nINCR {key}\r\n");
+    client.send_bytes(&mut world, pipeline.as_bytes());
+    world.wait(200);
+    let replies = client.take_replies(&mut world);
+    let codes = Vec::from_iter(replies.lines().filter_map(|it| it.split(' ').next()));
+    assert_eq!(codes, [":1", "+OK", "-NOPERM", "$1", "1", "-NOPERM"]);
+}
+
+#[test]
+fn the_writes_of_a_client_that_wants_no_replies_and_closes_at_once_are_forwarded() {
+    let (mut world, key, front) = cluster_with_fronts();
+    let client = DirectClient::connect_to(&mut world, front);
+    let pipeline = format!("CLIENT REPLY OFF\r\n{}", format!("INCR {key}\r\nPING\r\n").repeat(20));
+    client.send_bytes(&mut world, pipeline.as_bytes());
+    client.hang_up(&mut world);
+    world.wait(1000);
+    assert_eq!(DirectClient::connect(&mut world, &key).ask(&mut world, &["INCR", &key]), ":22\r\n");
+}
