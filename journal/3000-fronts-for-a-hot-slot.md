@@ -46,6 +46,14 @@ Since the owner and the fronts can all serve, a redirection is only advice, and 
 - The connection's next requests for the slot follow, or a write would overtake the read. After 0.3 s a client that has not moved is served again, 50 ms after its last redirection.
 - A front never steers to the owner. Behind NAT the two can see one client under different addresses, and would send it back and forth.
 
+## What a check from outside found
+
+It recorded clients under faults, and got no stale read. It found three other things.
+
+- **A write could still begin 0.2 s after its client's hangup.** The 0.2 s began afresh at each try, so a write that had waited at the front went out with a new stamp. Six undid later writes. The stamp is now set back by the client's wait so far, and an older write is redirected. That also replaced a rule of its own for fronts that are far from the owner.
+- **`COUNTKEYSINSLOT`, and `SCAN` or `KEYS` for one hash tag, found nothing at the front**, with no error. Jedis sends those to the slot's node alone. They now get `MOVED` at the one front that the client is shown. To forward them would give a round over all masters each key twice.
+- **A reused reply can be older than another slot's read before it in the pipeline.** That stays, and the documents say so. Without reuse, a connection that mixes slots pays up to 4 ms for each hot read, and falls behind at 250 of them a second.
+
 ## A bug that the simulator found
 
 A front asked once for a client to be direct, and remembered that for 10 s. If the fronts ended and began again meanwhile, the map had forgotten, and the client's transactions were redirected for ever. The wish now lasts until a map shows it, and is repeated while such requests come.

@@ -144,11 +144,16 @@ impl Presence {
         }
     }
 
+    /// For how long the client has been kept waiting for a request that has been unanswered `since` then.
+    pub fn wait_of(&self, since: MonoTime, now: MonoTime) -> Duration {
+        now - since.min(self.heard_at).max(self.excused_at)
+    }
+
     /// The client has closed its side.
     pub fn handle_hangup(&mut self, hangup: Hangup, now: MonoTime) {
         let is_long_ago = |at: MonoTime| now - at.max(self.excused_at) >= MIN_PATIENCE;
         let is_overdue =
-            hangup.unanswered_since.is_some_and(|at| is_long_ago(at.min(self.heard_at)));
+            hangup.unanswered_since.is_some_and(|at| self.wait_of(at, now) >= MIN_PATIENCE);
         let has_waited = hangup.has_waited && is_long_ago(MonoTime::default());
         self.has_seen_fault =
             self.is_suspect(now) || is_overdue || (has_waited && hangup.unanswered_since.is_some());

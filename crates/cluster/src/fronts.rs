@@ -107,10 +107,14 @@ impl SlotFronts {
         self.direct_groups.contains(&host.group())
     }
 
-    /// The node that a client is told has the slot. When a front comes or goes, only its own clients move.
+    /// A client's front, unless it is direct. When a front comes or goes, only its own clients move.
+    pub fn front_for(&self, host: ClientHost) -> NodeId {
+        *self.fronts.iter().max_by_key(|front| stable_hash((host, front))).expect("there is one")
+    }
+
+    /// The node that a client is told has the slot.
     pub fn node_for(&self, host: ClientHost) -> NodeId {
-        let front = self.fronts.iter().max_by_key(|front| stable_hash((host, front)));
-        front.copied().filter(|_| !self.is_direct(host)).unwrap_or(self.owner)
+        if self.is_direct(host) { self.owner } else { self.front_for(host) }
     }
 }
 

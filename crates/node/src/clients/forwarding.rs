@@ -3,9 +3,9 @@
 //! The owner runs each batch on a connection with no socket. So it waits for leases, pages and parities as any client's
 //! pipeline does. The stream between two nodes delivers a message once, so a write needs no ticket.
 //!
-//! **A forwarded write does not begin late** [forwarded-writes-expire]. Its front has seen that the client still waited,
-//! and by then had heard some time on the owner's clock. The owner begins no request of the batch once that time is
-//! as old as the least wait that shows a fault. The front then looks at its client again.
+//! **A forwarded write does not begin late** [forwarded-writes-expire]. Its stamp is the last time that the front has
+//! heard on the owner's clock, less the time that its client has waited. The owner begins no request of the batch once
+//! the stamp is as old as the least wait that shows a fault. So no write begins that the guards would drop at a hangup.
 
 use std::time::Duration;
 

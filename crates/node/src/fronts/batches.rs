@@ -29,6 +29,8 @@ pub struct NewBatch<'a> {
     pub requests: &'a [u8],
     pub has_write: bool,
     pub is_shareable: bool,
+    /// How long its client has waited for it so far.
+    pub age: Duration,
 }
 
 /// What has become of a batch.
@@ -51,7 +53,7 @@ struct Batch {
     owner: NodeId,
     login: ForwardedLogin,
     requests: Vec<u8>,
-    /// If it writes, the last reading of the owner's clock that this node had when it took the requests.
+    /// If it writes, a time on the owner's clock by which its client had yet to begin its wait.
     stamp: Option<MonoTime>,
     has_write: bool,
     /// Set if others may share it.
@@ -85,7 +87,7 @@ impl Batches {
 
     /// Takes a connection's requests, and returns the batch that will answer them.
     pub fn board(&mut self, conn: ConnId, new: NewBatch<'_>) -> BatchId {
-        let NewBatch { owner, login, requests, has_write, is_shareable } = new;
+        let NewBatch { owner, login, requests, has_write, is_shareable, age } = new;
         let parts = [requests, login.user.as_bytes(), &[login.is_resp3.into()]];
         let share_key = is_shareable.then(|| Fingerprint::of(parts));
         let flying =
@@ -104,7 +106,11 @@ impl Batches {
             owner,
             login,
             requests: requests.to_vec(),
-            stamp: self.owner_clocks.get(&owner).copied().filter(|_| has_write),
+            stamp: self
+                .owner_clocks
+                .get(&owner)
+                .filter(|_| has_write)
+                .map(|it| MonoTime(it.0.saturating_sub(age.as_micros() as u64))),
             has_write,
             share_key,
             sent_at: None,

@@ -150,6 +150,17 @@ impl Fronts {
         self.slots.get(&slot).is_some_and(|it| it.role != Role::Owner)
     }
 
+    /// Whether this node is a front of the slot, and a client has been shown it there. One that has just become
+    /// direct may have yet to learn that.
+    pub fn is_front_for(&self, slot: HashSlot, host: ClientHost, local: NodeId) -> bool {
+        self.slots.get(&slot).is_some_and(|state| {
+            let is_own = |view: &SlotFronts| view.front_for(host) == local;
+            state.view.as_ref().is_some_and(|view| {
+                is_own(view) && (!view.is_direct(host) || state.direct.was_just_redirected(host))
+            })
+        })
+    }
+
     pub fn has(&self, slot: HashSlot) -> bool {
         self.slots.contains_key(&slot)
     }

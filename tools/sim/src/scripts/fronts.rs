@@ -1,7 +1,7 @@
 //! A hot key's clients at the fronts of its slot.
 
 use cluster::ClientHost;
-use probes::Rule;
+use probes::{RarePath, Rule};
 
 use super::shared_reads::{self, Reader};
 use super::{cluster, play_seeds};
@@ -163,25 +163,57 @@ fn a_forwarded_write_must_expire() {
 }
 
 #[test]
-fn a_forwarded_write_that_is_held_up_runs_once_for_a_client_that_waits() {
+fn a_forwarded_write_that_is_held_up_runs_once_or_is_redirected() {
+    for (stall_ms, runs) in [(50, true), (240, false)] {
+        let (mut world, key, front) = cluster_with_fronts();
+        let (owner, client) = (world.holder(0), DirectClient::connect_to(&mut world, front));
+        world.inject(Fault::Stall(vec![front], vec![owner], millis(stall_ms)));
+        let reply = client.ask(&mut world, &["INCR", &key]);
+        assert!(if runs { reply == ":2\r\n" } else { is_moved_to(&reply, owner) }, "{reply}");
+        assert_eq!(
+            client.ask(&mut world, &["GET", &key]),
+            format!("$1\r\n{}\r\n", 1 + u8::from(runs))
+        );
+    }
+}
+
+/// Its first try has no stamp, and its second is held up for less than a write's whole time.
+#[test]
+fn a_second_try_of_a_forwarded_write_gets_no_new_time() {
     let (mut world, key, front) = cluster_with_fronts();
-    let client = DirectClient::connect_to(&mut world, front);
-    world.inject(Fault::Stall(vec![front], vec![world.holder(0)], millis(240)));
-    assert_eq!(client.ask(&mut world, &["INCR", &key]), ":2\r\n");
-    assert_eq!(client.ask(&mut world, &["GET", &key]), "$1\r\n2\r\n");
+    let (owner, early) = (world.holder(0), DirectClient::connect_to(&mut world, front));
+    let late = DirectClient::connect(&mut world, &key);
+    world.inject(Fault::Stall(vec![front], vec![owner], millis(150)));
+    early.send_and_forget(&mut world, &["SET", &key, "1"]);
+    world.wait_until(|it| it.reached[RarePath::ForwardedWriteLate as usize] > 0);
+    world.inject(Fault::Stall(vec![front], vec![owner], millis(150)));
+    world.wait(70);
+    assert_eq!(early.take_replies(&mut world), "");
+    early.hang_up(&mut world);
+    assert_eq!(late.ask(&mut world, &["SET", &key, "2"]), "+OK\r\n");
+    assert_eq!(late.ask(&mut world, &["GETEX", &key]), "$1\r\n2\r\n");
 }
 
 #[test]
-fn a_write_is_redirected_if_its_front_is_too_far_from_the_owner() {
-    let (mut world, key, front) = cluster_with_fronts();
-    let (owner, client) = (world.holder(0), DirectClient::connect_to(&mut world, front));
-    client.send_and_forget(&mut world, &["INCR", &key]);
-    for _ in 0..4 {
-        world.inject(Fault::Stall(vec![front], vec![owner], millis(210)));
-        world.wait(212);
+fn a_search_of_the_hot_slot_is_redirected_at_the_front_that_its_client_is_shown() {
+    for request in
+        ["KEYS {@}*", "SCAN 0 MATCH {@}*", "CLUSTER COUNTKEYSINSLOT #", "CLUSTER GETKEYSINSLOT # 9"]
+    {
+        let (mut world, key, front) = cluster_with_fronts();
+        let slot = commands::slot_of(key.as_bytes()).to_string();
+        let request = request.replace('@', &key).replace('#', &slot);
+        let words = Vec::from_iter(request.split(' '));
+        let (owner, client) = (world.holder(0), DirectClient::connect_to(&mut world, front));
+        for _ in 0..2 {
+            assert!(
+                is_moved_to(&client.ask_briefly(&mut world, &words, millis(200)), owner),
+                "{request}"
+            );
+        }
+        assert_eq!(shown_node(&world, &key), owner);
+        world.wait(1000);
+        assert!(!client.ask(&mut world, &words).starts_with('-'), "a round over all masters fails");
     }
-    assert!(is_moved_to(&client.take_replies(&mut world), owner));
-    assert_eq!(DirectClient::connect(&mut world, &key).ask(&mut world, &["INCR", &key]), ":2\r\n");
 }
 
 #[test]

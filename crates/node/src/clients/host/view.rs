@@ -3,7 +3,7 @@
 use cluster::{ClusterMap, MonoTime, NodeId, NodeStats};
 use commands::{HostCounters, LaneMoves, NodeView};
 
-use super::RequestAttempt;
+use super::{FrontRoute, RequestAttempt};
 use crate::stats;
 
 impl NodeView for RequestAttempt<'_, '_, '_> {
@@ -50,6 +50,10 @@ impl NodeView for RequestAttempt<'_, '_, '_> {
 
     fn is_front_of(&self, slot: cluster::HashSlot) -> bool {
         self.fronts.forwards(slot)
+    }
+
+    fn is_shown_as_owner(&self, slot: cluster::HashSlot) -> bool {
+        matches!(self.terms.front_route, FrontRoute::Direct(host) if self.fronts.is_front_for(slot, host, self.node.id))
     }
 
     fn stats(&mut self) -> NodeStats {

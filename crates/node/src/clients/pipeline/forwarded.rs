@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use client_guard::{Fingerprint, MIN_PATIENCE};
 use cluster::{HashSlot, MonoTime};
-use commands::{Forwardable, SecondRun, StepResult};
+use commands::{CommandEngine, Forwardable, SecondRun, StepResult};
 use probes::{RarePath, reach};
 use resp::ReplyFramer;
 
@@ -86,7 +86,17 @@ impl RequestPipeline {
         matches!(stage, Some(&Stage::Declined(offset)) if offset == self.input.consumed_bytes)
     }
 
-    /// The memory that forwarded requests and their replies take.
+    /// How much of its time a write has used up, if it is forwarded now. If its client hung up later, the guards would
+    /// drop it, and no owner could hear of that in time. Some clients wait for no reply, and so never give up.
+    pub(super) fn age_of_write(&self, engine: &CommandEngine, now: MonoTime) -> Duration {
+        if self.guard.has_hung_up() || !engine.has_replies_on(self.client) {
+            return Duration::ZERO;
+        }
+        let since = self.waiting_since().unwrap_or(now);
+        self.guard.presence.wait_of(since, now)
+    }
+
+    /// The memory that forwarded    /// The memory that forwarded requests and their replies take.
     #[inline]
     pub fn forwarded_bytes(&self) -> usize {
         match self.forwarding.as_deref() {
@@ -114,6 +124,7 @@ impl RequestPipeline {
             && !node.ownership.may_be_late(lane, self.guard.recency.stamp(), false)
             && !engine.may_be_paused();
         let recorded_until = self.forwarding.as_ref().map_or(0, |it| it.recorded_until);
+        let age = self.age_of_write(engine, node.txn_options.now);
         let (mut requests, mut sent) = (VecDeque::new(), Vec::new());
         let (mut used, mut is_shareable, mut next) = (0, true, Some(first));
         while let Some(Forwardable {
@@ -147,7 +158,7 @@ impl RequestPipeline {
             }
             let has_room = has_room(requests.len()) && (sent.len() < MAX_BATCH_BYTES);
             next = has_room.then(|| engine.forwardable(self.client, &input[used..])).flatten();
-            next.take_if(|it| it.slot != slot);
+            next.take_if(|it| (it.slot != slot) || (it.is_write() && (age >= MIN_PATIENCE)));
         }
         let has_write = requests.iter().any(|it| it.is_write);
         if has_write {
@@ -156,7 +167,7 @@ impl RequestPipeline {
         }
 
         let (owner, login) = (map.owner(lane).node, engine.begin_forwarding(self.client));
-        let new = NewBatch { owner, login, requests: &sent, has_write, is_shareable };
+        let new = NewBatch { owner, login, requests: &sent, has_write, is_shareable, age };
         let stage = Stage::Sent(runner.fronts.batches.board(self.id, new));
         let is_reusable = is_shareable && (sent.len() == first.length) && (used < input.len());
         let arrived_until = start + input.len() as u64;
@@ -190,7 +201,7 @@ impl RequestPipeline {
                 forwarding.stage = Stage::Answered(answer.into(), 0..0);
             }
         }
-        forwarding.settle_unrun(offset, now - since, now);
+        forwarding.settle_unrun(offset, now);
 
         let mut wait = |until| {
             let wait = match node.map {
@@ -286,8 +297,8 @@ impl RequestPipeline {
 }
 
 impl Forwarding {
-    /// Leaves [`Stage::Answered`] if the first request, which is at `offset` and has `waited` so long, has not run.
-    fn settle_unrun(&mut self, offset: u64, waited: Duration, now: MonoTime) {
+    /// Leaves [`Stage::Answered`] if the first request, which is at `offset`, has not run.
+    fn settle_unrun(&mut self, offset: u64, now: MonoTime) {
         let (Stage::Answered(answer, last), Some(request)) = (&self.stage, self.requests.front())
         else {
             return;
@@ -298,10 +309,6 @@ impl Forwarding {
         self.stage = match answer.outcome {
             BatchOutcome::Lost | BatchOutcome::Unrun(BatchEnd::Closed) => return,
             BatchOutcome::Unrun(BatchEnd::Declined) => Stage::Declined(offset),
-            // The round trip is too long for any stamp to arrive in time.
-            BatchOutcome::Unrun(BatchEnd::Late) if waited >= 2 * MIN_PATIENCE => {
-                Stage::Declined(offset)
-            }
             BatchOutcome::Unrun(BatchEnd::Stopped) if last.end == 0 => {
                 Stage::Unrun(now + RETRY_DELAY)
             }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use client_guard::Habit;
+use client_guard::{Habit, MIN_PATIENCE};
 use cluster::{ClientHost, HashSlot, LaneRoute, MemberState, MonoTime, NodeId};
 use commands::Forwardable;
 use probes::{RarePath, reach};
@@ -53,6 +53,8 @@ impl RequestPipeline {
         if let Some(route) = self.steer(&request, (input, host), runner, node) {
             return route;
         }
+        let is_too_old = request.is_write()
+            && (self.age_of_write(&runner.engine, node.txn_options.now) >= MIN_PATIENCE);
         let lane = map.lane_of(request.slot);
         let can_take = |owner: NodeId| {
             (owner != node.id)
@@ -61,7 +63,9 @@ impl RequestPipeline {
         };
         match map.route(lane) {
             LaneRoute::Owner(owner) if owner == node.id => FrontRoute::Counted(request.slot),
-            LaneRoute::Owner(owner) if can_take(owner) && (self.holds.overdue_bytes == 0) => {
+            LaneRoute::Owner(owner)
+                if can_take(owner) && (self.holds.overdue_bytes == 0) && !is_too_old =>
+            {
                 FrontRoute::Forward { is_write: request.is_write() }
             }
             _ => FrontRoute::Usual,
