@@ -57,3 +57,4 @@ The two that are left were not traced. The figures above, on real processes, are
 **On full links, four requests could go ahead of each turn,** and a turn serves up to 16 KiB. That is hardly the cold slots' part of the traffic, so the likely cause of their refusals was that some waited in the line until they were overdue. They may now take a turn's worth of bytes. The hot slot's script then passed on all of 96 seeds.
 
 **Open: a bystander that comes after the crowd** finds no line, and waits 136 to 407 ms in the script, on all of 24 seeds. To form the line without bystanders would cost a lone hot key the 4 to 16% above.
+The condition was [later deleted](3004-the-bystanders-of-a-hot-key.md).

@@ -1,6 +1,6 @@
 //! Has some of the workload's keys get fronts. A simulation has too few clients to make a key hot.
 
-use cluster::{ClientHost, ClusterMap, HashSlot, NodeId};
+use cluster::{ClientHost, ClusterMap, HashSlot, NodeId, SlotFronts};
 
 use crate::actor::{ActorId, NodeAddress};
 use crate::clients::LoadLevel;
@@ -25,10 +25,12 @@ impl World {
         }
     }
 
-    /// Whether clients may have reached a slot through fronts.
-    pub fn may_have_had_fronts(&self, slot: HashSlot) -> bool {
-        self.scenario.has_crowds
-            && self.workload.keys.iter().take(CROWDED_KEYS).any(|it| it.slot == slot)
+    /// Notes the fronts that a new map names.
+    pub fn note_fronts(&mut self, map: &ClusterMap) {
+        for SlotFronts { slot, fronts, .. } in map.fronts() {
+            let actors = fronts.iter().map(|it| ActorId::Node(NodeAddress::of(*it, map)));
+            self.past_fronts.extend(actors.map(|actor| (slot, actor)));
+        }
     }
 }
 

@@ -87,10 +87,16 @@ fn sees_no_error(program: impl Fn() -> Result<Command>) -> Result<()> {
             thread::sleep(Duration::from_millis(1500));
             Ok(())
         })?;
-        ensure!(shown_node(&cluster)? != owner, "commands and pipelines need no direct way");
+        let front = shown_node(&cluster)?;
+        ensure!(front != owner, "commands and pipelines need no direct way");
         let mut every = start("", "every")?;
         under_load(&mut plain, || {
             run_round(&mut every, "moving")?;
+            // A library that remembers a redirection may never be made direct by its own requests.
+            for _ in 0..2 {
+                let reply = RawClient::connect(&front)?.call(&["WATCH", &hot_key()])?;
+                ensure!(reply.starts_with("-MOVED"), "{reply}");
+            }
             await_shown(&cluster, "the client to be direct", |it| it == owner)?;
             run_round(&mut every, "moving")
         })
