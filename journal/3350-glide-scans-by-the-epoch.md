@@ -42,3 +42,5 @@ With `DNS:*.cache.example` alone, on eight nodes with names in a hosts file:
 A wrong guess: one seed name with three addresses. Redisson tries only the first, so it cannot start while that is down.
 The guide's certificate now lists addresses, and the ioredis package sets `dnsLookup`. Redisson's locks send `INFO`, which
 `-@dangerous` forbids, so the example has a user with `+info`.
+
+With the kept design, 82 scans ran through 24 kills and pauses. None missed a key or timed out. One failed in GLIDE itself, for want of a connection to the dead node.

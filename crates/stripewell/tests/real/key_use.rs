@@ -1,4 +1,4 @@
-//! What an operator can learn of keys: which are idle, and which prefixes take the memory.
+//! What an operator can learn of keys: which are idle, and which prefixes take the memory. Eviction goes by the first.
 
 use std::time::{Duration, Instant};
 
@@ -89,5 +89,30 @@ fn top_names_the_largest_prefix_and_a_forgotten_client_and_the_page_names_no_key
             ensure!(!fetch(cluster, ProcessId::Controller(0), path)?.contains("replay:"));
         }
         Ok(())
+    });
+}
+
+#[test]
+fn a_cache_outgrows_its_cluster_through_a_death_and_only_idle_pages_are_evicted() {
+    let node_flags = vec!["--memory=64MiB".into()];
+    with_cluster(ClusterPlan { node_flags, ..ClusterPlan::new(BINARY) }, |cluster, oracle| {
+        cluster.run(&["set", "maxmemory-prefixes", "page:"])?;
+        cluster.run(&["set", "maxmemory-policy", "allkeys-lru"])?;
+        let outgrow = |cluster: &TestCluster, pages: std::ops::Range<u64>| {
+            let (_, mut conn) = owner_of(cluster, "{a}")?;
+            conn.set::<_, _, ()>("page:{a}:popular", "x")?;
+            for page in pages.clone() {
+                conn.set::<_, _, ()>(format!("page:{{a}}:{page}"), noise(page, 4000))?;
+                ensure!(conn.get::<_, Option<String>>("page:{a}:popular")?.is_some(), "at {page}");
+                // Keys that were used in the same tick are equally idle.
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            ensure!(!conn.exists::<_, bool>(format!("page:{{a}}:{}", pages.start))?);
+            Ok(())
+        };
+        outgrow(cluster, 0..4000)?;
+        lose(cluster, owner_of(cluster, "{a}")?.0)?;
+        outgrow(cluster, 4000..8000)?;
+        oracle.check()
     });
 }
