@@ -113,7 +113,7 @@ fn result_and_limit(outcome: &DrillOutcome, phase: &Phase) -> (String, String) {
             let end = act.protected_unix_ms.unwrap_or(act.to_unix_ms);
             let took = seconds(end.saturating_sub(act.from_unix_ms) as f64 / 1e3);
             if done + left == 0.0 {
-                return (format!("no rebuild in {took}"), "-".to_owned());
+                return (format!("no rebuild in {}", seconds(act.seconds())), "-".to_owned());
             }
             let result =
                 format!("{} of {} rebuilt in {took}", rounded(done / 1e9), gigabytes(done + left));
