@@ -69,7 +69,7 @@ Valkey gave no wrong answer either. Its three dead servers were neighbours, whic
 
 ## What it shows
 
-1. **Valkey is as late as its echoes, and Stripewell is up to three times as late.** A write waits for two other hosts, and a read of a busy key waits for that key's writes. With three robbed hosts in twelve, most stripes have one. On a host whose echoes were 2% late, 4% of reads and 24% to 50% of writes were.
+1. **Valkey is about as often late as its echoes, and Stripewell 1.3 to 3.4 times as often.** A write waits for two other hosts, and a read of a busy key waits for that key's writes. With three robbed hosts in twelve, most stripes have one. On a host whose echoes were 2% late, 4% of reads and 24% to 50% of writes were.
 2. **A really sick host is not a frozen one.** Its packets queue for seconds, and it resends a tenth of them, while its loops are idle. In A two such hosts had all their requests late for over a minute with no verdict, because the pod was called congested, or their links full. That same excuse made a death take 7.5 s to notice.
 3. **A takeover cost more than the sickness.** In B the eleven well hosts went from 29% to 52% late, for 65 s. [3100](3100-a-cure-no-dearer-than-the-illness.md) answers that.
 4. **Only two hosts are put on probation at once, first come.** In C two mildly robbed hosts had the places, and the stuttering one waited 43 s. The pod was then not at rest for five minutes.

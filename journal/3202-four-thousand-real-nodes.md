@@ -2,7 +2,7 @@
 
 Subject: machines. State: open.
 
-Three controllers on etcd formed a cluster of 4,000 real nodes with TLS in about 11 s, but it never became calm. So the silent host and the silent rack were not timed.
+Three controllers on etcd formed a cluster of 4,000 real nodes with TLS within 20 s, but it never became calm. So the silent host and the silent rack were not timed.
 
 ## The question
 
