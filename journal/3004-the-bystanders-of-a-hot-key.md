@@ -33,3 +33,17 @@ One front and the owner each had a core, in a build without LTO, on a busy virtu
 The owner's part of a read is a fixed cost for each packet, and so falls as the crowd grows. A seventh of its part of a write is making and dropping the connection with no socket. The rest is spread thin.
 
 **The model of an event**, at 2 million reads and 50,000 writes a second that are not pipelined: 128 fronts take 16,000 requests each, or a third of a core. They send the owner 32,000 packets a second at most. At 15 µs each that is 0.5 cores, and the writes take 0.4 more. So the owner is nearly full, and its other keys wait for up to one round of the fronts, 4 ms. To go further, the owner would keep one connection for each front and user, or the fronts would form a tree.
+
+## What the bystanders get
+
+The owner had one core, seven other nodes shared two, and the crowd of 5,000 connections had one. The machine was busy, and each row is one run of 5 s with the crowd's sudden start. The bystanders use other keys of the hot slot, or the other nodes.
+
+|crowd|bystanders within 20 ms, at the owner|at the other nodes|the owner's cores|
+|---|---|---|---|
+|none|99.86%|99.75%|0.22|
+|40,000 reads a second, following `MOVED` from 200 addresses|99.96%|99.87%|0.55|
+|80,000 `INCR` a second, so no fronts|99.79%|100%|1.02|
+
+So the crowds cannot be told from this rig's noise, and **the rig cannot show 99.9%**, since it misses that in calm. It also lacks the cores for a larger crowd at the fronts.
+
+With 20,000 reads a second of 1 KB and 100 Mbit/s at the owner's port, the read p99 was 4.0, 5.0 and 6.2 ms through fronts, and 6.5, 7.6 and 14.4 ms through a gateway. Earlier builds, on a busier machine, gave 2.6 to 30 ms through fronts, and 16 and 141 ms through a gateway.

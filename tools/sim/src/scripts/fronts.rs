@@ -204,6 +204,7 @@ fn a_search_of_the_hot_slot_is_redirected_at_the_front_that_its_client_is_shown(
         let request = request.replace('@', &key).replace('#', &slot);
         let words = Vec::from_iter(request.split(' '));
         let (owner, client) = (world.holder(0), DirectClient::connect_to(&mut world, front));
+        client.ask_briefly(&mut world, &["CLIENT", "SETINFO", "LIB-NAME", "jedis"], millis(10));
         for _ in 0..2 {
             assert!(
                 is_moved_to(&client.ask_briefly(&mut world, &words, millis(200)), owner),
@@ -244,4 +245,23 @@ fn the_writes_of_a_client_that_wants_no_replies_and_closes_at_once_are_forwarded
     client.hang_up(&mut world);
     world.wait(1000);
     assert_eq!(DirectClient::connect(&mut world, &key).ask(&mut world, &["INCR", &key]), ":22\r\n");
+}
+
+/// What `KEYS` for the hot slot's tag gives a client of no known library, at the front that it is shown.
+fn tagged_keys_at_front() -> String {
+    let (mut world, key, front) = cluster_with_fronts();
+    DirectClient::connect(&mut world, &key).ask(&mut world, &["SET", &format!("{{{key}}}a"), "x"]);
+    DirectClient::connect_to(&mut world, front).ask(&mut world, &["KEYS", &format!("{{{key}}}*")])
+}
+
+#[test]
+fn a_round_over_all_masters_gets_no_error_and_no_double_at_a_front() {
+    assert_eq!(tagged_keys_at_front(), "*0\r\n");
+}
+
+/// No front can tell such a client from one that asks every master (`journal/3000`).
+#[test]
+#[should_panic(expected = "the search finds nothing")]
+fn known_bug_a_search_of_only_the_node_that_is_shown_for_a_hot_slot_finds_nothing() {
+    assert_ne!(tagged_keys_at_front(), "*0\r\n", "the search finds nothing");
 }
