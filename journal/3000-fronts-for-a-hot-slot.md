@@ -51,6 +51,7 @@ Since the owner and the fronts can all serve, a redirection is only advice, and 
 It recorded clients under faults, and got no stale read. It found three other things.
 
 - **A write could still begin 0.2 s after its client's hangup.** The 0.2 s began afresh at each try, so a write that had waited at the front went out with a new stamp. Six undid later writes. The stamp is now set back by the client's wait so far, and an older write is redirected. That also replaced a rule of its own for fronts that are far from the owner.
+  One case is left, and documented. A front that dies breaks its connections at once, while its last write may be on its way for up to 0.2 s. Only a ticket can stop that one.
 - **`COUNTKEYSINSLOT`, and `SCAN` or `KEYS` for one hash tag, found nothing at the front**, with no error. Jedis sends those to the slot's node alone. They now get `MOVED` at the one front that the client is shown. At first every library's searches did, which broke redis-py's rounds over all masters, so only Jedis's do. To forward them would give such a round each key twice. A program that picks the one node by itself still finds nothing, which is a known issue.
 - **A reused reply can be older than another slot's read before it in the pipeline.** That stays, and the documents say so. Without reuse, a connection that mixes slots pays up to 4 ms for each hot read, and falls behind at 250 of them a second.
 
