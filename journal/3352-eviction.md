@@ -38,6 +38,8 @@ The simulator found one stall. A lane of 20 KB kept 640 bytes free, each hole wa
 
 A wrong guess: a write gave up after its lane had waited a second, though the lane had been growing all that time. Growth now starts the second again.
 
+The first mend also let any lane's growth end its node's memory of a wait in vain. Once a cache was used up, lanes still grew a little now and then, so writes kept waiting their second: 7,000 of them took 373 s, where they had taken 0.7 s. Only ten seconds with no refusal end that memory now.
+
 ## What is left
 
 - A value of several times its lane's present size is refused in a full cache, although an empty cluster takes it. At 2.5 MB it needs a fifth of both parities' room within the 1.5 s that a request may wait, and the tries evict a tenth of the cache.

@@ -185,6 +185,30 @@ fn other_lanes_give_their_pages_up_for_keys_that_must_stay() {
     assert!(with > without + 20, "{with} writes with eviction, and {without} without");
 }
 
+#[test]
+fn once_the_cache_is_used_up_writes_are_refused_without_a_wait() {
+    let mut world = small_cluster(64 << 10, 8, false);
+    world.stop_clients().unwrap();
+    set_policy(&mut world, "allkeys-lru", "page:");
+    write_pages(&mut world, 0..100, "");
+    let (mut rng, mut refusals, mut long_waits) = (SimRng::new(1), 0, 0);
+    for nth in 0.. {
+        let (key, began) = (format!("session:{nth}"), world.network.now);
+        let length = rng.between(50, 400);
+        if request(&mut world, &["SET", &key, &letters(&mut rng, length)]) != "+OK" {
+            refusals += 1;
+            long_waits += usize::from(world.network.now - began > millis(100));
+        }
+        if refusals == 400 {
+            break;
+        }
+    }
+    assert!(
+        long_waits <= 7,
+        "{long_waits} refusals came late, and not only the first of each node"
+    );
+}
+
 /// The script changes one member of a large set, so its journal needs all the others to be there still. It also needs room,
 /// and that set is all that could be evicted.
 fn members_after_a_long_script_in_a_full_lane() -> String {

@@ -139,18 +139,22 @@ impl Evictor {
             (is_barren(&mut lane, settings, options), lane.data().owner().length());
         let state = &mut lane.data_mut().progress_mut().eviction;
         // A wait that has let the lane grow was not in vain.
-        if state.starved.take_if(|it| length > it.length).is_some() && needs_others {
-            self.gave_up_at = None;
-        }
-        let since = state.starved.filter(|it| it.is_recent(now)).map_or(now, |it| it.since);
+        let waiting = state.starved.filter(|it| it.is_recent(now) && (length <= it.length));
+        let since = waiting.map_or(now, |it| it.since);
         state.starved = Some(Starvation { since, latest: now, length });
+        // A pipeline meets the lanes in turn, so it must not wait in vain at each, even for a new search.
         let is_futile = self.gave_up_at.is_some_and(|at| now - at < FUTILE_WAIT_MEMORY);
-        if needs_others && (is_futile || (now - since >= RELIEF_PATIENCE)) {
+        let gives_up = match is_futile {
+            true => needs_others || state.barren.is_some(),
+            false => needs_others && (now - since >= RELIEF_PATIENCE),
+        };
+        if gives_up {
             self.gave_up_at = Some(now);
-            return false;
         }
-        self.press(table, id, (wanted_bytes, 0), now);
-        true
+        if !(gives_up && needs_others) {
+            self.press(table, id, (wanted_bytes, 0), now);
+        }
+        !gives_up
     }
 
     /// Has a lane evict until it has its share free, and more: `wanted_bytes` for its own write, or `permille` for others.

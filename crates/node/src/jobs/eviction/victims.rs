@@ -183,7 +183,10 @@ fn gather_candidates(
     let state = state_of(lane);
     state.cursor = progress.cursor;
     state.passed_records += u64::from(progress.records.max(1));
-    state.has_met_covered_key |= !found.is_empty();
+    if !found.is_empty() {
+        state.has_met_covered_key = true;
+        state.barren = None;
+    }
     state.candidates.append(&mut found);
     Ok(())
 }
