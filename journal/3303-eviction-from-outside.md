@@ -43,4 +43,4 @@ Eight nodes of 64 MiB at 4+2, on builds from before the mechanism landed, unless
 |A value of 2.5 MB|**`OOM`, after evicting a tenth of the cache.** Open.|
 |Values of 700 KB|The cache holds 57 MB, against 140 of small values.|
 |A drain, or a narrower code|Refused, since the cache is always full. The guide says so.|
-|Writes once nothing is left to evict, on the build that landed|**Each waited about a second for its `OOM`, so 200 pipelined writes took 19 s.** The mend for the hash tag had brought that in.|
+|Writes once nothing is left to evict, on the build that landed|**Each waited about a second for its `OOM`, so 200 pipelined writes took 19 s.** The mend for the hash tag had brought that in. Mended: 200 refusals now take 0.02 s. While the last room goes, one client that writes to all nodes in turn still waited 20 s in all, over 1,600 writes.|
