@@ -29,6 +29,6 @@ The test of that floor found an older deadlock. A journal's step waited for a fl
 - In a full lane, each deletion in another slot makes the view start again. Steady deletions could keep it from ending, but they also make the room that the journal needs.
 - The view is not in the ledger. It has the pages that the script's fork had written, so it is no larger than that was allowed to be.
 - A full cluster still refuses the slot's writes, deletions too, now with `OOM`. One of 1,700 seeds failed by that. The journal's steps would need a claim that may go beyond the overdraft, which is a change of the stripe's protocol.
-- An heir applies the journal, or builds the view, from cold pages. A tester (a model) stopped the owner just as a script of 200,000 `SET`s was answered, with repairs held to 256 KiB a second. The slot was out for over 25 s with no spare host, and 6.3 s with one. Each batch now asks for all its keys' pages together, which gave 11.4 and 4.7 s, once each. Members of one large collection are still fetched in turn.
+- An heir applies the journal, or builds the view, from cold pages. A tester (a model) stopped the owner just as a script of 200,000 `SET`s was answered, with repairs held to 256 KiB a second. The slot was out for over 25 s with no spare host, and 6.3 s with one. Each batch now asks for all its keys' pages together, which gave 11.4 and 4.7 s, once each. On a later build the tester saw no gain: over 25 s and 6.5 s again, and about the lane's size over the rate. So the heir still waits for the rebuild, and the cause is open. Members of one large collection are fetched in turn in any case.
 
 **Tests.** `a_slot_is_read_though_its_journal_is_left_in_a_stripe_that_refuses_writes` and `a_key_that_a_view_has_shown_expired_stays_so_once_the_journal_is_applied`.
