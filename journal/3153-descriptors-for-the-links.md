@@ -1,6 +1,6 @@
 # 3153 Descriptors for the links
 
-Subject: rebuilding. State: current. Kind: bug.
+Subject: rebuilding. Kind: bug. State: current.
 
 A node holds up to 96 descriptors back for its links, and gives up its bulk connections when it runs out.
 
