@@ -22,6 +22,8 @@ pub struct NodeLimits {
     /// A link may have this much in flight before it needs care: longer frames are announced as they
     /// arrive, and a quarter of this is acknowledged at once.
     pub window_bytes: usize,
+    /// A turn sends no more background pages once it has sent this much (`journal/3154`).
+    pub repair_turn_bytes: usize,
     /// What the links to reachable peers may together have unacknowledged.
     pub backlog_bytes: usize,
     /// Frames are skipped once the messages that wait for a later map take this much.
@@ -90,6 +92,7 @@ impl NodeLimits {
                 allowance_bytes: 16 << 20,
             },
             window_bytes: 128 << 10,
+            repair_turn_bytes: 128 << 10,
             backlog_bytes: share(32 << 20),
             deferred_bytes: share(32 << 20) / 4,
             reply_bytes: 256 << 10,
@@ -126,6 +129,7 @@ impl NodeLimits {
             frame_bytes: 128,
             part_bytes: 512,
             window_bytes: 1 << 10,
+            repair_turn_bytes: 4 << 10,
             backlog_bytes: 8 << 10,
             deferred_bytes: 1 << 10,
             reply_bytes: 1 << 10,

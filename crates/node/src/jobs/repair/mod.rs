@@ -39,8 +39,6 @@ use crate::lanes::table::LaneTable;
 use crate::lanes::txn::TxnOptions;
 use crate::transport::PathDelay;
 
-/// A turn may send this many times `window_bytes` of pages.
-const WINDOWS_PER_TURN: usize = 4;
 /// Other repairs wait this long after the last pages for a stripe with no slack. The wait is short
 /// so that an urgent repair that is stuck holds up nothing.
 const URGENT_REPAIR_PRIORITY_WINDOW: Duration = Duration::from_millis(20);
@@ -151,7 +149,7 @@ impl RepairScheduler {
         if self.is_idle(scrub) {
             return;
         }
-        let turn_bytes = WINDOWS_PER_TURN * table.limits().window_bytes;
+        let turn_bytes = table.limits().repair_turn_bytes;
         table.rate_limiter_mut().begin_turn(turn_bytes, now);
 
         self.hurrier.run(table, options);

@@ -96,6 +96,8 @@ pub struct BackgroundWindow {
     is_stuck: bool,
     /// How many batches the window is asked for in.
     batches: u32,
+    /// The most spans in one of them.
+    batch_spans: usize,
     /// Moving averages of the floor and of the aim, over the rate.
     shortfalls: [f32; 2],
 }
@@ -113,6 +115,7 @@ impl BackgroundWindow {
             others: (Duration::ZERO, MonoTime(0)),
             is_stuck: false,
             batches: LANES_AT_ONCE,
+            batch_spans: geometry.quick_batch_spans,
             shortfalls: [0.25; 2],
         }
     }
@@ -124,11 +127,11 @@ impl BackgroundWindow {
 
     /// What a lane asks for at once. All k replies arrive together, so a small window is cut into small batches.
     pub fn batch(&self) -> SpanAllowance {
-        let Geometry { background_span_pages: full_pages, batch_spans, .. } = self.geometry;
+        let full_pages = self.geometry.background_span_pages;
         let pages = (self.pages() / self.batches).max(self.min_span_pages());
         let span_pages = full_pages.min(1 << pages.ilog2());
         SpanAllowance {
-            pages: (pages / span_pages).min(batch_spans as u32) * span_pages,
+            pages: (pages / span_pages).min(self.batch_spans as u32) * span_pages,
             span_pages,
         }
     }
@@ -201,6 +204,11 @@ impl BackgroundWindow {
         }
         let is_draining = self.is_held_at([shortfall, aim_shortfall]) || is_draining;
         self.batches = if median.target < LONG_TARGET { LANES_AT_ONCE } else { 2 };
+        let is_quick = median.target.max(median.standing) < LONG_TARGET;
+        self.batch_spans = match is_quick && !conditions.is_urgent {
+            true => self.geometry.quick_batch_spans,
+            false => self.geometry.batch_spans,
+        };
         self.follow_others(worst.standing, (worst.ratio() > 1.0) && is_draining, now);
         self.resize(pages.min(conditions.most_pages as f32), path.target);
     }

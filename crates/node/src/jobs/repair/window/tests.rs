@@ -509,3 +509,13 @@ fn a_repair_keeps_an_aim_for_the_sake_of_clients_that_need_room() {
     let repair = repair_in_a_pod(conditions, |_, _, _| 25 * MS);
     assert!((0.9..1.5).contains(&(repair.pages_per_s / AIM_PAGES_PER_S as f32)), "{repair:?}");
 }
+
+#[test]
+fn batches_are_short_only_on_a_quick_network_and_while_stripes_have_slack() {
+    let spans = [(MS, false), (MS, true), (10 * MS, false)].map(|(delay, is_urgent)| {
+        let mut link = SharedLink { is_urgent, ..SharedLink::new(2000.0, delay, 1) };
+        link.run(3000 * MS);
+        link.nodes[0].window.batch().spans()
+    });
+    assert_eq!(spans, [2, 8, 8]);
+}
