@@ -65,4 +65,6 @@ In a model of one heir among twenty peers with round trips of 5 ms, some of whic
 |Allow any path the floor's 50 ms.|Hosts that hold two sources would have that queue for the whole of a rebuild, on any link under 5 Gbit/s.|
 |Judge by one round whether the aim is reached.|A round's rate is too rough. The repair stayed at its aim, on a link that had room for four times as much.|
 
+**On real machines it has shown no gain yet**: [3154](3154-rebuilds-at-a-real-size.md#what-stands-in-the-way).
+
 **Wrong guess.** That clients' decodes were the whole cause. Real servers at half load, with few cold keys, were as slow.
