@@ -44,3 +44,4 @@ The first mend also let any lane's growth end its node's memory of a wait in vai
 
 - A value of several times its lane's present size is refused in a full cache, although an empty cluster takes it. At 2.5 MB it needs a fifth of both parities' room within the 1.5 s that a request may wait, and the tries evict a tenth of the cache.
 - A lane at its own limit with nothing to evict refuses pages too.
+- In two of four runs of deaths and rejoins on a full cache, a node of 128 MiB reached 128.2 and 129.0 MiB for about 3 s. A full cluster with no policy stayed within. The untested guess is that the limit leaves too little for logs and buffers when writes go on at full speed in full lanes. The marks of use take 1 MiB there too.
