@@ -53,3 +53,23 @@ In the simulator, twelve hosts at 4+2 had links that reads alone filled by over 
 
 - **That the evidence which keeps a host on probation could also advance it.** A host that keeps its keys keeps its queues too, and 22 peers that ping it see every one. One that was working off the backlog of its spell had its lanes moved, which kept it late.
 - **That a miniature link can be as thin as one likes.** At 80 KB a second, a node's statistics alone made its answers late.
+
+## Three seeds and a script that failed before
+
+- **88010891** stayed on probation for 64 s. Its host's nodes had died during an earlier probation, which counted as a release, so that the next verdict was a relapse on parole. Only a living node is released now.
+- **88002656** had a host that is sick only while it holds lanes. Its one trial fell into the watched seconds, and took 0.9 s. A host on parole is now named on half of the evidence, and that seed passes. The kind remains: where every write needs that host, even half a second is over the check's twentieth, as seed 2250 showed on another build. To give such a host its data lanes first, and its parities only later, would spare the others. That was not built.
+- **88012067** had a lossy host with one lane, and so few questions to miss. A parity was moved to it, which took 3 s through the loss, and excused it for that long. That is the known issue of a host that turns lossy during a transfer, and is not mended.
+- The script of a starved host wants it named by the eleventh of its stops. In 40 schedules that took 8 to 11, and 11 once. Seven late ticks are the least that tell it from a spell of half a second, so the margin stays thin.
+
+## What an outsider found
+
+Ten runs on real processes, with deaths and restarts in each stage, gave no wrong answer and lost nothing.
+
+- A large host that stops for over half a second again and again, or loses 30% of its packets, has its data lanes taken and given back each time: four times in 7 s, where they were taken once before. Clients saw two to six times as many redirections and aborted transactions. That stays, since one rebuild of 13 GB took 177 s on real servers, and a round takes seconds. To count each round as rent would be better.
+- The stages go by the age of the probation, so two spells that are 7 s apart count as one long one.
+- A probation ends when the host's nodes are restarted, as it did before.
+
+## A host that loses 5% of its packets
+
+It is still not named, and nor is one that loses 10% in the simulator. Its peers resend within the deadline. To count resent packets as misses needs a threshold of its own, and every host of a full pod resends 1 to 2%.
+A shorter timer on clients' sockets [was rejected before](790-short-timeouts-between-peers.md). It would mend only the replies, and the guard against late writes takes a resent reply for a broken path.

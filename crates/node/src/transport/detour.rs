@@ -288,7 +288,6 @@ impl Transport {
         for (peer, relay) in
             Vec::from_iter(self.detours.open.values().map(|it| (it.peer, it.relay)))
         {
-            outbox.forget_longest_wait(peer);
             let is_late = |node| {
                 self.links.contains_key(&node)
                     && outbox.queue(node).stream.answers.lateness(node, self.now).is_some()
@@ -296,6 +295,7 @@ impl Transport {
             let (is_peer_late, is_relay_late) = (is_late(peer), is_late(relay));
             if is_peer_late && is_relay_late {
                 outbox.queue_mut(peer).stream.answers.pardon();
+                outbox.charge_longest_wait(peer, relay);
             }
             if is_peer_late || is_relay_late {
                 self.probe(relay, map, outbox);

@@ -257,8 +257,9 @@ impl Transport {
         let needs_more = (silence >= ACK_TIMEOUT) || (relays.len() < FEW_RELAYS);
         let is_in_own_pod = member.pod == map.members[&local].pod;
         if needs_more && member.state == MemberState::Up && is_in_own_pod {
-            let others = map.members.keys().filter(|&&it| self.may_connect_in_pod(it, map));
-            let mut others = Vec::from_iter(others.copied());
+            let in_pod = map.members.iter().filter(|(_, it)| it.pod == member.pod);
+            let mut others = Vec::from_iter(in_pod.map(|(&node, _)| node));
+            others.retain(|&node| self.may_connect_in_pod(node, map));
             others.sort_by_cached_key(rank);
             for node in others.into_iter().take(RELAYS_PER_ROUND) {
                 self.connect_in_pod(node, map, outbox, actions);

@@ -9,8 +9,9 @@ use cluster::{ClusterMap, LaneId, MemberState, MonoTime, NodeId, Stripe, StripeI
 pub struct PostponedRepairs {
     /// This node's stripes that [await a former holder](ClusterMap::awaits_return). Their heirs decode only on demand.
     awaiting: BTreeSet<StripeId>,
-    /// When each of this node's new parities may begin its fill. A parity is replaced on little evidence,
-    /// and most such alarms are over within moments.
+    /// When each of this node's heirs may begin to fetch pages in the background. A holder is replaced on little evidence,
+    /// and most such alarms are over within moments. And a rebuild begins with a handshake for each source, which would
+    /// hold up the takeovers that clients are waiting for (`journal/3102`).
     fills_begin_at: BTreeMap<LaneId, MonoTime>,
 }
 
@@ -26,7 +27,7 @@ impl PostponedRepairs {
         for (id, stripe) in layered {
             let whole_count = stripe.placed().filter(|(_, holder)| holder.whole).count();
             let has_slack = whole_count > usize::from(stripe.code.k);
-            for layer in stripe.layers.iter().filter(|it| it.place >= stripe.code.k && has_slack) {
+            for layer in stripe.layers.iter().filter(|_| has_slack) {
                 let (lane, member) =
                     (LaneId { stripe: id, place: layer.place }, &map.members[&layer.node]);
                 let may_return = !member.sheds_lanes()
