@@ -73,3 +73,8 @@ Ten runs on real processes, with deaths and restarts in each stage, gave no wron
 
 It is still not named, and nor is one that loses 10% in the simulator. Its peers resend within the deadline. To count resent packets as misses needs a threshold of its own, and every host of a full pod resends 1 to 2%.
 A shorter timer on clients' sockets [was rejected before](790-short-timeouts-between-peers.md). It would mend only the replies, and the guard against late writes takes a resent reply for a broken path.
+
+## On real processes
+
+With small hosts on quiet cores, stops of 50 and 200 ms left no bad second after the fifth, in three runs each.
+`measure drill-here` was meant to compare the old remedy with the new, on twelve hosts with links of 42 Mbit/s. It showed nothing. The load alone took 39 Mbit/s, so every host was late, and the stuttering one was named in only one run of nine.

@@ -150,6 +150,12 @@ impl Workload {
         self.focused.truncate(3);
     }
 
+    /// Undoes [`Self::focus_on`].
+    #[cfg(test)]
+    pub fn drop_focus(&mut self) {
+        self.focused.clear();
+    }
+
     pub fn pick_key(&mut self) -> KeyId {
         if self.rng.chance(0.002) {
             self.is_shrinking = !self.is_shrinking;

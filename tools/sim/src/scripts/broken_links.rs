@@ -276,6 +276,8 @@ fn recovery_from_a_full_network(planted_bug: Option<Rule>) -> (f64, f64) {
     world.inject(Fault::Delay(nodes.clone(), everyone, millis(1), millis(30_000)));
     let mut peer_writes_at = |bytes_per_s, ms| {
         nodes.iter().for_each(|&node| world.network.limit_uplink(node, bytes_per_s));
+        // A takeover turns most requests to one lane for good, and those alone would fill its node's link.
+        world.workload.drop_focus();
         let before = world.network.peer_writes;
         world.wait(ms);
         (world.network.peer_writes - before) as f64 / ms as f64
