@@ -45,6 +45,29 @@ The checks found no difference in some 1,100 seeds. One seed found a panic in th
 With `--http`, composing the status took 0.22 s of each second. That passed for a stall, which ends all roll calls, and a rack had heirs after 4.7 s. The controller is now cloned, and another thread composes the status from the copy, for the page and for operators alike. The same rack then took 1.1 s, on the same busy machine.
 To clone everything is crude, but a list of what the status needs would be a second place to keep right.
 
+## The result
+
+0.3.0 and 0118bb24 ran in turn, three times each, on 32 otherwise idle virtual cores. Each case had two cores for its controller and one for its phantoms, and the cases ran side by side. The map was in a file, with no TLS. 0.3.0 had an earlier prototype of the phantoms, whose heartbeats are a few bytes shorter and which report no late peers. No running node was misjudged. Cells are the three runs.
+
+||cores in calm|a silent host has heirs, ms|a silent rack, ms|
+|---|---|---|---|
+|4,000 nodes, 0.3.0|0.96, 0.86, 0.96|2,421, 1,033, 2,005|2,332, 2,706, 2,416|
+|**4,000 nodes, now**|0.35, 0.34, 0.31|262, 257, 204|964, **2,062**, 710|
+|with `--http`, 0.3.0|0.97, 0.87, 0.98|4,566, 1,180, 2,934|3,438, 1,256, 3,421|
+|with `--http` and stray late peers, now|0.40, 0.40, 0.37|230, 232, 208|863, 1,159, 636|
+|now, if no node rests|0.66, 0.64, 0.53|424, 409, 323|1,240, 1,027, 828|
+|now, with no traffic|0.36, 0.34, 0.32|466, 447, 374|1,254, 980, 978|
+|960 nodes, 0.3.0|0.26, 0.24, 0.26|199, 143, 155|292, 638, 386|
+|960 nodes, now|0.27, 0.28, 0.26|142, 138, 144|451, 324, 279|
+|100 nodes, 0.3.0|0.09, 0.08, 0.09|135, 126, 265|181, 135, 141|
+|100 nodes, now|0.06, 0.06, 0.06|118, 118, 119|124, 126, 119|
+
+The goals were half a core, 0.5 s and 1 s. The first two are met in every run. **The rack's is met at the median only**: three of the nine runs with rests missed it. A rack takes three or four versions in a row, each of 0.1 to 0.3 s. The run of 2.1 s was not explained. One run of `measure --quick control/960` on a very busy machine also took 3.1 s for a rack.
+
+So the sentries alone save about 0.3 of a core, and all else another 0.3. **At 960 nodes nothing was saved.** The guess is that waking dominates there, and that the sleep of 0.24 ms between reads is too short to gather much.
+
+The kernel's part of the calm load, for 16,000 reads and 4,000 writes a second, is about 0.15 of a core. The controller takes a little over twice that.
+
 ## What is left
 
 - Each version is still cloned, placed, validated, packed and counted whole. That is about 0.1 s of CPU time at 4,000 nodes on a busy machine, however little changes. The cure is still that of [1084](1084-planning-only-what-has-changed.md): a map kept by pod.
