@@ -37,7 +37,7 @@ On 32 real nodes of eight hosts, made to rest by `STRIPEWELL_REST_AT_ANY_SIZE` i
 
 ## What it costs
 
-- A node that hangs alone is missed later: within 0.7 s under load in a pod that is not whole, and within 1.2 s if no peer needs it. In a whole pod under load, the roll call is as quick as before.
+- A node that hangs alone is missed later: within 0.7 s under load in a pod that is not whole, and within 1.2 s if no peer needs it. Roll calls are unchanged, but under a light load [real nodes](3103-an-attempt-to-break-sentries.md) took up to 0.74 s, so the promise is 0.8 s.
 - A controller proves that a resting node was set back to a snapshot only if it ran for 0.5 s after that snapshot, and not 0.1 s. Its peers know of any write that it acknowledged, as before.
 - When every node has news, a controller has all 40,000 again. So it must still be able to read them, and to catch up when it cannot.
 
