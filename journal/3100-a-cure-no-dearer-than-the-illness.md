@@ -77,4 +77,4 @@ A shorter timer on clients' sockets [was rejected before](790-short-timeouts-bet
 ## On real processes
 
 With small hosts on quiet cores, stops of 50 and 200 ms left no bad second after the fifth, in three runs each.
-`measure drill-here` was meant to compare the old remedy with the new, on twelve hosts with links of 42 Mbit/s. It showed nothing. The load alone took 39 Mbit/s, so every host was late, and the stuttering one was named in only one run of nine.
+`measure drill-here` was meant to compare the old remedy with the new, on twelve hosts with links of 42 Mbit/s. It showed nothing. The load alone took 39 Mbit/s, so every host was late. Eight runs of nine had no rebuild at all, and the ninth had a verdict on a sound host, whose log was not kept.
