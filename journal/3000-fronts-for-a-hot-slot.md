@@ -55,9 +55,11 @@ It recorded clients under faults, and got no stale read. It found three other th
 - **`COUNTKEYSINSLOT`, and `SCAN` or `KEYS` for one hash tag, found nothing at the front**, with no error. Jedis sends those to the slot's node alone. They now get `MOVED` at the one front that the client is shown. At first every library's searches did, which broke redis-py's rounds over all masters, so only Jedis's do. To forward them would give such a round each key twice. A program that picks the one node by itself still finds nothing, which is a known issue.
 - **A reused reply can be older than another slot's read before it in the pipeline.** That stays, and the documents say so. Without reuse, a connection that mixes slots pays up to 4 ms for each hot read, and falls behind at 250 of them a second.
 
-## A bug that the simulator found
+## Bugs that the simulator found
 
 A front asked once for a client to be direct, and remembered that for 10 s. If the fronts ended and began again meanwhile, the map had forgotten, and the client's transactions were redirected for ever. The wish now lasts until a map shows it, and is repeated while such requests come.
+
+A front that had been dropped from the map went on forwarding until it had joined again. It could send nothing meanwhile, so such a write was never answered. It now forgets its slots with its id.
 
 ## Tests
 

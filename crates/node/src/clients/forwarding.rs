@@ -85,7 +85,8 @@ impl Node {
 
     /// This node has a new id, and so has lost its streams.
     pub(crate) fn reset_fronts(&mut self) {
-        self.clients.runner.fronts.batches.lose_all();
+        self.clients.runner.fronts.reset();
+        self.clients.runner.engine.set_has_fronts(false);
         for batch in std::mem::take(&mut self.clients.running_batches) {
             self.clients.close(batch.conn, &mut self.actions);
         }

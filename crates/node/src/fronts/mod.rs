@@ -129,6 +129,12 @@ impl Fronts {
         self.heat.handle_map(map, local, now);
     }
 
+    /// This node is no member, and could send no batch. It forwards nothing until a map names it again.
+    pub fn reset(&mut self) {
+        self.slots.clear();
+        self.batches.lose_all();
+    }
+
     /// Returns the slots that this node no longer forwards.
     pub fn tick(&mut self, now: MonoTime) -> Vec<HashSlot> {
         self.passed_on.clear();

@@ -173,13 +173,18 @@ impl SimClient {
     /// Queues one request for the next turn, and returns its index in the key's history.
     pub fn ask(
         &mut self,
-        key: KeyId,
-        op: Op,
+        (key, op): (KeyId, Op),
+        has_left_front: bool,
         network: &mut SimNetwork,
         workload: &mut Workload,
         map: &ClusterMap,
     ) -> usize {
-        let node_address = self.route(key, workload, map);
+        let slot = workload.keys[key.0].slot;
+        let node_address = match has_left_front && (map.route(map.lane_of(slot)) != LaneRoute::Lost)
+        {
+            true => NodeAddress::of(map.owner(map.lane_of(slot)).node, map),
+            false => self.route(key, workload, map),
+        };
         network.wake(self.actor, network.now);
         self.conn(node_address, network).send(key, op, WatchState::None, workload, network.now)
     }
