@@ -133,8 +133,13 @@ func (c *client) writeAndLook() {
 func (c *client) keepDesk(k *key) {
 	sleep(0.03 * c.rng.Float64())
 	node := c.nodeFor(k)
+	if host := c.lateHost.Load(); host != nil {
+		node = int16(host.index * c.cluster.perHost)
+	}
+	// Behind a read that is forwarded apart, the write leaves its front shortly before its client gives up.
 	first, _ := c.set(k)
-	if c.run(node, first)[0].Out != unknown {
+	steps := oneOf(c.rng, []step{first}, []step{c.readAll(k), {command{"PING"}, func(reply, Op) {}}, first})
+	if c.run(node, steps...)[len(steps)-1].Out != unknown {
 		return
 	}
 	c.hangUp(node)
@@ -262,7 +267,9 @@ func delayFronts(r *run, rng *rand.Rand) {
 	hosts := r.hosts[:r.layout.hosts]
 	host := oneOf(rng, hosts...)
 	if rng.Intn(2) == 0 {
-		r.lengthenRoundTrips(host, oneOf(rng, 0.1, 0.18, 0.4, 0.9), 1.5)
+		r.load.lateHost.Store(host)
+		defer r.load.lateHost.Store(nil)
+		r.lengthenRoundTrips(host, oneOf(rng, 0.1, 0.15, 0.18, 0.4, 0.9), 1.5)
 		return
 	}
 	defer r.begin(badLinks, "packets to it are late", host)()
