@@ -17,6 +17,8 @@ const (
 	backupLag  = 2 * second
 	// How far a node's stamp on a write may be from the write, which is a turn of its loop.
 	stampSlack = second / 10
+	// A write that a front has forwarded can outlive that front by so long.
+	forwardedWriteLife = second / 5
 )
 
 // A Verdict is what is kept of every episode.
@@ -157,7 +159,7 @@ func (r *Record) judgeHistories() (breaches []Breach) {
 			}
 			f := judgeCell(r.Cells[cell].Type, chosen)
 			if f == nil && extra == final && r.Cells[cell].Type == register {
-				f = lateWrite(slices.DeleteFunc(slices.Clone(ops), r.mayBeLateUnseen))
+				f = lateWrite(r.allowForFronts(ops))
 			}
 			if f == nil {
 				continue
@@ -191,11 +193,22 @@ func (r *Record) judgeHistories() (breaches []Breach) {
 	return breaches
 }
 
-// mayBeLateUnseen tells whether a fan's write may have reached its node late with no sign of that. It then runs, as it would
-// at the owner, and a write at another front is no proof that its lane has moved.
-func (r *Record) mayBeLateUnseen(op Op) bool {
-	return op.Out == unknown && len(r.HeldRequests) > 0 && isOnStage(r.Cells[op.Cell].Slot) &&
-		slices.ContainsFunc(r.HeldRequests, func(span Span) bool { return span.Start <= op.Ret && op.Call <= span.End })
+// allowForFronts leaves the writes of a slot with fronts as late as the documents do. A write at another front is no proof
+// that the lane has moved.
+func (r *Record) allowForFronts(ops []Op) []Op {
+	if r.Tested["P94"] == 0 || !isOnStage(r.Cells[ops[0].Cell].Slot) {
+		return ops
+	}
+	// One that was held up on its way to the front may show no sign of that, and then runs as it would at the owner.
+	ops = slices.DeleteFunc(slices.Clone(ops), func(op Op) bool {
+		return op.Out == unknown && slices.ContainsFunc(r.HeldRequests, func(span Span) bool { return span.Start <= op.Ret && op.Call <= span.End })
+	})
+	for i, op := range ops {
+		if r.Words[op.Note] == string(closed) {
+			ops[i].Ret += forwardedWriteLife
+		}
+	}
+	return ops
 }
 
 // situation tells, from the check's own doings, how things stood at a moment.
@@ -313,7 +326,7 @@ func (r *Record) judgeMemory(v *Verdict) (breaches []Breach) {
 			}
 		}
 		if r.NodeLimit != 0 && s.Largest > r.NodeLimit {
-			breaches = append(breaches, Breach{"P23", "a node passed its --memory", fmt.Sprintf("%d MiB", s.Largest>>20), s.At, -1})
+			breaches = append(breaches, Breach{"P23", "a node passed its --memory", fmt.Sprintf("%.1f MiB", float64(s.Largest)/float64(MiB)), s.At, -1})
 		}
 		lanes := float64(s.Raw) * (1 + float64(r.M)/float64(r.K)) * 1.06
 		bound := int64(max(1.02*lanes, 1.7*float64(s.Raw))) + int64(s.Nodes)*40<<20 + int64(s.Clients)*32<<10
