@@ -6,7 +6,7 @@ No read at a front was stale, and no saved write was lost or doubled. But a forw
 
 **Problem.** No episode of [the recorded check](../tools/promises/README.md) had a key with [fronts](3000-fronts-for-a-hot-slot.md), a [journal that cannot be applied](3403-reading-through-a-journal.md), or [eviction](3352-eviction.md).
 
-**Method.** Someone who wrote none of the product's code (a model) added nine episodes. They shared six cores, on a machine whose load was two to six times its cores.
+**Method.** Someone who wrote none of the product's code (a model) added twelve episodes. They shared six cores, on a machine whose load was two to six times its cores.
 In those of fronts, 32 connections from eight addresses read two hot keys. One is always hot. The other changes every 2 s, among eight slots, so fronts keep coming and going. Those slots also have writers, pipelines, tickets, transactions, scripts, tracked reads, blocked pops, and the busiest players of three stock libraries. Half of the rounds of faults begin at such a slot's owner.
 Rights, protocols and reply modes were tried by hand, with no fault.
 
@@ -21,7 +21,7 @@ Rights, protocols and reply modes were tried by hand, with no fault.
 |A node that evicts passed `--memory` by up to 1 MiB of 128, after deaths.|`eviction`, in two runs of four.|A known issue.|
 |A change to 600 stripes on ten small nodes passes the exact bound on memory: 498 MiB against 460.|`fronts-reshape`.|Open. 85a6a371 passes it too, with 474 against 457.|
 
-Of 45 episodes on builds with no planted bug, 33 passed. Ten of the others showed the finds above, or the rule for `SCAN`, which now spares a slot at its front. Nodes of 190 MB stayed at 1.57 times their data, and the roll from 0.3.0 passed twice.
+Of 52 episodes on builds with no planted bug, 40 passed. Ten of the others showed the finds above, or the rule for `SCAN`, which now spares a slot at its front. Nodes of 190 MB stayed at 1.57 times their data, and the roll from 0.3.0 passed twice.
 
 **Two were not the product's.**
 
