@@ -52,7 +52,7 @@ It recorded clients under faults, and got no stale read. It found three other th
 
 - **A write could still begin 0.2 s after its client's hangup.** The 0.2 s began afresh at each try, so a write that had waited at the front went out with a new stamp. Six undid later writes. The stamp is now set back by the client's wait so far, and an older write is redirected. That also replaced a rule of its own for fronts that are far from the owner.
   One case is left, and documented. A front that dies breaks its connections at once, while its last write may be on its way for up to 0.2 s. Only a ticket can stop that one.
-- **`COUNTKEYSINSLOT`, and `SCAN` or `KEYS` for one hash tag, found nothing at the front**, with no error. Jedis sends those to the slot's node alone. They now get `MOVED` at the one front that the client is shown. At first every library's searches did, which broke redis-py's rounds over all masters, so only Jedis's do. To forward them would give such a round each key twice. A program that picks the one node by itself still finds nothing, which is a known issue.
+- **`COUNTKEYSINSLOT`, and `SCAN` or `KEYS` for one hash tag, found nothing at the front**, with no error. Jedis sends those to the slot's node alone. `COUNTKEYSINSLOT` now gets `MOVED`. For the searches I tried `MOVED` too, which broke redis-py's rounds over all masters, and then `MOVED` for Jedis alone, which left a program that picks the node by itself with nothing. No front can tell the two uses apart. So the client's own front forwards the search: one node gives all the keys, and a round gets them twice.
 - **A reused reply can be older than another slot's read before it in the pipeline.** That stays, and the documents say so. Without reuse, a connection that mixes slots pays up to 4 ms for each hot read, and falls behind at 250 of them a second.
 
 ## Bugs that the simulator found

@@ -21,9 +21,6 @@ pub enum Habit {
     AlwaysAnswersAsk,
     /// It follows `MOVED` for any one request of a pipeline.
     RedirectsEachOfPipeline,
-    /// It sends a `SCAN` or `KEYS` for one hash tag only to the node of that slot. Others send it to every master, and
-    /// cannot follow a redirection of it.
-    SearchesOneNodeByTag,
     /// It asks for the map after an `ASK`.
     RefreshesMapAfterAsk,
     /// In a round of `SCAN`, `KEYS` or flushes, it asks for the map only after `CLUSTERDOWN`.
@@ -43,7 +40,7 @@ impl Habit {
             Self::HidesLastRedirect | Self::WaitsForWatch => &["go-redis"],
             // valkey-go gives this name, with which those of other libraries begin.
             Self::FollowsNoRedirectOfExec => return ["valkey", "rueidis"].contains(&library),
-            Self::RepeatsWithoutAsking | Self::SearchesOneNodeByTag => &["jedis"],
+            Self::RepeatsWithoutAsking => &["jedis"],
             Self::AlwaysAnswersAsk => &["redis-py", "valkey-py", "go-redis"],
             Self::RedirectsEachOfPipeline => {
                 &["go-redis", "redis-py", "valkey", "rueidis", "Lettuce"]

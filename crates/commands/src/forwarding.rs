@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::crowds::KeyHash;
 use crate::engine::CommandEngine;
-use crate::groups::COMMAND_TABLE;
+use crate::groups::{COMMAND_TABLE, searched_slot};
 use crate::late_write::SecondRun;
 use crate::request::{ClientId, CommandFlag, ReplyMode};
 use crate::route::route;
@@ -36,6 +36,8 @@ pub struct Forwardable {
     pub is_shareable: bool,
     /// Whether it has a ticket.
     pub has_ticket: bool,
+    /// Whether it names no key, and searches the slot. Its client may be asking every master.
+    pub is_search: bool,
 }
 
 /// All of a session that a forwarded request takes along.
@@ -81,8 +83,10 @@ impl CommandEngine {
         let (ticket, args) = args.split_ticket();
         let route = route(Some(args).filter(|it| !it.is_empty())?).ok()?;
         let command = COMMAND_TABLE.resolve(args).ok()?;
-        let slot =
-            route.slot.filter(|_| route.is_plain && !route.may_block && !route.crosses_slots)?;
+        let searched = searched_slot(route.name, args);
+        let slot = searched.or(route
+            .slot
+            .filter(|_| route.is_plain && !route.may_block && !route.crosses_slots))?;
         if command.has_flag(CommandFlag::RoutedByCursor)
             || session.watches.iter().any(|(key, _)| slot_of(key) == slot)
         {
@@ -95,10 +99,11 @@ impl CommandEngine {
         Some(Forwardable {
             name: route.name,
             slot,
-            key: KeyHash::of(command.keys_in(args).next()?),
+            key: KeyHash::of(command.keys_in(args).next().unwrap_or_default()),
             length,
             second_run,
-            is_shareable: route.is_shareable(),
+            is_shareable: route.is_shareable() && searched.is_none(),
+            is_search: searched.is_some(),
             has_ticket: ticket.is_some(),
         })
     }

@@ -44,6 +44,7 @@ mod transactions;
 
 use std::sync::LazyLock;
 
+pub use self::scan::searched_slot;
 pub use blocking::run_blocking;
 pub use client::withhold_reply;
 pub use gateway::{

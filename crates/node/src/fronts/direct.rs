@@ -84,10 +84,6 @@ impl DirectClients {
         Some(wish.first_at + MAX_WAIT).filter(|until| now < *until)
     }
 
-    pub fn was_just_redirected(&self, host: ClientHost) -> bool {
-        self.redirected.contains_key(&host)
-    }
-
     /// The owner has run a request that no front would forward.
     pub fn handle_need(&mut self, host: ClientHost, now: MonoTime) {
         if let Some(needed_at) = self.needed_at.get_mut(&host.group()) {

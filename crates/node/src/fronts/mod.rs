@@ -36,6 +36,7 @@ pub use self::heat::{Heat, SlotLoad};
 
 /// A former front forwards for this long, since a client may refresh its map only now and then.
 const LINGER: Duration = Duration::from_secs(90);
+const MAX_PAST_VIEWS: usize = 8;
 /// A front sends no client on until every node can be expected to have its map.
 const SETTLING_TIME: Duration = Duration::from_millis(300);
 /// A slot's fronts together send its owner one packet in this time. Each costs that node about 15 µs.
@@ -59,6 +60,8 @@ struct SlotState {
     owner: NodeId,
     /// `None` once the slot has no fronts.
     view: Option<SlotFronts>,
+    /// The latest sets of fronts that this node has been among.
+    past_views: Vec<SlotFronts>,
     role: Role,
     /// When the fronts last changed.
     changed_at: MonoTime,
@@ -100,6 +103,7 @@ impl Fronts {
             self.slots.entry(view.slot).or_insert_with(|| SlotState {
                 owner: view.owner,
                 view: None,
+                past_views: Vec::new(),
                 role: Role::Owner,
                 changed_at: now,
                 load: SlotLoad::default(),
@@ -110,6 +114,10 @@ impl Fronts {
             let view = views.remove(slot);
             if view.as_ref().map(|it| &it.fronts) != state.view.as_ref().map(|it| &it.fronts) {
                 state.changed_at = now;
+                if let Some(view) = view.as_ref().filter(|it| it.fronts.contains(&local)) {
+                    state.past_views.truncate(MAX_PAST_VIEWS - 1);
+                    state.past_views.insert(0, view.clone());
+                }
                 self.has_news = true;
             }
             state.owner = map.owner(map.lane_of(*slot)).node;
@@ -156,15 +164,10 @@ impl Fronts {
         self.slots.get(&slot).is_some_and(|it| it.role != Role::Owner)
     }
 
-    /// Whether this node is a front of the slot, and a client has been shown it there. One that has just become
-    /// direct may have yet to learn that.
+    /// Whether this node is or was a client's front for the slot, so that the client's map may still show it here.
     pub fn is_front_for(&self, slot: HashSlot, host: ClientHost, local: NodeId) -> bool {
-        self.slots.get(&slot).is_some_and(|state| {
-            let is_own = |view: &SlotFronts| view.front_for(host) == local;
-            state.view.as_ref().is_some_and(|view| {
-                is_own(view) && (!view.is_direct(host) || state.direct.was_just_redirected(host))
-            })
-        })
+        let state = self.slots.get(&slot).filter(|it| it.owner != local);
+        state.is_some_and(|it| it.past_views.iter().any(|view| view.front_for(host) == local))
     }
 
     pub fn has(&self, slot: HashSlot) -> bool {

@@ -195,26 +195,12 @@ fn a_second_try_of_a_forwarded_write_gets_no_new_time() {
 }
 
 #[test]
-fn a_search_of_the_hot_slot_is_redirected_at_the_front_that_its_client_is_shown() {
-    for request in
-        ["KEYS {@}*", "SCAN 0 MATCH {@}*", "CLUSTER COUNTKEYSINSLOT #", "CLUSTER GETKEYSINSLOT # 9"]
-    {
-        let (mut world, key, front) = cluster_with_fronts();
-        let slot = commands::slot_of(key.as_bytes()).to_string();
-        let request = request.replace('@', &key).replace('#', &slot);
-        let words = Vec::from_iter(request.split(' '));
-        let (owner, client) = (world.holder(0), DirectClient::connect_to(&mut world, front));
-        client.ask_briefly(&mut world, &["CLIENT", "SETINFO", "LIB-NAME", "jedis"], millis(10));
-        for _ in 0..2 {
-            assert!(
-                is_moved_to(&client.ask_briefly(&mut world, &words, millis(200)), owner),
-                "{request}"
-            );
-        }
-        assert_eq!(shown_node(&world, &key), owner);
-        world.wait(1000);
-        assert!(!client.ask(&mut world, &words).starts_with('-'), "a round over all masters fails");
-    }
+fn a_question_about_the_hot_slots_keys_is_redirected_at_the_clients_front() {
+    let (mut world, key, front) = cluster_with_fronts();
+    let (slot, owner) = (commands::slot_of(key.as_bytes()).to_string(), world.holder(0));
+    let client = DirectClient::connect_to(&mut world, front);
+    assert!(is_moved_to(&client.ask(&mut world, &["CLUSTER", "COUNTKEYSINSLOT", &slot]), owner));
+    assert!(is_moved_to(&client.ask(&mut world, &["CLUSTER", "GETKEYSINSLOT", &slot, "9"]), owner));
 }
 
 #[test]
@@ -247,21 +233,34 @@ fn the_writes_of_a_client_that_wants_no_replies_and_closes_at_once_are_forwarded
     assert_eq!(DirectClient::connect(&mut world, &key).ask(&mut world, &["INCR", &key]), ":22\r\n");
 }
 
-/// What `KEYS` for the hot slot's tag gives a client of no known library, at the front that it is shown.
-fn tagged_keys_at_front() -> String {
+#[test]
+fn a_search_for_the_hot_tag_finds_its_keys_at_the_clients_front_and_at_no_other() {
     let (mut world, key, front) = cluster_with_fronts();
-    DirectClient::connect(&mut world, &key).ask(&mut world, &["SET", &format!("{{{key}}}a"), "x"]);
-    DirectClient::connect_to(&mut world, front).ask(&mut world, &["KEYS", &format!("{{{key}}}*")])
-}
-
-#[test]
-fn a_round_over_all_masters_gets_no_error_and_no_double_at_a_front() {
-    assert_eq!(tagged_keys_at_front(), "*0\r\n");
-}
-
-/// No front can tell such a client from one that asks every master (`journal/3000`).
-#[test]
-#[should_panic(expected = "the search finds nothing")]
-fn known_bug_a_search_of_only_the_node_that_is_shown_for_a_hot_slot_finds_nothing() {
-    assert_ne!(tagged_keys_at_front(), "*0\r\n", "the search finds nothing");
+    let (tagged, pattern) = (format!("{{{key}}}a"), format!("{{{key}}}*"));
+    DirectClient::connect(&mut world, &key).ask(&mut world, &["SET", &tagged, "x"]);
+    let other = world.holders(1..3).into_iter().find(|it| *it != front).unwrap();
+    // The second time, the key has cooled.
+    for _ in 0..2 {
+        for (node, expected) in [(front, 1), (other, 0), (world.holder(0), 1)] {
+            let client = DirectClient::connect_to(&mut world, node);
+            let keys = client.ask(&mut world, &["KEYS", &pattern]);
+            assert!(keys.starts_with(&format!("*{expected}\r\n")), "{node:?} gives {keys}");
+            let (mut cursor, mut found) = ("0".to_owned(), 0);
+            loop {
+                let page = client.ask_briefly(
+                    &mut world,
+                    &["SCAN", &cursor, "MATCH", &pattern],
+                    millis(30),
+                );
+                found += page.matches(&tagged).count();
+                cursor = page.lines().nth(2).expect(&page).to_owned();
+                if cursor == "0" {
+                    break;
+                }
+            }
+            assert_eq!(found, expected, "at {node:?}");
+        }
+        world.wait(12_000);
+        assert_eq!(shown_node(&world, &key), world.holder(0));
+    }
 }

@@ -53,7 +53,11 @@ impl NodeView for RequestAttempt<'_, '_, '_> {
     }
 
     fn is_shown_as_owner(&self, slot: cluster::HashSlot) -> bool {
-        matches!(self.terms.front_route, FrontRoute::Direct(host) if self.fronts.is_front_for(slot, host, self.node.id))
+        match self.terms.front_route {
+            FrontRoute::Forward { .. } => true,
+            FrontRoute::Direct(host) => self.fronts.is_front_for(slot, host, self.node.id),
+            _ => false,
+        }
     }
 
     fn stats(&mut self) -> NodeStats {

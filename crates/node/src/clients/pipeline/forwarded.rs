@@ -158,7 +158,9 @@ impl RequestPipeline {
             }
             let has_room = has_room(requests.len()) && (sent.len() < MAX_BATCH_BYTES);
             next = has_room.then(|| engine.forwardable(self.client, &input[used..])).flatten();
-            next.take_if(|it| (it.slot != slot) || (it.is_write() && (age >= MIN_PATIENCE)));
+            next.take_if(|it| {
+                (it.slot != slot) || it.is_search || (it.is_write() && (age >= MIN_PATIENCE))
+            });
         }
         let has_write = requests.iter().any(|it| it.is_write);
         if has_write {

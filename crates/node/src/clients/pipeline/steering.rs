@@ -50,7 +50,12 @@ impl RequestPipeline {
         if !runner.fronts.has(request.slot) {
             return FrontRoute::Usual;
         }
-        if let Some(route) = self.steer(&request, (input, host), runner, node) {
+        if request.is_search {
+            // Any other front answers for itself, or a round over all masters would get each key from all of them.
+            if !runner.fronts.is_front_for(request.slot, host, node.id) {
+                return FrontRoute::Usual;
+            }
+        } else if let Some(route) = self.steer(&request, (input, host), runner, node) {
             return route;
         }
         let is_too_old = request.is_write()
@@ -68,6 +73,7 @@ impl RequestPipeline {
             {
                 FrontRoute::Forward { is_write: request.is_write() }
             }
+            _ if request.is_search => FrontRoute::Direct(host),
             _ => FrontRoute::Usual,
         }
     }
