@@ -92,7 +92,13 @@ impl TopologyCache {
         reply: &mut ReplyWriter<'_>,
     ) {
         let valid_for = map.map(|map| (map.cluster, map.version(), myself));
-        if valid_for.is_none() || valid_for != self.valid_for {
+        // In a standstill a front can be called away with no new version.
+        let is_away = |node| {
+            map.and_then(|map| map.members.get(node))
+                .is_none_or(|it| it.state != cluster::MemberState::Up)
+        };
+        let has_lost_front = self.fronts.iter().flat_map(|it| &it.fronts).any(is_away);
+        if valid_for.is_none() || (valid_for != self.valid_for) || has_lost_front {
             self.valid_for = valid_for;
             self.replies.clear();
             self.fronts = map.map(ClusterMap::fronts).unwrap_or_default();
