@@ -40,7 +40,7 @@ impl Holding {
         };
         let room_bytes = self.room_bytes(lanes).map_or(u64::MAX, |room_bytes| {
             let all_bytes = room_bytes + lanes.reservations().total_bytes();
-            room_bytes.saturating_sub(all_bytes / FREE_ROOM_DIVISOR)
+            probes::bound(room_bytes.saturating_sub(all_bytes / FREE_ROOM_DIVISOR))
         });
         let left_bytes = budget_bytes.saturating_sub(recorded_bytes).min(room_bytes);
         lanes.reservations_mut().set_room_to_record(left_bytes);
