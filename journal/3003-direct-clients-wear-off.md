@@ -15,3 +15,8 @@ A client becomes direct only if it does not follow a redirection or needs many, 
 The owner sees which direct groups still send such requests, and releases the others after 20 s, all in one version every 5 s. A slot's groups grow at most four times a second.
 
 In `rare_transactions_leave_nearly_all_clients_at_the_fronts`, that workload runs for ten minutes, and one client in twenty follows no redirection. Under 8% of the groups are direct at any time.
+
+## A dead front in a standstill
+
+Three seeds failed because the simulator's auditor asked a dead front while the map could not change. Reading the code for them showed that real clients would too. A node kept its reply to `CLUSTER SLOTS` until the next version, and a standstill makes none. It now composes the reply again if a front has been called away. That has no test of its own.
+With no controller at all, nobody calls a front away. Its clients then lose the hot slot along with that node's own.

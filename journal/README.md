@@ -114,18 +114,18 @@ What was decided.
 |subject|decisions|bugs|
 |---|---|---|
 |The idea, and the stripe's protocol|[13](subjects/protocol.md)|[18](bugs/protocol.md)|
-|Nodes that fail, pause and come back|[42](subjects/failures.md)|[34](bugs/failures.md)|
+|Nodes that fail, pause and come back|[43](subjects/failures.md)|[35](bugs/failures.md)|
 |State directories|[3](subjects/files.md)|[21](bugs/files.md)|
-|Rebuilding|[26](subjects/rebuilding.md)|[13](bugs/rebuilding.md)|
-|The map and placement|[41](subjects/map.md)|[37](bugs/map.md)|
+|Rebuilding|[27](subjects/rebuilding.md)|[13](bugs/rebuilding.md)|
+|The map and placement|[42](subjects/map.md)|[37](bugs/map.md)|
 |Memory|[28](subjects/memory.md)|[41](bugs/memory.md)|
 |Speed|[55](subjects/speed.md)|[2](bugs/speed.md)|
-|Overload|[18](subjects/overload.md)|[15](bugs/overload.md)|
+|Overload|[19](subjects/overload.md)|[15](bugs/overload.md)|
 |Commands and clients|[72](subjects/clients.md)|[143](bugs/clients.md)|
 |Credentials and hostile input|[8](subjects/security.md)|[23](bugs/security.md)|
 |Backups, and moving in|[23](subjects/backups.md)|[96](bugs/backups.md)|
 |Stored formats and upgrades|[4](subjects/formats.md)|[10](bugs/formats.md)|
-|Operating|[10](subjects/operating.md)|[67](bugs/operating.md)|
-|Testing and measuring|[41](subjects/testing.md)|[32](bugs/testing.md)|
-|Runs on separate machines|[12](subjects/machines.md)||
+|Operating|[12](subjects/operating.md)|[67](bugs/operating.md)|
+|Testing and measuring|[43](subjects/testing.md)|[32](bugs/testing.md)|
+|Runs on separate machines|[15](subjects/machines.md)||
 |The code and its documents|[9](subjects/code.md)|[1](bugs/code.md)|

@@ -36,3 +36,4 @@
 - [1456 A zone with one host stopped repairs](../1456-a-zone-with-one-host-stopped-repairs.md). With `lost-rack rebuild`, a zone now counts for as many lanes as it has living hosts, up to m, where one host used to count for m.
 - [1760 A burst ended a slow node's time as a suspect](../1760-a-burst-ended-a-slow-nodes-time-as-a-suspect.md). A slow node in a noisy pod is now named even if bursts of traffic keep making it busy for a moment.
 - [2851 A storm of detours](../2851-a-storm-of-detours.md). Searches for relays kept a full network full for ever, and now give way to any sign of a queue.
+- [3101 A sick relay](../3101-a-sick-relay.md). A late answer through a relay is held against the peer only if the relay itself is prompt, and links leave a relay that is put on probation.

@@ -44,3 +44,4 @@
 - [2960 An attempt to break overload and restarts](../2960-an-attempt-to-break-overload-and-restarts.md). Overloads, restarts with no controller and sick hosts were tried from outside on real processes: no answer was wrong, but an idle node that is cut off calls itself overloaded, and a sick relay can put a sound host aside. *Open.*
 - [3055 Trying to break the stages of a probation](../3055-trying-to-break-the-stages-of-a-probation.md). A separate check of [3100](../3100-a-cure-no-dearer-than-the-illness.md) on real processes found no wrong answer and no loss. It found that a large host with long stops can have its data lanes taken and given back again and again.
 - [3100 A cure no dearer than the illness](../3100-a-cure-no-dearer-than-the-illness.md). A slow host loses only its parities at first, to heirs that fetch nothing. Every remedy that copies bytes waits until the illness has lasted as long as that remedy would.
+- [3102 A rebuild's handshakes held up the takeover](../3102-a-rebuilds-handshakes-held-up-the-takeover.md). An heir of a data lane now waits 0.25 s before its rebuild, as a parity's did, and a silent host's keys are served again as soon as in release 0.3.0.

@@ -11,4 +11,6 @@
 - [1100 A manual by task](../1100-a-manual-by-task.md). The guides were rewritten with one job for each page, plain sentences, and no budget of words.
 - [1101 A reader follows the manual](../1101-a-reader-follows-the-manual.md). A cluster was deployed, broken, upgraded and given another code from the guides alone; no write was lost, one step of the upgrade was harmful, and several steps were missing.
 - [3301 Who does what: clients, `MONITOR` and latencies](../3301-who-does-what.md). `CLIENT LIST` measures connections only when asked, a monitor misses lines rather than queue them, and `CONFIG SET` writes to the map.
+- [3303 Eviction from outside: its settings, its hit rate, and tries to break it](../3303-eviction-from-outside.md). The hit rate is within 0.2 points of Valkey's, and of an exact LRU's. No key outside the policy was evicted, and no evicted key came back. The finds were all of refused writes. Another model built [the mechanism](../3352-eviction.md).
 - [3351 Marks of use, and a survey of keys](../3351-marks-of-use.md). An operator could not find the keys that nobody uses, nor the prefix that fills the memory. A node now keeps three bytes' worth of marks for each use in one table outside its lanes, and samples its keys in the background.
+- [3353 Trying the operator's commands and settings](../3353-trying-the-operators-commands.md). `CLIENT LIST`, `CLIENT KILL`, `MONITOR`, the latencies and the settings of eviction were tried on eight real nodes, apart from their own tests. No bug was found.

@@ -19,4 +19,5 @@
 - [3000 Fronts for a hot slot](../3000-fronts-for-a-hot-slot.md). Other masters take a hot slot's clients and forward to its owner, where equal reads share one request.
 - [3001 When a key gets fronts](../3001-when-a-key-gets-fronts.md). A key gets fronts once eight connections or more make it a third of its node's requests, at a load of 20,000 short reads a second.
 - [3003 Direct clients wear off](../3003-direct-clients-wear-off.md). A client becomes direct only if it does not follow a redirection or needs many, and only for as long as it has the need.
+- [3004 The bystanders of a hot key](../3004-the-bystanders-of-a-hot-key.md). The line for a hot key now forms before any bystander has come, and fronts take a crowd of readers off the node.
 - [3404 A gateway judges its own queues](../3404-a-gateway-judges-its-own-queues.md). A gateway runs a node's code over its clients' waiting input, and refuses what is overdue once several clients outrun the cluster.
