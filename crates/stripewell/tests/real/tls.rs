@@ -16,7 +16,7 @@ use testkit::{ClusterPlan, ProcessId, ReservedPort, TEST_TIMEOUT, TestCluster, w
 
 use crate::credentials::rewrite;
 use crate::flood::during_flood;
-use crate::memory_bound::{check_peak, promised_bytes};
+use crate::memory_bound::{NO_FRONTS, check_peak, promised_bytes};
 use crate::program::{small_plan, stripewell};
 
 /// An authority, and a certificate that it has signed.
@@ -342,7 +342,7 @@ fn unread_replies_under_tls_stay_within_the_bound() -> Result<()> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     let certificates = TestCertificates::naming("127.0.0.1")?;
-    let cluster = certificates.cluster()?;
+    let cluster = certificates.cluster_with(&NO_FRONTS)?;
     let (address, value) = (cluster.address(0), "x".repeat(2000));
     let mut writer = certificates.client(&address)?;
     let key = writer.own_key()?;
