@@ -2,7 +2,8 @@
 
 Subject: machines. State: open.
 
-**The pod has not passed.** On these virtual machines 1% to 30% of plain TCP echoes took over 20 ms, so neither Stripewell nor Valkey came near 99.9%. No answer was wrong. A dead server of 12 GiB took 177 s, where its bytes allow 24.
+**The pod has not passed.** On these virtual machines 1% to 30% of plain TCP echoes took over 20 ms, so neither Stripewell nor Valkey came near 99.9%. No answer was wrong. A dead server of 12 GiB took 177 s in one run and 252 s in another, six to seven times what its bytes allow.
+[On one quiet machine](3203-the-pod-on-a-quiet-machine.md), the pod is at about 99.9% in calm, and at 95% to 96% beside a host that stutters.
 
 ## The questions
 
@@ -31,7 +32,7 @@ Valkey 9.1 had three masters and six replicas on each server (`--valkey FILE --n
 
 ## The runs
 
-*Late* is over 20 ms, or never answered. *Stolen* is the mean server's share, and the worst's. Plain TCP moved 270 to 343 MiB/s at the median server, and a tunnel was full at 35,000 to 50,000 packets a second, or at 20,000 when its host was robbed of half its time.
+*Late* is over 20 ms, or never answered. *Stolen* is the mean server's share, and the worst's. Plain TCP moved 244 to 343 MiB/s at the median server, and a tunnel was full at 35,000 to 50,000 packets a second, or at 20,000 when its host was robbed of half its time.
 
 |act|result|read, write, echo: p50 / p99 (ms)|late: requests, echoes (%)|late at the victim, elsewhere (%)|stolen (%)|a server sent: MB/s, packets/s|
 |---|---|---|---|---|---|---|
@@ -63,9 +64,24 @@ Valkey 9.1 had three masters and six replicas on each server (`--valkey FILE --n
 |the whole load|254k of 260k|11 / 3037, 36 / 3859, 9.3 / 1493|43, 22||16 (36)|38, 37k|
 |stutter for 70 s|a verdict after 43 s|7.0 / 482, 28 / 814, 5.5 / 138|33, 12|71, 29|14 (41)|45, 31k|
 |two deaths at once|13.8 GB in 249 s; limit 30|23 / 3020, 156 / 4329, 8.2 / 1384|65, 30|99, 65|9 (19)|76, 37k|
+|**D. d6493bf8, with both changes, no LTO, 12.7 GB a server**|||||||
+|a quarter of the load||5.0 / 717, 15 / 960, 4.6 / 344|19, 10||22 (56)|16, 21k|
+|half|120k of 130k|11 / 1770, 48 / 2231, 10 / 1904|46, 28||25 (53)|42, 30k|
+|the whole load|214k of 260k|38 / 6140, 257 / 7986, 28 / 2005|76, 55||25 (51)|48, 38k|
+|a death|18.5 GB in 252 s; limit 42|11 / 3406, 65 / 5671, 6.4 / 998|45, 20|100, 45|14 (27)|77, 33k|
+|stutter|a verdict after 12 s|9.8 / 1183, 35 / 1820, 6.0 / 537|41, 15|87, 37|16 (32)|27, 32k|
+|two more deaths|18 of 41 GB in 330 s; limit 100 for all|22 / 4798, 117 / 7080, 9.8 / 1938|65, 32|100, 65|15 (44)|86, 39k|
+|**Valkey next on the same machines, 5 GB a server**|||||||
+|a quarter of the load||6.5 / 176, 6.5 / 177, 5.4 / 170|17, 13||20 (50)|28, 16k|
+|half|130k of 130k|7.8 / 671, 7.8 / 734, 6.7 / 289|20, 16||17 (53)|28, 23k|
+|the whole load|248k of 260k|12 / 5033, 11 / 5402, 11 / 2005|38, 32||19 (53)|37, 32k|
+|a death|all slots served after 3.8 s|5.8 / 224, 5.8 / 217, 4.9 / 101|19, 9.1|100, 17|15 (52)|23, 24k|
+|stutter||6.2 / 252, 6.3 / 257, 5.2 / 143|17, 10|39, 14|18 (53)|21, 24k|
+|two more deaths|all slots served after 4.1 s|9.6 / 3574, 9.8 / 3574, 5.3 / 134|33, 12|100, 25|19 (54)|25, 24k|
 
 A, B and C gave 45, 49 and 71 million answers under traffic, and read back every key that they had loaded: 47, 141 and 47 million. A and B were spared their two deaths, and C its single one, since the pod was not at rest.
-Valkey gave no wrong answer either. Its three dead servers were neighbours, which held all copies of one master, so 2.8% of its keys could not be read back. Of all sets of three servers, one in six would do that.
+D gave 91 million, and none was wrong. **It read back only 122 million of its 138 million keys** in the 150 s allowed, with the last rebuild unfinished: one server, which was losing half of its time, gave a ninth as many as the others.
+Valkey gave no wrong answer either. In its first run the three dead servers were neighbours, which held all copies of one master, so 2.8% of its keys could not be read back. Of all sets of three servers, one in six would do that.
 
 ## What it shows
 
@@ -75,16 +91,20 @@ Valkey gave no wrong answer either. Its three dead servers were neighbours, whic
 4. **Only two hosts are put on probation at once, first come.** In C two mildly robbed hosts had the places, and the stuttering one waited 43 s. The pod was then not at rest for five minutes.
 5. **Rebuilds wait for packets, and not for bytes or CPU.** In A a rebuild added 11,000 packets and 29 MB a second, 2.6 KB a packet, while the loops were idle for two thirds of the time. Loading moves 12 KB a packet. In C the heirs went five to ten times faster once the clients had stopped.
 6. **Heirs are chosen by what they hold.** In C a host that a probation had emptied was given 4.2 GB of 13.8, and was the whole tail.
+7. **D does not show that the new rebuild is faster.** It moved 73 MB/s against B's 82, on machines whose plain TCP was a quarter slower, and its death came while two hosts were on probation. Nine servers in ten were done after 187 s, and the last after 251.
+8. **After the third death, nine hosts were left for stripes of eight, and one of them was on probation.** Up to three stripes found no host with room, and refused writes meanwhile. The 13 million `TRYAGAIN` of that run were not traced.
 
 ## What was guessed wrongly
 
 - **That good machines can be chosen.** Ten seconds of waking every core showed 0% to 60% stolen, and agreed with the run before. Within five minutes a machine that had lost nothing lost 44%, and another went from 1% to 65%. Waking a quarter of the machines at a time changed nothing, so the thieves are not our own.
-- **That larger machines are steadier.** Servers of 8 cores lost 17% to 26% in calm, and those of 6 cores 12% to 17%, an hour later. The one of 32 cores lost 55%, and its run was abandoned.
+- **That larger machines are steadier.** Servers of 8 cores lost 17% to 26% in calm, in three runs over 90 minutes, and those of 6 cores 11% to 18%. The one of 32 cores lost 55%, and its run was abandoned.
 - **That half the load leaves the tunnels room.** It does on a well host only.
 
 ## The rig
 
-- **The test of links** now has six streams for 6 s. It shows 270 to 343 MiB/s, where one stream had shown 111 to 153 on other machines. No run has beaten the new limits.
+All the runs of this entry and the next two took 263 core-hours.
+
+- **The test of links** now has six streams for 6 s. It shows 244 to 343 MiB/s, where one stream had shown 111 to 153 on other machines. No run has beaten the new limits.
 - **The benchmark's redialling** now starts again from one connection after a timeout. Failed dials went from 483,000 for 3.5 million timeouts in A to 13,000 for 1.2 million in B, and 18,000 for 1.1 million in C.
 - **Keepalives were left as they are.** 6,000 idle connections cost a server 6,000 packets a second: at a quarter of the load it sent 19,500, and 11,000 to 12,000 with 96 connections a master ([3201](3201-the-event-on-separate-machines.md)). Valkey, with the same idle connections, sent 17,000.
   One keepalive for each client address would save most of that here. But a firewall, a NAT or a link of several can break one connection and spare its neighbour, and a late write would then run. Kestrel's clients have one connection to each master, so they would gain nothing. A real network card does not notice 6,000 packets.
