@@ -1,6 +1,6 @@
 # 3251 A cache of large blocks
 
-Subject: speed. State: current.
+Subject: speed. State: replaced by 3405.
 
 A node's thread keeps the last 2 MiB of large blocks that it has freed, so a request with a large buffer no longer faults it in.
 

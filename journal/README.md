@@ -114,7 +114,7 @@ What was decided.
 |subject|decisions|bugs|
 |---|---|---|
 |The idea, and the stripe's protocol|[13](subjects/protocol.md)|[18](bugs/protocol.md)|
-|Nodes that fail, pause and come back|[43](subjects/failures.md)|[35](bugs/failures.md)|
+|Nodes that fail, pause and come back|[44](subjects/failures.md)|[35](bugs/failures.md)|
 |State directories|[3](subjects/files.md)|[21](bugs/files.md)|
 |Rebuilding|[27](subjects/rebuilding.md)|[13](bugs/rebuilding.md)|
 |The map and placement|[42](subjects/map.md)|[37](bugs/map.md)|
@@ -126,6 +126,6 @@ What was decided.
 |Backups, and moving in|[23](subjects/backups.md)|[96](bugs/backups.md)|
 |Stored formats and upgrades|[4](subjects/formats.md)|[10](bugs/formats.md)|
 |Operating|[12](subjects/operating.md)|[67](bugs/operating.md)|
-|Testing and measuring|[43](subjects/testing.md)|[32](bugs/testing.md)|
-|Runs on separate machines|[15](subjects/machines.md)||
+|Testing and measuring|[44](subjects/testing.md)|[32](bugs/testing.md)|
+|Runs on separate machines|[16](subjects/machines.md)||
 |The code and its documents|[9](subjects/code.md)|[1](bugs/code.md)|

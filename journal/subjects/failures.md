@@ -45,3 +45,4 @@
 - [3055 Trying to break the stages of a probation](../3055-trying-to-break-the-stages-of-a-probation.md). A separate check of [3100](../3100-a-cure-no-dearer-than-the-illness.md) on real processes found no wrong answer and no loss. It found that a large host with long stops can have its data lanes taken and given back again and again.
 - [3100 A cure no dearer than the illness](../3100-a-cure-no-dearer-than-the-illness.md). A slow host loses only its parities at first, to heirs that fetch nothing. Every remedy that copies bytes waits until the illness has lasted as long as that remedy would.
 - [3102 A rebuild's handshakes held up the takeover](../3102-a-rebuilds-handshakes-held-up-the-takeover.md). An heir of a data lane now waits 0.25 s before its rebuild, as a parity's did, and a silent host's keys are served again as soon as in release 0.3.0.
+- [3470 An attempt to break hubs and a gateway's refusals](../3470-an-attempt-to-break-hubs-and-a-gateways-refusals.md). Hubs and a gateway's refusals were tried from outside on real processes: no answer was wrong, but a burst can close subscribers with no fault, links never return to their hubs, and transactions still queue in a gateway. *Open.*

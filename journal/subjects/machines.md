@@ -14,6 +14,7 @@
 - [1075 Kestrel's layout on 240 machines, again](../1075-240-machines-again.md). 960 nodes answered 97% to 99% of Kestrel's load in time, served 8 million a second in a surge, and gave no wrong answer of 1.76 billion, but the highest rate with 99% good was three quarters of Kestrel's. *Open.*
 - [2850 Where the time goes on 240 servers](../2850-where-the-time-goes.md). 263d1270 loads 452 GB into 240 servers in a minute, and then serves nothing at all: at a quarter of Kestrel's load, its nodes fill the network with searches for detours, and never stop. *Open.*
 - [2852 Twelve servers, after the storm was mended](../2852-twelve-servers-again.md). The later build recovers from every overload, but each probation for lost packets causes one, and a rebuild under load still takes six times the limit. This run does not show that it is faster than 263d1270. *Open.*
-- [3200 One pod beside Valkey](../3200-one-pod-beside-valkey.md). **The pod has not passed.** On these virtual machines 1% to 30% of plain TCP echoes took over 20 ms, so neither Stripewell nor Valkey came near 99.9%. No answer was wrong. A dead server of 12 GiB took 177 s, where its bytes allow 24. *Open.*
+- [3200 One pod beside Valkey](../3200-one-pod-beside-valkey.md). **The pod has not passed.** On these virtual machines 1% to 30% of plain TCP echoes took over 20 ms, so neither Stripewell nor Valkey came near 99.9%. No answer was wrong. A dead server of 12 GiB took 177 s in one run and 252 s in another, six to seven times what its bytes allow. [On one quiet machine](../3203-the-pod-on-a-quiet-machine.md), the pod is at about 99.9% in calm, and at 95% to 96% beside a host that stutters. *Open.*
 - [3201 The event on separate machines](../3201-the-event-on-separate-machines.md). Eight gateways held the whole event, 2 million reads and 50,000 writes a second of one key, and the other players were no later than without it. Fronts held the reads, but not all the writes. No answer was stale. *Open.*
 - [3202 Four thousand real nodes](../3202-four-thousand-real-nodes.md). Three controllers on etcd formed a cluster of 4,000 real nodes with TLS within 20 s, but it never became calm. So the silent host and the silent rack were not timed. *Open.*
+- [3203 The pod on a quiet machine](../3203-the-pod-on-a-quiet-machine.md). With no tunnel and no stolen time, a pod at Kestrel's whole load answers about 99.9% of requests within 20 ms in calm. **Beside a sick host it misses that, as Valkey does**, because that host's own keys stay late. *Open.*

@@ -53,7 +53,7 @@
 - [2806 Clients of a gateway share a read](../2806-clients-of-a-gateway-share-a-read.md). A read of a hot key shares a request that is sent after it has arrived, so a gateway's thread asks for that key once in a round trip.
 - [3002 A gateway shares pipelined reads](../3002-a-gateway-shares-pipelined-reads.md). Lone and pipelined reads of a hot key ride the same requests, which a gateway's thread sends at most every 0.3 ms.
 - [3250 Logs that shrank at every turn](../3250-logs-that-shrank-at-every-turn.md). No log is trimmed while all of a node's logs are within their share of its memory. On a small node a pipelined `SET` gains a quarter, and the mix 7% to 12%.
-- [3251 A cache of large blocks](../3251-a-cache-of-large-blocks.md). A node's thread keeps the last 2 MiB of large blocks that it has freed, so a request with a large buffer no longer faults it in.
+- [3251 A cache of large blocks](../3251-a-cache-of-large-blocks.md). A node's thread keeps the last 2 MiB of large blocks that it has freed, so a request with a large buffer no longer faults it in. *Replaced by [3405](../3405-what-the-whole-suite-found.md) and [3405](../3405-what-the-whole-suite-found.md).*
 - [3252 PFCOUNT needs no histogram](../3252-pfcount-needs-no-histogram.md). A dense HyperLogLog is counted with one look-up for each two registers, and gives the same number to the bit.
 - [3253 A pop from a short list](../3253-a-pop-from-a-short-list.md). A pop from the front of a packed list frees the start of its record, and moves nothing.
 - [3254 The profile-guided build, timed](../3254-the-profile-guided-build-timed.md). The release's build takes about a tenth less CPU than a plain one. With it, the pipelined mix has 0.76 of Valkey's rate, and JSON 0.53, which is short of its goal. *Open.*

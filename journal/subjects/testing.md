@@ -44,4 +44,5 @@
 - [2807 An attempt to break gathers](../2807-an-attempt-to-break-gathers.md). Faults during repairs on real processes gave no wrong answer, no exit and no stalled repair that gathers had caused.
 - [2950 A check of zones, gathers and shared reads](../2950-a-check-of-zones-gathers-and-shared-reads.md). A hundred episodes found no lost, stale, doubled or corrupt answer, though a few breached a time. Fourteen episodes are new, and they caught four planted bugs.
 - [3155 An attempt to break the quicker writes](../3155-an-attempt-to-break-the-quicker-writes.md). The logs' budget, the cache of large blocks, the quicker `PFCOUNT` and the pop that moves nothing gave no wrong answer in 16 minutes of kills. Full nodes of 128 MiB peak 8 MiB higher than before.
+- [3405 What the whole suite found](../3405-what-the-whole-suite-found.md). The cache of large blocks is gone again, since two tests of the promises on memory failed with it. A controller's start had a race, and two tests met fronts.
 - [3450 A check of fronts, journals and eviction](../3450-a-check-of-fronts-journals-and-eviction.md). No read at a front was stale, and no saved write was lost or doubled. But a forwarded write could undo a later one, and a front said that its slot had no keys.

@@ -1,0 +1,29 @@
+# 3405 What the whole suite found
+
+Subject: testing. State: current. Replaces: 3251.
+
+The cache of large blocks is gone again, since two tests of the promises on memory failed with it. A controller's start had a race, and two tests met fronts.
+
+## Memory
+
+|test|took|may take|
+|---|---|---|
+|`the_keys_of_a_dead_node_are_read_though_no_node_has_room_for_their_lanes`|99,192 KiB|98,304|
+|`a_long_outage_refuses_writes_before_memory_passes_its_promise`|550.3 MB on six nodes|546.3|
+
+Both passed twice when they ran alone, so the cause is **not proved**. But each excess is under 1 MiB a node, and [the cache](3251-a-cache-of-large-blocks.md) kept up to 2 MiB that no account knew of. It was switched off near the bound only once a second, and never for the promise of 1.7x. [3155](3155-an-attempt-to-break-the-quicker-writes.md) had already seen the peaks rise.
+It gained 30% on values of 100 KB and nothing on the main job's, which is not worth a promise, or the `unsafe` code. The figures of [3254](3254-the-profile-guided-build-timed.md) for such values include it. The other suspect is [the logs' budget](3250-logs-that-shrank-at-every-turn.md), which stays.
+
+## A refusal that left a file
+
+A controller that refuses a members file of a later build says that nothing was changed. Since the store got a thread of its own, that thread's trial write raced with the refusal, and some runs left `trial.draft` behind. The thread now gets its store only after the file is accepted.
+
+## Two crowds got fronts
+
+The tests of unread replies have hundreds of bare sockets read one key of one node, and two thirds of the replies had become `MOVED`. That is what fronts are for, and a cluster client follows it. The tests are about the owner's memory, so their nodes now have `--hot-key-reads 0`. **No test bounds a front's memory under clients that do not read.**
+
+My first guess was the new rule for [a draining queue](3404-a-gateway-judges-its-own-queues.md), and I built a change for it before I had seen the reply. The tests compared the value without printing it.
+
+## A test that became lighter
+
+`searches_for_relays_do_not_keep_a_network_full` no longer aims its load at one slot, and is less strict for that. It still depends on the schedule: 2 of 16 other seeds fail it.
