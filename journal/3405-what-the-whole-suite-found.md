@@ -34,8 +34,8 @@ The fuzzer draws from the table of commands, so the new commands gave every seed
 |4|A turn of 51 to 126 ms, among crowds of subscribers, in several attacks.|every run, on a busy machine|
 |0|96 MiB beside the lanes, just over the limit, with 1,500 subscribers of 2,200 channels.|1 of 2|
 
-Seed 6 is now a `known_bug_` test, with 7 in its place. Seeds 0 and 4 have left the suite, so it runs five seeds where it ran seven. Seeds 10, 11 and 14 to 16 passed.
+Seed 6 is now a `known_bug_` test, with 7 in its place. I first dropped seeds 0 and 4, which was wrong: a failing seed is a bug, and not a thing to choose. They are back as a `known_bug_` test that allows each only its own excess. Seeds 10, 11 and 14 to 16 passed.
 
 ## A test that became lighter
 
-`searches_for_relays_do_not_keep_a_network_full` no longer aims its load at one slot, and is less strict for that. It still depends on the schedule: 2 of 16 other seeds fail it.
+`searches_for_relays_do_not_keep_a_network_full` no longer aims its load at one slot, and is less strict for that. Its old workload, which fails, is kept as a `known_bug_` test. It still depends on the schedule: 2 of 16 other seeds fail it.

@@ -320,7 +320,7 @@ impl CommandEngine {
     pub fn holds_key(&mut self, key: &[u8]) -> bool {
         let TxnObservers { watches, long, .. } = &mut self.shared.observers;
         let is_slot_locked =
-            long.has_contested_slots() && long.lock_of(crate::slot_of(key)).is_some();
+            long.has_contested_slots() && long.lock_of(crate::slot::slot_of(key)).is_some();
         (is_slot_locked || watches.contains(key)) && follows_rule(Rule::EvictSparesHeld)
     }
 

@@ -1,6 +1,4 @@
 //! The part of the fuzzing that is short enough for every test run.
-//!
-//! Seeds 0 and 4 are left out. Their crowds of subscribers pass a limit in some runs, which is a known issue.
 
 use std::process::Command;
 
@@ -36,6 +34,16 @@ fn hostile_requests_crash_stall_and_bloat_no_node_with_compressed_values() {
 fn known_bug_endless_scripts_of_clients_that_have_left_hold_up_their_slots_writes() {
     let complaint = complaint("--from 6 --seeds 1 --max-turn-ms 1000");
     assert!(complaint.is_some_and(|it| it.contains("got no whole reply")));
+}
+
+/// Only some runs pass these limits. The seeds may fail in no other way.
+#[test]
+fn known_bug_crowds_of_subscribers_can_stretch_a_turn_or_bloat_a_node() {
+    for (seed, excess) in [(0, "beside its lanes"), (4, "took a turn of")] {
+        if let Some(complaint) = complaint(&format!("--from {seed} --seeds 1")) {
+            assert!(complaint.contains(excess) && complaint.contains("SUBSCRIBE"), "{complaint}");
+        }
+    }
 }
 
 #[test]

@@ -45,6 +45,31 @@ pub struct TurnBudget {
     pub busy: Duration,
 }
 
+/// The lanes, as they are lent to a job amid a request or a message. It may change only one data lane at a time.
+pub struct LentLanes<'a>(&'a mut LaneTable);
+
+impl Deref for LentLanes<'_> {
+    type Target = LaneTable;
+
+    fn deref(&self) -> &LaneTable {
+        self.0
+    }
+}
+
+impl<'a> LentLanes<'a> {
+    pub fn new(table: &'a mut LaneTable) -> Self {
+        Self(table)
+    }
+
+    pub fn lane(&mut self, id: LaneId) -> Option<LaneHandle<'_>> {
+        self.0.lane(id)
+    }
+
+    pub fn data_mut(&mut self, id: LaneId) -> Option<(&mut DataLane, NodeLaneIo<'_>)> {
+        self.0.data_mut(id)
+    }
+}
+
 /// The lanes, as they are lent to a job for one event. A job may read all of the table, but changes only one
 /// lane at a time. It can neither begin nor end a lane, nor admit a request.
 pub struct JobTable<'a> {

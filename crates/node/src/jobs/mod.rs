@@ -24,7 +24,7 @@ use cluster::{ClusterMap, LaneId, MonoTime, NodeId, NodeStats};
 use self::backup::BackupWriter;
 pub use self::backup::backup_bytes;
 use self::eviction::Evictor;
-pub use self::job::{Job, JobTable, TurnBudget};
+pub use self::job::{Job, JobTable, LentLanes, TurnBudget};
 use self::journals::JournalScheduler;
 use self::key_survey::KeySurveyor;
 use self::maintenance::MaintenanceScheduler;

@@ -266,8 +266,9 @@ fn a_sick_relay_is_put_aside_and_left_and_the_hosts_that_it_joined_are_not() {
 }
 
 /// Fills every node's link for two seconds. Returns the share of good writes from ten seconds after that, and the
-/// nodes' writes to each other in a second then, over those in calm.
-fn recovery_from_a_full_network(planted_bug: Option<Rule>) -> (f64, f64) {
+/// nodes' writes to each other in a second then, over those in calm. A takeover turns most requests to one lane for
+/// good, unless the script `spreads_load` again.
+fn recovery_from_a_full_network(planted_bug: Option<Rule>, spreads_load: bool) -> (f64, f64) {
     let mut world = busy_pod("6+2", 20, None);
     probes::plant_bug(planted_bug);
     let nodes = world.nodes_on(0..20);
@@ -276,8 +277,9 @@ fn recovery_from_a_full_network(planted_bug: Option<Rule>) -> (f64, f64) {
     world.inject(Fault::Delay(nodes.clone(), everyone, millis(1), millis(30_000)));
     let mut peer_writes_at = |bytes_per_s, ms| {
         nodes.iter().for_each(|&node| world.network.limit_uplink(node, bytes_per_s));
-        // A takeover turns most requests to one lane for good, and those alone would fill its node's link.
-        world.workload.drop_focus();
+        if spreads_load {
+            world.workload.drop_focus();
+        }
         let before = world.network.peer_writes;
         world.wait(ms);
         (world.network.peer_writes - before) as f64 / ms as f64
@@ -292,8 +294,14 @@ fn recovery_from_a_full_network(planted_bug: Option<Rule>) -> (f64, f64) {
 
 #[test]
 fn searches_for_relays_do_not_keep_a_network_full() {
-    let (good_share, traffic) = recovery_from_a_full_network(None);
+    let (good_share, traffic) = recovery_from_a_full_network(None, true);
     assert!(good_share == 1.0 && traffic < 1.5, "{good_share}, {traffic}");
-    let (good_share, traffic) = recovery_from_a_full_network(Some(Rule::TimeRelays));
+    let (good_share, traffic) = recovery_from_a_full_network(Some(Rule::TimeRelays), true);
     assert!(good_share < 0.5 && traffic > 4.0, "{good_share}, {traffic}");
+}
+
+#[test]
+fn known_bug_a_network_that_was_full_does_not_recover_under_a_load_on_one_lane() {
+    let (good_share, traffic) = recovery_from_a_full_network(None, false);
+    assert!(good_share < 1.0 || traffic >= 1.5, "{good_share}, {traffic}");
 }

@@ -12,6 +12,7 @@ use super::errors::*;
 use super::{NodeContext, RequestAttempt};
 use crate::clients::wait::WaitReason;
 use crate::clients::{StopPhase, WakeCondition};
+use crate::jobs::LentLanes;
 use crate::lanes::TxnDenial;
 
 /// How much later than another node this one may read a new map, in a calm cluster.
@@ -122,7 +123,7 @@ impl RequestAttempt<'_, '_, '_> {
             }
             TxnDenial::Aborted(TxnAbort::Full)
                 if let NodeContext { jobs, lanes, txn_options, .. } = &mut *self.node
-                    && jobs.evictor().handle_full(lanes, lane, *txn_options) =>
+                    && jobs.evictor().handle_full(LentLanes::new(lanes), lane, *txn_options) =>
             {
                 let wait = WakeCondition::on(lane, Some(now + EVICTION_RETRY_DELAY));
                 self.hold_or(

@@ -19,7 +19,7 @@ use commands::CommandEngine;
 
 use self::victims::{EvictionStep, is_barren, take_step};
 use super::maintenance::MaintenanceScheduler;
-use crate::jobs::{Job, JobTable};
+use crate::jobs::{Job, JobTable, LentLanes};
 use crate::lanes::data::DataLane;
 use crate::lanes::held::LaneRole;
 use crate::lanes::progress::Starvation;
@@ -111,7 +111,12 @@ impl Evictor {
     }
 
     /// A holder has denied a claim, and these lanes take its room.
-    pub fn handle_request(&mut self, table: &mut LaneTable, request: &RoomRequest, now: MonoTime) {
+    pub fn handle_request(
+        &mut self,
+        mut table: LentLanes<'_>,
+        request: &RoomRequest,
+        now: MonoTime,
+    ) {
         for &id in &request.lanes {
             // A lane that lacks pages would have to decode its sample, so it evicts only for its own writes. So does
             // one whose writes wait, since it may be the cause.
@@ -120,13 +125,18 @@ impl Evictor {
                 .and_then(|it| it.progress().eviction.starved)
                 .is_some_and(|it| it.is_recent(now));
             if self.settings.is_some() && !is_starved && !table.lacks_pages(id) {
-                self.press(table, id, (0, request.permille), now);
+                self.press(&mut table, id, (0, request.permille), now);
             }
         }
     }
 
     /// A client's transaction on a lane has ended with `Full`. Returns whether it should wait, and then run again.
-    pub fn handle_full(&mut self, table: &mut LaneTable, id: LaneId, options: TxnOptions) -> bool {
+    pub fn handle_full(
+        &mut self,
+        mut table: LentLanes<'_>,
+        id: LaneId,
+        options: TxnOptions,
+    ) -> bool {
         let (now, most_bytes) = (options.now, table.reservations().lane_limit_bytes());
         let Some((settings, mut lane)) = self.settings.as_ref().zip(table.lane(id)) else {
             return false;
@@ -152,7 +162,7 @@ impl Evictor {
             self.gave_up_at = Some(now);
         }
         if !(gives_up && needs_others) {
-            self.press(table, id, (wanted_bytes, 0), now);
+            self.press(&mut table, id, (wanted_bytes, 0), now);
         }
         !gives_up
     }
@@ -160,7 +170,7 @@ impl Evictor {
     /// Has a lane evict until it has its share free, and more: `wanted_bytes` for its own write, or `permille` for others.
     fn press(
         &mut self,
-        table: &mut LaneTable,
+        table: &mut LentLanes<'_>,
         id: LaneId,
         (wanted_bytes, permille): (u64, u16),
         now: MonoTime,
