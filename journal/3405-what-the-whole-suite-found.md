@@ -12,7 +12,17 @@ The cache of large blocks is gone again, since two tests of the promises on memo
 |`a_long_outage_refuses_writes_before_memory_passes_its_promise`|550.3 MB on six nodes|546.3|
 
 Both passed twice when they ran alone, so the cause is **not proved**. But each excess is under 1 MiB a node, and [the cache](3251-a-cache-of-large-blocks.md) kept up to 2 MiB that no account knew of. It was switched off near the bound only once a second, and never for the promise of 1.7x. [3155](3155-an-attempt-to-break-the-quicker-writes.md) had already seen the peaks rise.
-It gained 30% on values of 100 KB and nothing on the main job's, which is not worth a promise, or the `unsafe` code. The figures of [3254](3254-the-profile-guided-build-timed.md) for such values include it. The other suspect is [the logs' budget](3250-logs-that-shrank-at-every-turn.md), which stays.
+It gained 30% on values of 100 KB and nothing on the main job's, which is not worth a promise, or the `unsafe` code. The figures of [3254](3254-the-profile-guided-build-timed.md) for such values include it. 
+**The first test failed again without the cache**, so I measured it. Each figure is the mean of six nodes in four runs, in MB of 1,000 KiB, and `--memory` is 98.3.
+
+|build|heap|program|state files|all|the largest|
+|---|---|---|---|---|---|
+|85a6a371|11.5|9.4|73.9|94.8|97.1|
+|without the cache|12.9|10.5|73.9|97.2|99.1|
+|mended|12.8|8.1|73.7|94.7|96.3|
+
+The program has grown, and the heap by about the least marks of use. A node unmaps its program's pages when it is near its bound, but that meant only the promised bound, which for a small full node is above `--memory`. It now means either.
+My first mend took 2.5 MiB from the lanes instead. Two tests of the documented capacity refused that, rightly.
 
 ## A refusal that left a file
 
@@ -24,6 +34,10 @@ The tests of unread replies have hundreds of bare sockets read one key of one no
 
 My first guess was the new rule for [a draining queue](3404-a-gateway-judges-its-own-queues.md), and I built a change for it before I had seen the reply. The tests compared the value without printing it.
 
+## A test that raced a start
+
+`go_redis_sees_no_error_at_a_front` passed on a busy machine, and failed 11 times of 12 on a quiet one. Its watches came within 2 s of the front's start, when a node refuses go-redis a redirection on purpose. The test now waits that out. A second reader found it as strict, and the error is now in the guide.
+
 ## The fuzzer's seeds moved
 
 The fuzzer draws from the table of commands, so the new commands gave every seed new attacks. Three of the thirteen seeds that I ran fail, and **none of the three is mended**. Whether the last release fails them too is not known.
@@ -34,7 +48,7 @@ The fuzzer draws from the table of commands, so the new commands gave every seed
 |4|A turn of 51 to 126 ms, among crowds of subscribers, in several attacks.|every run, on a busy machine|
 |0|96 MiB beside the lanes, just over the limit, with 1,500 subscribers of 2,200 channels.|1 of 2|
 
-Seed 6 is now a `known_bug_` test, with 7 in its place. I first dropped seeds 0 and 4, which was wrong: a failing seed is a bug, and not a thing to choose. They are back as a `known_bug_` test that allows each only its own excess. Seeds 10, 11 and 14 to 16 passed.
+Seed 6 is now a `known_bug_` test, with 7 in its place. I first dropped seeds 0 and 4, which was wrong: a failing seed is a bug, and not a thing to choose. They are back as a `known_bug_` test that allows each only its own excess. That is weaker than before: a run ends at its first failure, and the excess has no ceiling. Seeds 10, 11 and 14 to 16 passed.
 
 ## A test that became lighter
 

@@ -6,6 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use cluster::timeouts::SHORTEST_CLIENT_TIMEOUT;
 use testkit::raw_client::RawClient;
 use testkit::{ClusterClient, ClusterPlan, ProcessId, Slot, TEST_TIMEOUT, TestCluster, wait_for};
 
@@ -72,6 +73,8 @@ fn beside_crowd<T>(owner: &str, work: impl FnOnce() -> Result<T>) -> Result<T> {
 /// Runs a program of `planned_operations.rs` with all its keys in the hot slot.
 fn sees_no_error(program: impl Fn() -> Result<Command>) -> Result<()> {
     let mut cluster = start_cluster()?;
+    // For so long, a node that has just started refuses go-redis a watch that it would otherwise redirect.
+    thread::sleep(SHORTEST_CLIENT_TIMEOUT);
     let owner = shown_node(&cluster)?;
     let start = |works: &str, name: &str| {
         let mut command = program()?;

@@ -96,7 +96,7 @@ impl RequestPipeline {
         self.guard.presence.wait_of(since, now)
     }
 
-    /// The memory that forwarded    /// The memory that forwarded requests and their replies take.
+    /// The memory that forwarded requests and their replies take.
     #[inline]
     pub fn forwarded_bytes(&self) -> usize {
         match self.forwarding.as_deref() {
