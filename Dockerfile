@@ -2,7 +2,9 @@
 FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY . .
-RUN cargo build --release --locked --package stripewell
+# As in the packages, the names of functions stay, for backtraces.
+RUN cargo build --release --locked --package stripewell \
+    && strip --strip-debug target/release/stripewell
 
 FROM debian:bookworm-slim
 # Backups to S3 need the public authorities.

@@ -145,3 +145,8 @@
 - [2902 Freeing a script's long strings took one turn](../2902-freeing-long-strings-took-one-turn.md). A script that had made hundreds of long strings freed them all in one turn of 58 to 87 ms.
 - [3302 Patterns pay for what they do](../3302-patterns-pay-for-what-they-do.md). Matching one message against a node's patterns could take a turn of 90 ms. It is now charged for its real work, against a fifth of the old bound.
 - [3402 A zone took a sender and its witnesses](../3402-a-zone-took-a-sender-and-its-witnesses.md). A member that has been silent for 3 s now counts as ended, where a node counts the hosts that could have hidden a gap.
+- [3502 Three attacks by crowds](../3502-three-attacks-by-crowds.md). The fuzzer's seeds 0, 4 and 6, which [had become known bugs](../3405-what-the-whole-suite-found.md), are strict tests again. `tools/hostile/tests/crowds.rs` has their attacks in a form that no new command can shift.
+- [3504 Links return to their hubs](../3504-links-return-to-their-hubs.md). A far link closes its own socket after 20 s, at an idle moment, and its next message tries a hub again.
+- [3505 A lost probe passed for an answer](../3505-a-lost-probe-passed-for-an-answer.md). A client that has hung up on a held write counts as still there only once its kernel has acknowledged the probe.
+- [3550 A former owner asks for the cut](../3550-a-former-owner-asks-for-the-cut.md). A planned move no longer calls a write uncertain that the next owner has saved. The former owner asks where the cut fell.
+- [3920 A held watch is answered within a second](../3920-a-held-watch-is-answered-within-a-second.md). An owner holds new watches for 0.7 s after the open ones have ended, and a lane that holds them keeps its turn to be given back. Two narrower cases stay open. *Open.*

@@ -37,3 +37,6 @@
 - [1760 A burst ended a slow node's time as a suspect](../1760-a-burst-ended-a-slow-nodes-time-as-a-suspect.md). A slow node in a noisy pod is now named even if bursts of traffic keep making it busy for a moment.
 - [2851 A storm of detours](../2851-a-storm-of-detours.md). Searches for relays kept a full network full for ever, and now give way to any sign of a queue.
 - [3101 A sick relay](../3101-a-sick-relay.md). A late answer through a relay is held against the peer only if the relay itself is prompt, and links leave a relay that is put on probation.
+- [3600 The seeds beside sick hosts](../3600-the-seeds-beside-sick-hosts.md). Seeds that failed beside a sick host had seven causes. Four were bugs and are mended, and three remain as known issues, of which the check now excuses two.
+- [3601 A roll call as the network fills](../3601-a-roll-call-as-the-network-fills.md). A pod whose hosts are all stalling no longer gives a host's keys away after a roll call.
+- [3602 A link that had only timed a stall](../3602-a-link-that-had-only-timed-a-stall.md). A link searches for a relay before it is reported as stalled, whatever it has lately taken for its usual wait.

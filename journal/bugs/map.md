@@ -39,3 +39,4 @@
 - [1601 A late newcomer kept no record of a loss](../1601-a-late-newcomer-kept-no-record-of-a-loss.md). The map now names the version that gave voters up, and every later newcomer records it on its host's disk.
 - [1603 `XDEL` made a stream's copy begin again](../1603-xdel-made-a-copy-begin-again.md). A change of a long stream's state is now logged as that alone, so deleting finished jobs no longer keeps slots closed in a reshape.
 - [3050 A controller that fell behind](../3050-a-controller-that-fell-behind.md). With 4,000 nodes, a controller that was short of CPU time fell minutes behind its sockets, took every node for well, and replaced nobody. Each cost that grew with its own lateness is now gone.
+- [3604 A closed batch that lacked room](../3604-a-closed-batch-that-lacked-room.md). A reshape's target now waits only half a second for memory once its source is closed.

@@ -43,3 +43,4 @@
 - [2024 Nodes of 130 MB at 4+2](../2024-nodes-of-130-mb-at-four-plus-two.md). Such nodes pass 1.7x even with no holes, because the promise leaves 19 MiB for a process that takes 19 to 22. *Open.*
 - [2025 What is left for a few large keys](../2025-what-is-left-for-a-few-large-keys.md). Merging stripes does not bring hashes of a megabyte under 1.7x in a small cluster, and the two cures that would both need a new kind of move. *Open.*
 - [2050 A node was filled before it gave its program back](../2050-a-node-was-filled-before-it-gave-its-program-back.md). A node now gives back the pages that only its start needed in the turn in which it gets its first map.
+- [3551 Logs near a node's memory](../3551-logs-near-a-nodes-memory.md). Logs now give their spare room up near `--memory`, and a large log after one quiet tick. Open: bursts on a starved machine can still take a full node past it. *Open.*

@@ -69,3 +69,4 @@
 - [2001 One consent replaced two copies](../2001-one-consent-replaced-two-copies.md). `import --replace-copy` needs the masters' addresses if several have restarted.
 - [2002 A second cut-over skipped the last step](../2002-a-second-cut-over-skipped-the-last-step.md). A second `cut-over --unsaved-fence` has the append-only files written anew.
 - [3300 Updates beside pods that are not ready](../3300-updates-beside-unready-pods.md). The chart refuses an upgrade that restarts the servers while any of them is not ready.
+- [3552 A cut-over waits for the hangup](../3552-a-cut-over-waits-for-the-hangup.md). `cut-over` returns only once the import has stopped following the source's masters.

@@ -18,3 +18,4 @@
 - [3201 The event on separate machines](../3201-the-event-on-separate-machines.md). Eight gateways held the whole event, 2 million reads and 50,000 writes a second of one key, and the other players were no later than without it. Fronts held the reads, but not all the writes. No answer was stale. *Open.*
 - [3202 Four thousand real nodes](../3202-four-thousand-real-nodes.md). Three controllers on etcd formed a cluster of 4,000 real nodes with TLS within 20 s, but it never became calm. So the silent host and the silent rack were not timed. *Open.*
 - [3203 The pod on a quiet machine](../3203-the-pod-on-a-quiet-machine.md). With no tunnel and no stolen time, a pod at Kestrel's whole load answers about 99.9% of requests within 20 ms in calm. **Beside a sick host it misses that, as Valkey does**, because that host's own keys stay late. *Open.*
+- [3651 A pod of 24 servers](../3651-a-pod-of-24-servers.md). **The pod has not passed, so 240 servers were not started.** No answer was wrong. A dead server of 12 GiB was rebuilt in 87 s, where the build before took 129 s, and two took about 155 s with either. Even at a quarter of Kestrel's load, 8% to 25% of requests took over 20 ms in calm. *Open.*

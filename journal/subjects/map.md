@@ -44,3 +44,4 @@
 - [3052 A sentry for each host](../3052-a-sentry-for-each-host.md). Above 1,000 nodes, one node of each host sends every heartbeat, and the others send one in five while they have no news.
 - [3054 The chance of losing keys](../3054-the-chance-of-losing-keys.md). `cargo xtask odds` works out the chance of a loss from real maps, and [the guide](../../docs/sizing.md#the-chance-of-losing-keys) advises 8+3 from about 200 servers.
 - [3103 An attempt to break sentries](../3103-an-attempt-to-break-sentries.md). [Resting nodes](../3052-a-sentry-for-each-host.md) and the controller's shorter reviews were tried from outside on real processes, and no fault broke them.
+- [3603 A sentry checks on its wards](../3603-a-sentry-checks-on-its-wards.md). A sentry pings its host's resting nodes, so one that hangs alone is missed as soon as in a small cluster.

@@ -53,3 +53,29 @@ func (r *run) interruptRepairs() {
 	// So that the last reading decodes from what was repaired.
 	r.destroySome(r.someHosts(r.m), 0)
 }
+
+// repairOnBadLinks begins a rebuild once links have turned bad. A second death may fall inside it.
+func (r *run) repairOnBadLinks() {
+	const length = 10
+	for end := now() + 2*faultTime; now() < end; {
+		hosts := r.someHosts(r.layout.hosts)
+		doomed, some, gap := hosts[:1+r.rng.Intn(r.m)], hosts[r.m:][:1+r.rng.Intn(3)], oneOf(r.rng, 0, 0.7, 2)
+		percent, roundTrip, rate := oneOf(r.rng, 1, 3, 8), oneOf(r.rng, 0.008, 0.03), oneOf(r.rng, "30mbit", "100mbit")
+		spoilLinks := oneOf(r.rng,
+			func() { r.losePackets(nil, percent, length) },
+			func() { r.losePackets(some, 2*percent, length) },
+			func() { r.congest(hosts, rate, length) },
+			func() {
+				together(func() { r.congest(some, rate, length) }, func() { r.losePackets(nil, percent, length) })
+			},
+			func() { each(hosts, func(host *machine) { r.lengthenRoundTrips(host, roundTrip, length) }) })
+		together(spoilLinks, func() { sleep(1); r.destroySome(doomed, gap) })
+		if !r.settle(true) {
+			return
+		}
+		r.expectSoundPages()
+		each(r.deadHosts(), r.revive)
+		sleep(1.5)
+	}
+	r.destroySome(r.someHosts(r.m), 0)
+}

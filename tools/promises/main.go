@@ -68,6 +68,7 @@ P61 CLUSTERSCAN
 P62 stripewell flush
 P63 the writes of clients that hung up
 P64 no second cluster forms
+P73 no error in a planned stop
 P76 a live move loses no write
 P77 messages come once and in order
 P78 overload applies nothing refused
@@ -82,7 +83,9 @@ P91 writes go on without a zone
 P92 repairs leave sound pages
 P93 a restart needs no controller
 P94 fronts change no answer
-P95 only a cache is evicted`, "\n")
+P95 only a cache is evicted
+P96 WAITAOF outlasts a power cut
+P105 a standby takes over`, "\n")
 
 var (
 	length     = flag.Duration("time", 10*time.Minute, "go on starting episodes for this long; each that is chosen runs at least once")

@@ -4,6 +4,7 @@ package main
 
 import (
 	"fmt"
+	"math/rand"
 	"net/http"
 	"os"
 	"reflect"
@@ -248,4 +249,13 @@ func (r *run) rollingUpdate() {
 			}
 		}
 	}
+}
+
+// bounceLanes calls a drain off as soon as it has ended, or before, so that lanes go straight back to their former owner.
+func bounceLanes(r *run, rng *rand.Rand) {
+	host := oneOf(rng, r.hosts[:r.layout.hosts]...)
+	r.setRepairRate(GiB)
+	r.drain(host, time.Duration(oneOf(rng, 200, 500, 3000))*time.Millisecond)
+	r.cancelDrain(host)
+	sleep(oneOf(rng, 0.05, 0.3, 1))
 }

@@ -224,6 +224,8 @@ impl<'a> ReplyVerifier<'a> {
             if REFUSALS.contains(&kind) { WriteOutcome::Refused } else { WriteOutcome::Unknown };
         let moved_to =
             words.nth(1).filter(|_| kind == "MOVED").map(|to| NodeAddress(to.to_owned()));
+        // `TRYAGAIN` has many causes, which only its text tells apart.
+        let kind = if kind == "TRYAGAIN" { error.split(';').next().unwrap_or(kind) } else { kind };
         self.retry(attempt, outcome, kind, moved_to.filter(|to| !to.host().is_empty()));
     }
 

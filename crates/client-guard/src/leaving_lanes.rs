@@ -50,16 +50,24 @@ struct WatchWait {
     /// Since when new watches have been held. They are let in again while a slow one is waited for.
     holding_since: Option<MonoTime>,
     watched_at: MonoTime,
-    has_ended: bool,
+    ended_at: Option<MonoTime>,
 }
 
 impl WatchWait {
     fn new(now: MonoTime) -> Self {
-        Self { began_at: now, holding_since: Some(now), watched_at: now, has_ended: false }
+        Self { began_at: now, holding_since: Some(now), watched_at: now, ended_at: None }
     }
 
-    fn has_held_for(&self, span: Duration, now: MonoTime) -> bool {
-        self.holding_since.is_some_and(|since| now - since >= span)
+    fn has_ended(&self) -> bool {
+        self.ended_at.is_some()
+    }
+
+    fn has_been_over_for(&self, span: Duration, now: MonoTime) -> bool {
+        self.ended_at.is_some_and(|at| now - at >= span)
+    }
+
+    fn is_holding(&self, now: MonoTime) -> bool {
+        self.holding_since.is_some() && !self.has_been_over_for(LEAVING_LANE_HOLD, now)
     }
 
     /// `open` is the open watch that would suffer most if its lane left.
@@ -69,12 +77,16 @@ impl WatchWait {
         }
         let must_outwait =
             open == Some(WatchKind::Marked) && now - self.began_at < UNPINNED_WATCH_TIMEOUT;
-        let is_hold_over = self.has_held_for(OPEN_WATCH_TIMEOUT, now);
+        let is_hold_over =
+            self.holding_since.is_some_and(|since| now - since >= OPEN_WATCH_TIMEOUT);
         match self.holding_since {
             None if must_outwait => {}
             None => self.holding_since = Some(now),
             Some(_) if is_hold_over && must_outwait => self.holding_since = None,
-            Some(_) => self.has_ended = is_hold_over || now - self.watched_at >= AFTERMATH,
+            Some(_) if is_hold_over || now - self.watched_at >= AFTERMATH => {
+                self.ended_at = Some(now)
+            }
+            Some(_) => {}
         }
     }
 }
@@ -83,7 +95,10 @@ impl LeavingLanes {
     /// A controller means to move `lane`.
     pub fn handle_notice(&mut self, lane: LaneId, now: MonoTime) {
         // A controller repeats its notice until it has the report, which must not prolong the wait.
-        if self.notices.get(&lane).is_none_or(|it| it.has_held_for(LEAVING_LANE_REPORT_PERIOD, now))
+        if self
+            .notices
+            .get(&lane)
+            .is_none_or(|it| it.has_been_over_for(LEAVING_LANE_REPORT_PERIOD, now))
         {
             self.notices.insert(lane, WatchWait::new(now));
         }
@@ -103,15 +118,15 @@ impl LeavingLanes {
         if let Some(wait) = &mut self.stop {
             wait.advance(watches.map(|(_, kind)| kind).max(), now);
         }
-        self.stop.take_if(|wait| wait.has_ended);
+        self.stop.take_if(|wait| wait.has_ended());
         self.stop.is_none()
     }
 
     /// A client wants to begin a watch on `lane`. Returns whether it may now.
-    pub fn admit_watch(&mut self, lane: LaneId) -> bool {
+    pub fn admit_watch(&mut self, lane: LaneId, now: MonoTime) -> bool {
         self.is_report_due |= !self.has_seen_watch;
         self.has_seen_watch = true;
-        self.notices.get(&lane).into_iter().chain(&self.stop).all(|it| it.holding_since.is_none())
+        self.notices.get(&lane).into_iter().chain(&self.stop).all(|it| !it.is_holding(now))
     }
 
     /// Follows the notices, and returns whether the controllers should have a heartbeat at once.
@@ -127,7 +142,7 @@ impl LeavingLanes {
             self.next_review = now + REVIEW_INTERVAL;
             let is_own = |lane| map.and_then(|it| it.holder(lane)).is_some_and(|it| it.node == id);
             self.notices
-                .retain(|&lane, it| !it.has_held_for(LEAVING_LANE_HOLD, now) && is_own(lane));
+                .retain(|&lane, it| !it.has_been_over_for(LEAVING_LANE_HOLD, now) && is_own(lane));
             if let Some(map) = map {
                 self.advance_notices(watches, map, now);
             }
@@ -137,7 +152,7 @@ impl LeavingLanes {
 
     /// When [`Self::review`] may have news, though no client sends anything.
     pub fn deadline(&self) -> Option<MonoTime> {
-        self.notices.values().any(|it| !it.has_ended).then(|| self.next_review + REVIEW_INTERVAL)
+        self.notices.values().any(|it| !it.has_ended()).then(|| self.next_review + REVIEW_INTERVAL)
     }
 
     fn advance_notices(
@@ -146,7 +161,7 @@ impl LeavingLanes {
         map: &ClusterMap,
         now: MonoTime,
     ) {
-        if self.notices.values().all(|it| it.has_ended) {
+        if self.notices.values().all(|it| it.has_ended()) {
             return;
         }
         let mut by_lane = FxHashMap::<LaneId, WatchKind>::default();
@@ -154,16 +169,17 @@ impl LeavingLanes {
             let open = by_lane.entry(map.lane_of(slot)).or_insert(kind);
             *open = kind.max(*open);
         }
-        for (lane, wait) in self.notices.iter_mut().filter(|(_, it)| !it.has_ended) {
+        for (lane, wait) in self.notices.iter_mut().filter(|(_, it)| !it.has_ended()) {
             wait.advance(by_lane.get(lane).copied(), now);
-            self.is_report_due |= wait.has_ended;
+            self.is_report_due |= wait.has_ended();
         }
     }
 
     /// See [`Heartbeat::unwatched_lanes`](cluster::Heartbeat::unwatched_lanes).
     pub fn report(&self, now: MonoTime) -> Option<Vec<LaneId>> {
-        let is_reported =
-            |it: &WatchWait| it.has_ended && !it.has_held_for(LEAVING_LANE_REPORT_PERIOD, now);
+        let is_reported = |it: &WatchWait| {
+            it.has_ended() && !it.has_been_over_for(LEAVING_LANE_REPORT_PERIOD, now)
+        };
         let lanes = self.notices.iter().filter(|(_, it)| is_reported(it)).map(|(&lane, _)| lane);
         self.has_seen_watch.then(|| lanes.collect())
     }

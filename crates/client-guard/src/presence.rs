@@ -10,7 +10,8 @@
 //! A wait that needs no fault, such as one for a lock, is no evidence (journal/2150).
 //!
 //! A write that is in doubt waits for a [`Probe`], and runs if its client is still there. That rests on the client's kernel
-//! getting what the node sends, so the write does not run while an earlier reply is being sent again (journal/923).
+//! getting what the node sends, so the write does not run while an earlier reply is being sent again (journal/923). A client
+//! that has hung up counts as still there only once its kernel has acknowledged the probe (journal/3505).
 
 use std::time::Duration;
 
@@ -21,6 +22,8 @@ use crate::resends::MIN_PATIENCE;
 
 /// What the two kernels may take over an urgent byte, besides two round trips.
 const URGENT_BYTE_SLACK: Duration = Duration::from_millis(20);
+/// How often the driver looks for the acknowledgement of an urgent byte, which a kernel may delay by 40 ms.
+const RECEIPT_INTERVAL: Duration = Duration::from_millis(10);
 /// A client that writes and closes at once has closed by then. Its close shows that the path works only if it comes
 /// before the probe.
 const CLOSE_TIME: Duration = Duration::from_millis(3);
@@ -38,6 +41,8 @@ pub enum Probe {
     /// A byte of TCP's urgent data, for a client that has hung up. A closed socket answers it with a reset.
     /// One that has only shut down its sending side skips it.
     UrgentByte,
+    /// Nothing. The driver only looks whether the urgent byte has been acknowledged, since it may have been lost.
+    Receipt,
 }
 
 /// What TCP says of a connection that has just been probed.
@@ -47,6 +52,8 @@ pub struct ProbeOutcome {
     pub round_trip: Duration,
     /// Whether an earlier reply has timed out, and has still not been acknowledged.
     pub is_reply_lost: bool,
+    /// Whether the connection stands, and the client's kernel has acknowledged all that has been sent.
+    pub is_all_received: bool,
 }
 
 /// What is known of a connection when its client hangs up.
@@ -139,7 +146,10 @@ impl Presence {
     #[inline]
     pub fn handle_input_drained(&mut self) {
         // The socket may still hold input from before the hangup.
-        if !matches!(self.state, State::Present | State::InDoubt(Probe::UrgentByte, _)) {
+        if !matches!(
+            self.state,
+            State::Present | State::InDoubt(Probe::UrgentByte | Probe::Receipt, _)
+        ) {
             self.state = State::Present;
         }
     }
@@ -211,8 +221,18 @@ impl Presence {
         let wait_with = |slack| MAX_PROBE_TIME.min(2 * outcome.round_trip + slack);
         let wait = match self.state {
             // That outlasts the write, which is refused unless the reply gets through and brings a reset first.
-            State::Requested(_) if outcome.is_reply_lost => 2 * REQUEST_HOLD_TIMEOUT,
-            State::Requested(Probe::UrgentByte) => wait_with(URGENT_BYTE_SLACK),
+            State::Requested(Probe::Acknowledge) if outcome.is_reply_lost => {
+                2 * REQUEST_HOLD_TIMEOUT
+            }
+            State::Requested(Probe::UrgentByte) => {
+                self.state = State::InDoubt(Probe::Receipt, now + wait_with(URGENT_BYTE_SLACK));
+                return;
+            }
+            State::Requested(Probe::Receipt) if !outcome.is_all_received => {
+                self.state = State::InDoubt(Probe::Receipt, now + RECEIPT_INTERVAL);
+                return;
+            }
+            State::Requested(Probe::Receipt) => Duration::ZERO,
             State::Requested(_) => wait_with(ACKNOWLEDGE_SLACK),
             _ => return,
         };
@@ -231,7 +251,8 @@ mod tests {
     use super::*;
 
     const ROUND_TRIP: Duration = Duration::from_millis(1);
-    const CLEAR: ProbeOutcome = ProbeOutcome { round_trip: ROUND_TRIP, is_reply_lost: false };
+    const CLEAR: ProbeOutcome =
+        ProbeOutcome { round_trip: ROUND_TRIP, is_reply_lost: false, is_all_received: true };
 
     fn hangup_with(waiting_since: Option<MonoTime>) -> Hangup {
         let has_waiting_request = waiting_since.is_some();
@@ -271,6 +292,22 @@ mod tests {
         presence.handle_hangup(hangup_with(Some(arrival)), arrival + ROUND_TRIP);
         assert!(presence.is_in_doubt(arrival + 3 * ROUND_TRIP));
         assert_eq!(presence.request_probe(arrival + ROUND_TRIP), Some(Probe::UrgentByte));
+    }
+
+    #[test]
+    fn a_client_that_has_hung_up_is_in_doubt_until_it_acknowledges_the_urgent_byte() {
+        let (mut presence, mut now) = (Presence::new(MonoTime(0)), MonoTime(5_000_000));
+        presence.handle_hangup(hangup_with(Some(MonoTime(0))), now);
+        let lost = ProbeOutcome { is_all_received: false, ..CLEAR };
+        for (probe, outcome) in
+            [(Probe::UrgentByte, lost), (Probe::Receipt, lost), (Probe::Receipt, CLEAR)]
+        {
+            assert!(presence.is_in_doubt(now));
+            assert_eq!(presence.request_probe(now), Some(probe));
+            presence.handle_probe_sent(outcome, now);
+            now = presence.deadline(now).unwrap();
+        }
+        assert!(!presence.is_in_doubt(now));
     }
 
     #[test]

@@ -2,7 +2,8 @@
 //!
 //! That node is the host's **sentry**. Each other node **rests** while it has nothing to report: it sends a
 //! heartbeat only once in a [`REST_INTERVAL`], and names its sentry there. A controller counts the sentry's heartbeats
-//! as those of the resting nodes too, so it misses a silent host as soon as ever.
+//! as those of the resting nodes too, so it misses a silent host as soon as ever. The sentry pings those nodes, and
+//! reports one that hangs alone.
 //!
 //! A node ends its rest by itself when it has any news. A controller that has any doubt of it sends
 //! [`ToNode::Wake`](crate::ToNode::Wake). Either way, the node is then judged by its own heartbeats.
@@ -13,8 +14,7 @@ use crate::{
     MonoTime, NodeId, ProtocolVersion,
 };
 
-/// A controller hears this many nodes with a small part of a core. No node of such a cluster rests, since a resting
-/// node that hangs alone is missed later if no peer has a use for it.
+/// A controller hears this many nodes with a small part of a core. So no node of such a cluster rests.
 const MOST_MEMBERS_WITHOUT_REST: usize = 1000;
 /// The first version whose controllers know of sentries.
 const SENTRY_VERSION: ProtocolVersion = ProtocolVersion(4);

@@ -152,6 +152,7 @@ mod tests {
             stripes,
             code,
             slots,
+            libraries: None,
         }))
     }
 

@@ -301,7 +301,7 @@ impl CommandEngine {
     pub fn held_bytes(&self) -> usize {
         self.shared.session_bytes
             + self.tracker().held_bytes()
-            + self.subscriptions().held_bytes()
+            + self.subscriptions().live_bytes()
             + self.shared.observers.long.locks.held_bytes()
     }
 

@@ -33,6 +33,15 @@ impl Runaways {
         self.0.push_front((request, now + MEMORY_RATIO * took));
     }
 
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn expire(&mut self, now: MonoTime) {
+        self.0.retain(|&(_, until)| now < until);
+    }
+
     pub fn contains(&self, request: Fingerprint, now: MonoTime) -> bool {
         self.0.iter().any(|&(it, until)| it == request && now < until)
     }

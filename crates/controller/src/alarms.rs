@@ -1,5 +1,6 @@
 //! Passes nodes' reports of overdue peers to `roll_call`, and its findings to `stops`.
 
+use cluster::timeouts::MAX_TURN;
 use cluster::{MemberState, NodeId, OverdueReport, ToNode};
 
 use crate::roll_call::Accusation;
@@ -7,6 +8,10 @@ use crate::{Controller, ControllerOutput};
 
 impl Controller {
     fn handle_overdue(&mut self, witness: NodeId, report: &OverdueReport) {
+        // A node that is only busy answers within a turn.
+        for &(accused, _) in report.peers.iter().filter(|(_, silence)| *silence > MAX_TURN) {
+            self.wake_accused(accused);
+        }
         let Some(map) = self.store.map() else { return };
         let up = |node| map.members.get(&node).filter(|it| it.state == MemberState::Up);
         if up(witness).is_none() {

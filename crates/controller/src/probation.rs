@@ -27,16 +27,25 @@ const PROMPT_PERIOD: Duration = PROBATION_PERIOD.saturating_mul(4);
 /// Its stay doubles from that to 512 s. It is used anyway if protection needs it.
 const MAX_SLOW_DOUBLINGS: u32 = 7;
 /// A host that is slow again while on parole is probably slow only under load, which no probe can show. Each trial
-/// costs its pod some late writes, so such a relapse counts as this many.
+/// costs its pod some late writes, so such a relapse stays as if it were this many. No later probation pays for that.
 const RELAPSES_ON_PAROLE: u32 = 3;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Probations {
-    /// When each cause last began a probation, and how many it had begun shortly before that.
-    relapses: BTreeMap<ProbationCause, (MonoTime, u32)>,
+    /// The last probation that each cause has begun.
+    relapses: BTreeMap<ProbationCause, Relapse>,
     /// When each slow host was released, if that was lately.
     released_at: BTreeMap<String, MonoTime>,
     well: Streaks<(NodeId, ProbationCause)>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Relapse {
+    began: MonoTime,
+    /// How many probations its cause had begun shortly before.
+    count: u32,
+    /// How often its stay is doubled. That is at least `count`.
+    doublings: u32,
 }
 
 impl Probations {
@@ -65,23 +74,24 @@ impl Probations {
         let (well_for, latest) = (self.well.extend((node, cause), now), self.relapses.get(&cause));
         match cause {
             ProbationCause::Unreachable(_) => {
-                let doublings = latest.map_or(0, |it| it.1.min(MAX_UNREACHABLE_DOUBLINGS));
+                let doublings = latest.map_or(0, |it| it.doublings.min(MAX_UNREACHABLE_DOUBLINGS));
                 well_for >= PROBATION_PERIOD * (1 << doublings)
             }
             // The stay runs from its beginning. Among noisy machines no host is prompt for minutes on end.
             ProbationCause::Slow(_) => {
                 well_for >= PROMPT_PERIOD
-                    && latest.is_none_or(|&(began, relapses)| {
-                        now - began >= PROMPT_PERIOD * (1 << relapses.min(MAX_SLOW_DOUBLINGS))
+                    && latest.is_none_or(|it| {
+                        now - it.began
+                            >= PROMPT_PERIOD * (1 << it.doublings.min(MAX_SLOW_DOUBLINGS))
                     })
             }
         }
     }
 
     fn count_relapse(&mut self, cause: ProbationCause, least: u32, now: MonoTime) {
-        self.relapses.retain(|_, &mut (at, _)| now - at < RELAPSE_MEMORY);
-        let relapses = self.relapses.get(&cause).map_or(0, |&(_, count)| count + 1);
-        self.relapses.insert(cause, (now, relapses.max(least)));
+        self.relapses.retain(|_, it| now - it.began < RELAPSE_MEMORY);
+        let count = self.relapses.get(&cause).map_or(0, |it| it.count + 1);
+        self.relapses.insert(cause, Relapse { began: now, count, doublings: count.max(least) });
     }
 
     /// Discards the time that the node has served.
@@ -114,5 +124,27 @@ impl<K: Ord> Streaks<K> {
 
     fn is_running(&self, key: &K, now: MonoTime) -> bool {
         self.0.get(key).is_some_and(|&(_, last)| now - last < SLOWNESS_WINDOW)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Seed 19241.
+    #[test]
+    fn one_hosts_relapse_on_parole_counts_only_once_against_the_next_host() {
+        let (mut probations, mut now, pod) = (Probations::default(), MonoTime(0), PodId(0));
+        let stays = [(1, "one"), (1, "one"), (2, "other")].map(|(node, host)| {
+            let began = now;
+            probations.begin_for_slow_host(pod, host, now);
+            probations.restart(NodeId(node), ProbationCause::Slow(pod));
+            while !probations.serve(NodeId(node), ProbationCause::Slow(pod), now) {
+                now = now + Duration::from_secs(1);
+            }
+            probations.release_slow_host(host, now);
+            (now - began).as_secs()
+        });
+        assert_eq!(stays, [4, 32, 16]);
     }
 }

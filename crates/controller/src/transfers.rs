@@ -35,7 +35,7 @@ impl TransferRun {
 
 impl Transfers {
     pub fn handle_new_map(&mut self, map: &ClusterMap) {
-        self.filling.clear();
+        let before = std::mem::take(&mut self.filling);
         let repairing = map.stripes_with_ids().filter(|(_, it)| it.is_repairing() && !it.halted);
         for (_, stripe) in repairing.filter(|&(id, it)| !only_waits_for_slow_hosts(map, id, it)) {
             for (_, holder) in stripe.holders() {
@@ -43,6 +43,11 @@ impl Transfers {
                 absentees.extend(stripe.layers.iter().map(|layer| layer.node));
             }
         }
+        // An absence in a whole pod begins a run of its own. No earlier transfer has caused it (`journal/3600`).
+        let has_new_absence = |pod: &PodId| {
+            !before.contains_key(pod) && self.filling.get(pod).is_some_and(|it| !it.is_empty())
+        };
+        self.runs.retain(|pod, _| !has_new_absence(pod));
     }
 
     pub fn update(&mut self, evidence: &Evidence) {

@@ -23,7 +23,7 @@ use crate::part::{LIMITS, Part, Publishing, keep_reads};
 use crate::short_way::{Loan, ShortWay};
 use crate::socket::Socket;
 use crate::split::{Joining, share_ticket, split};
-use crate::subscriber::{Delivery, Subscriber};
+use crate::subscriber::{Delivery, Subscriber, replies_with_no_subscription};
 use crate::tickets::PartTicket;
 use crate::transaction::{Guard, Transaction};
 use crate::watch_reports::Receipts;
@@ -594,6 +594,11 @@ impl Session {
                 self.account.set(Holding::Queue, 0);
                 Bytes::from_static(b"+RESET\r\n")
             }
+            "unsubscribe" | "punsubscribe"
+                if self.subscriber.is_none() && !self.commands.transaction.is_open() =>
+            {
+                replies_with_no_subscription(name, args, self.commands.connection.protocol())
+            }
             _ if is_restricted || (subscribes && !self.commands.transaction.is_open()) => {
                 return self.run_as_subscriber(args).await;
             }
@@ -672,7 +677,9 @@ impl Session {
             None => Subscriber::open(caller).await,
         };
         self.subscriber.insert(subscriber).send(&frames::request_of(args));
-        self.await_end_of_command().await
+        self.await_end_of_command().await?;
+        self.subscriber.take_if(|it| !it.has_subscriptions());
+        Ok(())
     }
 
     async fn await_end_of_command(&mut self) -> Result<(), Dropped> {
@@ -702,7 +709,11 @@ impl Wave {
             (Some(_), Some(_)) => {
                 (publishing != Publishing::Likely) || self.predecessors.are_all_in(route.slot)
             }
-            (None, None) => !last.is_script() && !route.name.starts_with("eval"),
+            (None, None) => {
+                !last.is_script()
+                    && !route.name.starts_with("eval")
+                    && !route.name.starts_with("fcall")
+            }
             _ => false,
         }
     }
@@ -715,6 +726,12 @@ fn runs_alone(route: &Route) -> bool {
     }
     // A command that changes its connection must never reach a shared link, so this lists those that do not.
     let command = route.name.split('|').next().unwrap_or(route.name);
+    if command == "function" {
+        return !matches!(
+            route.name,
+            "function|list" | "function|dump" | "function|stats" | "function|help"
+        );
+    }
     route.name == "stripewell|gateway"
         || !matches!(
             command,
@@ -728,6 +745,8 @@ fn runs_alone(route: &Route) -> bool {
                 | "evalsha"
                 | "eval_ro"
                 | "evalsha_ro"
+                | "fcall"
+                | "fcall_ro"
                 | "wait"
                 | "role"
                 | "command"
@@ -821,7 +840,11 @@ impl SessionCommands {
             "flushall" | "flushdb" => every_node::flush(caller, args).await,
             "script|load" => every_node::load_script(caller, args).await,
             "script|flush" => every_node::flush_scripts(caller, args).await,
+            "function|load" | "function|delete" | "function|flush" | "function|restore" => {
+                every_node::change_libraries(caller, args).await
+            }
             "script|exists" => every_node::find_scripts(caller, args).await,
+            "waitaof" => crate::wait_aof::run(caller, args).await,
             "asking" | "readonly" | "readwrite" => frames::OK,
             _ if route.may_block => blocking::run(caller, route, args, ticket).await,
             name if runs_alone(route) => connection::unsupported(name),

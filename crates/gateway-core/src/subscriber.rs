@@ -1,10 +1,12 @@
 //! A client's subscriptions, which are those of a link of its own to any node.
 //!
-//! If that link fails, messages may have been missed. The client is then closed, as a node would close it.
+//! If that link fails, messages may have been missed. The client is then closed, as a node would close it. So a
+//! client has such a link only while it has a subscription. Some libraries unsubscribe each connection that they free.
 
 use std::rc::Rc;
 
 use bytes::Bytes;
+use resp::{RequestArgs, RespVersion};
 use tokio::sync::mpsc;
 
 use crate::budget::{Account, Holding};
@@ -31,6 +33,8 @@ pub struct Subscriber {
     login_replies: usize,
     /// Whether the link is in RESP2's mode for subscribers, which allows few commands.
     is_restricted: bool,
+    /// Whether the node's latest count of the link's subscriptions was above 0.
+    has_subscriptions: bool,
 }
 
 /// Something that the node has sent.
@@ -56,11 +60,16 @@ impl Subscriber {
             frames,
             login_replies: 0,
             is_restricted: false,
+            has_subscriptions: false,
         }
     }
 
     pub fn is_restricted(&self) -> bool {
         self.is_restricted
+    }
+
+    pub fn has_subscriptions(&self) -> bool {
+        self.has_subscriptions
     }
 
     pub fn send(&self, request: &[u8]) {
@@ -91,6 +100,9 @@ impl Subscriber {
             }
             // No subscriber can log in again in RESP2, so any message meanwhile is a push.
             if self.login_replies == 0 || frame.starts_with(b">") {
+                if is_count_of_subscriptions(&frame) {
+                    self.has_subscriptions = !frame.ends_with(b"\r\n:0\r\n");
+                }
                 return Some(Delivery::ForClient(frame));
             }
             if frames::is_error(&frame) {
@@ -103,6 +115,26 @@ impl Subscriber {
     pub fn has_more(&self) -> bool {
         !self.frames.is_empty()
     }
+}
+
+fn is_count_of_subscriptions(frame: &[u8]) -> bool {
+    let mut lines = frame.split(|&byte| byte == b'\n');
+    matches!(lines.next(), Some(b"*3\r" | b">3\r"))
+        && lines.nth(1).is_some_and(|verb| verb.ends_with(b"subscribe\r"))
+}
+
+/// The replies to the command `verb`, which ends subscriptions, for a client that has none.
+pub fn replies_with_no_subscription(
+    verb: &str,
+    args: RequestArgs<'_>,
+    protocol: RespVersion,
+) -> Bytes {
+    frames::reply(protocol, |reply| {
+        if args.len() == 1 {
+            commands::write_change(reply, verb, None, 0);
+        }
+        args.skip(1).iter().for_each(|name| commands::write_change(reply, verb, Some(name), 0));
+    })
 }
 
 impl Drop for Subscriber {

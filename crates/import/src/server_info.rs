@@ -134,6 +134,11 @@ impl ServerInfo {
         self.with_prefix("slave").filter_map(address).collect()
     }
 
+    /// Whether an import follows the server, or anything else that names no port.
+    pub fn has_portless_replica(&self) -> bool {
+        self.with_prefix("slave").any(|(_, line)| item(line, "port") == Some("0"))
+    }
+
     /// How many keys each database has, if it has any.
     pub fn databases(&self) -> impl Iterator<Item = (u64, u64)> {
         let counts = |(number, line): (&str, &str)| {

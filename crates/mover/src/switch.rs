@@ -22,6 +22,8 @@ use crate::source::{self, BUSY_SERVER_TIMEOUT};
 const MAX_THREADS: usize = 16;
 /// Once `go-back` has decided, it cannot give up, and neither side serves. So it soon looks for a silent owner's heir.
 const OWNER_TIMEOUT: Duration = Duration::from_millis(400);
+/// A replica that names no port may be another program, which will never hang up.
+const HANGUP_PATIENCE: Duration = Duration::from_secs(5);
 const LANES_LACK_WRITES: &str = "has writes that the lanes still lack";
 
 /// Both sides of a move.
@@ -197,6 +199,23 @@ impl Switch {
         let outcome = self.await_parts(Instant::now() + FAILOVER_PATIENCE, "", |_, _, _| true);
         self.lanes[0].timeout = timeout;
         outcome.map(drop)
+    }
+
+    /// Waits until the workers have stopped following the masters.
+    ///
+    /// Valkey has each replica confirm `CLUSTER SETSLOT`, and fails a step whose replica hangs up meanwhile.
+    pub fn await_hangups(&mut self) -> anyhow::Result<()> {
+        let deadline = Instant::now() + HANGUP_PATIENCE;
+        self.fence
+            .on_masters(|master| {
+                while source::replication_info(master)?.has_portless_replica()
+                    && (Instant::now() < deadline)
+                {
+                    std::thread::sleep(RETRY_DELAY);
+                }
+                Ok(())
+            })
+            .map(drop)
     }
 
     /// Returns how many keys the lanes had once every part `is_ready`.

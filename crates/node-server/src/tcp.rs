@@ -16,6 +16,8 @@ const TCP_DELACK_MAX_US: libc::c_int = 46;
 /// The floors to try for a peer's retransmission timeout, best first. The kernel takes no less than two of
 /// its ticks, which is 20 ms if it was built with `HZ=100`.
 const PEER_TIMEOUT_FLOORS_US: [libc::c_int; 2] = [8_000, 20_000];
+/// The state of a connection that has been reset.
+const TCP_CLOSE: u8 = 7;
 /// Many networks lose some packets all the time. A full link that starves a connection loses far more.
 const PACKETS_PER_HARMLESS_LOSS: u32 = 100;
 
@@ -59,12 +61,17 @@ pub fn send_probe(socket: BorrowedFd<'_>, probe: Probe) -> io::Result<ProbeOutco
             Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(error),
             _ => {}
         },
+        Probe::Receipt => {}
     }
     let info = tcp_info(&socket)?;
     Ok(ProbeOutcome {
         round_trip: shortest_round_trip(&info),
         // This counts the timeouts since the last acknowledgement of anything new.
         is_reply_lost: info.tcpi_retransmits > 0,
+        // A reset empties the counts too. A byte that could not leave this host is only unsent.
+        is_all_received: (info.tcpi_unacked == 0)
+            && (info.tcpi_notsent_bytes == 0)
+            && (info.tcpi_state != TCP_CLOSE),
     })
 }
 

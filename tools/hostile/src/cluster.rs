@@ -155,6 +155,28 @@ impl InProcessCluster {
         Ok(clients.into_iter().map(|client| client.kept).collect())
     }
 
+    /// Has a crowd of clients send a key's owner the same requests, and reset their connections once the nodes have used
+    /// `cpu_time`, or that much time has passed.
+    pub fn send_and_leave(
+        &mut self,
+        key: &[u8],
+        (count, requests): (usize, &[Request]),
+        cpu_time: Duration,
+    ) -> anyhow::Result<()> {
+        let mut pipeline = requests.iter().collect::<Pipeline>();
+        pipeline.stop_counting();
+        let connect =
+            |_| Ok(PipelineClient::new(self.connect(key)?, &pipeline, ReadPolicy::Discards));
+        let mut clients = (0..count).map(connect).collect::<anyhow::Result<Vec<_>>>()?;
+        let (began_at, used) = (self.now(), self.cpu_time);
+        while (self.cpu_time - used < cpu_time) && (self.now() - began_at < cpu_time) {
+            clients.iter_mut().try_for_each(|client| client.exchange().map(drop))?;
+            self.round(false)?;
+        }
+        clients.into_iter().for_each(PipelineClient::hang_up);
+        Ok(())
+    }
+
     pub(crate) fn connect(&mut self, key: &[u8]) -> anyhow::Result<Socket> {
         let index = self.owner_index(key).context("the key has no owner")?;
         let (near, far) = Socket::pair(CLIENT_READ_BYTES);

@@ -40,6 +40,7 @@ const GROUPS: &[(&str, Group)] = &[
     ("crates/stripewell/metrics", Group::Demanding),
     ("crates/stripewell/real", Group::Demanding),
     ("tools/hostile/costly_requests", Group::Demanding),
+    ("tools/hostile/crowds", Group::Demanding),
     ("tools/hostile/page_check", Group::Demanding),
     ("tools/hostile/seeds", Group::Demanding),
 ];

@@ -180,6 +180,7 @@ pub(super) fn decode_change(
 impl ClusterMap {
     fn convert(self) -> crate::ClusterMap {
         crate::ClusterMap {
+            libraries: Default::default(),
             cluster: self.cluster,
             history: self.history,
             code: self.code,
@@ -196,6 +197,7 @@ impl MapChange {
     fn convert(self, code: ErasureCode) -> crate::MapChange {
         let members = self.members.into_iter();
         crate::MapChange {
+            libraries: None,
             cluster: self.cluster,
             from: self.from,
             between: self.between,
@@ -229,6 +231,7 @@ impl ClusterSettings {
             least_counted_bytes: Default::default(),
             voters_given_up_at: None,
             restores_cancelled_at: None,
+            adopted: Default::default(),
             ticket_floor_us: 0,
             reshape: None,
             cluster_version: CONVERTED.newest,
@@ -267,6 +270,7 @@ impl RestoreJob {
             was_tried: false,
             doubtful: Default::default(),
             awaited_copies: Default::default(),
+            primary_lane_ends: Vec::new(),
         }
     }
 }

@@ -65,9 +65,7 @@ pub fn is_held_by_pause(context: &mut RequestContext, command: &CommandSpec) -> 
 }
 
 fn may_write(command: &CommandSpec) -> bool {
-    let runs_script =
-        command.categories.contains(Category::Scripting) && command.name.starts_with("eval");
-    command.has_flag(CommandFlag::Write)
-        || (runs_script && !command.has_flag(CommandFlag::Read))
+    command.may_write()
+        || command.categories.contains(Category::Write)
         || command.name.ends_with("publish")
 }

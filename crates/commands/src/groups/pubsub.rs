@@ -3,7 +3,7 @@
 use resp::RequestArgs;
 
 use super::introspection::help;
-use crate::failure::{CommandResult, SYNTAX, exceed, fail, wrong_arity};
+use crate::failure::{CommandFailure, CommandResult, SYNTAX, exceed, fail, wrong_arity};
 use crate::glob::GlobPattern;
 use crate::pubsub::TopicKind::{Channel, Pattern, ShardChannel};
 use crate::pubsub::{
@@ -134,9 +134,21 @@ fn subscribe(context: &mut RequestContext, args: RequestArgs, kind: TopicKind) -
         return fail(error);
     }
     let pubsub = &mut context.shared.observers.pubsub;
-    for name in names.iter().map(TopicName::from) {
-        pubsub.subscriptions.subscribe(context.client, kind, &name);
-        let count = pubsub.subscriptions.reported_count(context.client, kind);
+    let mut count = pubsub.subscriptions.reported_count(context.client, kind);
+    // No transaction has so many names, so this request can yield.
+    let are_new = if names.len() > MAX_NAMES_IN_TRANSACTION {
+        let are_new = pubsub.subscriptions.subscribe_in_slices(context.client, kind, names);
+        Some(are_new.ok_or(CommandFailure::Yield)?)
+    } else {
+        None
+    };
+    for (index, name) in names.iter().map(TopicName::from).enumerate() {
+        if let Some(are_new) = &are_new {
+            count += usize::from(are_new[index]);
+        } else {
+            pubsub.subscriptions.subscribe(context.client, kind, &name);
+            count = pubsub.subscriptions.reported_count(context.client, kind);
+        }
         write_change(&mut context.reply, command.name, Some(&name), count);
         pubsub.actions.push(PubSubAction::Confirm(kind, name));
     }
@@ -205,6 +217,16 @@ pub fn check_amount_in_transaction<'a>(
         );
     }
     Ok(())
+}
+
+/// Whether a request may add subscriptions, by itself or as a transaction.
+#[cold]
+pub fn adds_subscriptions(context: &mut RequestContext, command: &CommandSpec) -> bool {
+    let adds = |it: &CommandSpec| matches!(it.name, "subscribe" | "psubscribe" | "ssubscribe");
+    match &context.session().queue {
+        Some(queue) if command.name == "exec" => queue.iter().any(|(it, _)| adds(it)),
+        _ => adds(command),
+    }
 }
 
 /// Deals with a subscriber's request, unless it may run as usual. In RESP2 a subscriber takes whatever it

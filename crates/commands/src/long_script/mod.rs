@@ -113,15 +113,40 @@ pub fn is_called_for(
     command: &CommandSpec,
     args: RequestArgs,
 ) -> bool {
-    let is_script =
-        command.categories.contains(Category::Scripting) && command.keys == KeySpec::SCRIPT;
     let is_for_nobody = command.has_flag(CommandFlag::Read) && context.session().is_broken;
-    if !context.meter.has_outgrown_turn() || !(is_script || command.name == "exec") || is_for_nobody
-    {
+    if !context.meter.has_outgrown_turn() || !may_fork(command) || is_for_nobody {
         return false;
     }
     let fingerprint = fingerprint_of(context, args);
     !context.shared.observers.long.runaways.contains(fingerprint, context.host.now())
+}
+
+fn may_fork(command: &CommandSpec) -> bool {
+    let is_script =
+        command.categories.contains(Category::Scripting) && command.keys == KeySpec::SCRIPT;
+    is_script || (command.name == "exec") || command.has_flag(CommandFlag::Forks)
+}
+
+/// Fails a request that has just been stopped as endless, if this copy's client has left. A client that waits gets one
+/// turn for it. But thousands may have left a copy each, and their turns would hold the slot up for minutes (journal/3502).
+#[cold]
+pub fn refuse_left_runaway(
+    context: &mut RequestContext,
+    command: &CommandSpec,
+    args: RequestArgs,
+) -> CommandResult {
+    let now = context.host.now();
+    context.shared.observers.long.runaways.expire(now);
+    let has_left = context.session().has_hung_up || context.session().is_broken;
+    if !has_left || !may_fork(command) {
+        return Ok(());
+    }
+    let fingerprint = fingerprint_of(context, args);
+    if context.shared.observers.long.runaways.contains(fingerprint, now) {
+        fail(ENDLESS)
+    } else {
+        Ok(())
+    }
 }
 
 fn fingerprint_of(context: &mut RequestContext, args: RequestArgs) -> Fingerprint {

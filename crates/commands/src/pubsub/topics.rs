@@ -41,15 +41,22 @@ pub enum TopicMatch<'t> {
 pub struct TopicTable<Member> {
     /// Indexed by [`TopicKind`].
     topics: [BTreeMap<TopicName, Topic<Member>>; 3],
-    /// The patterns, by the length of the text before their first wildcard, and then by that text. So a
+    /// The patterns, by the length of the text before their first wildcard, and then by that text's hash. So a
     /// message is matched only against the patterns that begin as its channel does.
-    patterns: BTreeMap<usize, BTreeMap<Box<[u8]>, BTreeSet<TopicName>>>,
+    patterns: BTreeMap<usize, BTreeSet<(u64, TopicName)>>,
+    /// The least name, at which a search of `patterns` begins.
+    empty_name: TopicName,
     held_bytes: usize,
 }
 
 impl<Member> Default for TopicTable<Member> {
     fn default() -> Self {
-        Self { topics: Default::default(), patterns: BTreeMap::new(), held_bytes: 0 }
+        Self {
+            topics: Default::default(),
+            patterns: BTreeMap::new(),
+            empty_name: TopicName::default(),
+            held_bytes: 0,
+        }
     }
 }
 
@@ -97,7 +104,7 @@ impl<Member: Copy + Ord> TopicTable<Member> {
         if is_new && kind == TopicKind::Pattern {
             let prefix = GlobPattern::literal_prefix(name);
             let of_length = self.patterns.entry(prefix.len()).or_default();
-            of_length.entry(prefix.into()).or_default().insert(name.clone());
+            of_length.insert((hash_of(prefix), name.clone()));
         }
         is_new
     }
@@ -112,7 +119,7 @@ impl<Member: Copy + Ord> TopicTable<Member> {
         if !topic.members.is_empty() {
             return false;
         }
-        topics.remove(name);
+        let (name, _) = topics.remove_entry(name).expect("it has just been found");
         self.forget_topic(kind, name);
         true
     }
@@ -128,7 +135,7 @@ impl<Member: Copy + Ord> TopicTable<Member> {
                 topic.members.is_empty()
             });
             for name in Vec::from_iter(emptied.map(|(name, _)| name)) {
-                self.forget_topic(kind, &name);
+                self.forget_topic(kind, name);
             }
             self.held_bytes -= removed_members * MEMBER_BYTES;
         }
@@ -150,7 +157,10 @@ impl<Member: Copy + Ord> TopicTable<Member> {
         }
         let mut work_ns = 0;
         for (&length, by_prefix) in self.patterns.range(..=channel.len()) {
-            for name in by_prefix.get(&channel[..length]).into_iter().flatten() {
+            let (prefix, hash) = (&channel[..length], hash_of(&channel[..length]));
+            let alike =
+                by_prefix.range((hash, self.empty_name.clone())..).take_while(|it| it.0 == hash);
+            for (_, name) in alike.filter(|(_, name)| name.starts_with(prefix)) {
                 let rest = GlobPattern::new(&name[length..]).unwrap_or(GlobPattern::ALL);
                 let verdict = rest.matches_within(&channel[length..], |attempt_ns| {
                     work_ns += attempt_ns;
@@ -168,25 +178,27 @@ impl<Member: Copy + Ord> TopicTable<Member> {
     }
 
     /// Does the rest of removing a topic that has left its tree.
-    fn forget_topic(&mut self, kind: TopicKind, name: &[u8]) {
-        self.held_bytes -= bytes_of(kind, name);
+    fn forget_topic(&mut self, kind: TopicKind, name: TopicName) {
+        self.held_bytes -= bytes_of(kind, &name);
         if kind != TopicKind::Pattern {
             return;
         }
-        let prefix = GlobPattern::literal_prefix(name);
-        let of_length = self.patterns.get_mut(&prefix.len()).expect("each pattern is indexed");
-        let of_prefix = of_length.get_mut(prefix).expect("each pattern is indexed");
-        of_prefix.remove(name);
-        if of_prefix.is_empty() {
-            of_length.remove(prefix);
-        }
+        let prefix = GlobPattern::literal_prefix(&name);
+        let (length, hash) = (prefix.len(), hash_of(prefix));
+        let of_length = self.patterns.get_mut(&length).expect("each pattern is indexed");
+        assert!(of_length.remove(&(hash, name)), "each pattern is indexed");
         if of_length.is_empty() {
-            self.patterns.remove(&prefix.len());
+            self.patterns.remove(&length);
         }
     }
 }
 
-/// A pattern's place in the index may take a tree of its own.
+/// Thousands of patterns may begin alike, and their hashes are far quicker to compare than their texts.
+fn hash_of(prefix: &[u8]) -> u64 {
+    client_guard::Fingerprint::of([prefix]).0
+}
+
+/// A pattern counts for more, since it is in the index too, and any message may have to be matched against it.
 fn bytes_of(kind: TopicKind, name: &[u8]) -> usize {
     (TOPIC_BYTES + name.len()) * if kind == TopicKind::Pattern { 3 } else { 1 }
 }

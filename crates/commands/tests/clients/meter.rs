@@ -428,6 +428,19 @@ fn many_stars_do_not_take_exponential_time() {
 }
 
 #[test]
+fn a_subscription_in_slices_counts_each_channel_once() {
+    let mut clients = timed(|clients| {
+        clients.ask("hello 3; subscribe c0");
+        let (mut bytes, channels) = (Vec::new(), (0..12_000).chain([1]).map(|it| format!("c{it}")));
+        encode_request(&mut bytes, &request("subscribe", channels));
+        let replies = String::from_utf8(clients.exchange(0, &bytes)).unwrap();
+        let counts = replies.lines().filter_map(|it| it.strip_prefix(':')?.parse::<usize>().ok());
+        assert!(counts.eq((1..=12_000).chain([12_000])));
+    });
+    assert_contains(clients.ask("unsubscribe c7"), "11999");
+}
+
+#[test]
 fn a_change_of_too_many_subscriptions_is_refused_and_leaves_them_all() {
     let mut clients = timed(|clients| {
         clients.ask("hello 3");

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use cluster::timeouts::{LEAVING_LANE_REPORT_PERIOD, UNPINNED_WATCH_TIMEOUT};
+use cluster::timeouts::LEAVING_LANE_REPORT_TIMEOUT;
 use cluster::{LaneId, MonoTime, NodeId};
 
 /// The lanes that wait for their owners' reports, and since when.
@@ -17,7 +17,7 @@ impl WatchNotices {
     pub(super) fn give(&mut self, owner: NodeId, lane: LaneId, now: MonoTime) -> MonoTime {
         let since = self.of_last_plan.get(&(owner, lane)).copied().unwrap_or(now);
         self.of_this_plan.insert((owner, lane), since);
-        since + UNPINNED_WATCH_TIMEOUT + LEAVING_LANE_REPORT_PERIOD
+        since + LEAVING_LANE_REPORT_TIMEOUT
     }
 
     pub(super) fn is_given(&self, owner: NodeId, lane: LaneId) -> bool {

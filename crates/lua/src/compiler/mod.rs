@@ -57,6 +57,7 @@ pub fn compile(text: &[u8], host: &mut dyn ScriptHost) -> CompileResult<Compiled
     Ok(CompiledScript {
         functions: compiler.functions.into(),
         constants: compiler.constants.into(),
+        chunk_name: crate::CHUNK_NAME,
     })
 }
 

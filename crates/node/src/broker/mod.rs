@@ -48,6 +48,7 @@ use self::former_owners::FormerOwners;
 use self::interests::Interests;
 use self::lookups::{Asker, Lookups, Subject};
 pub use self::peers::Peers;
+use self::peers::TopicHome;
 use self::publisher_order::PublisherOrder;
 use self::questions::Questioner;
 use self::strangers::Strangers;
@@ -55,8 +56,8 @@ use self::witnesses::WitnessedBacklogs;
 use crate::ConnId;
 use crate::transport::PubSubMessage;
 
-/// How many changes of interest, and how many steps of batches, one turn takes. Each is about a millisecond.
-const CHANGES_PER_TURN: usize = 4096;
+/// How many questions for subscriptions, and how many steps of batches, one turn takes. Each is about a millisecond.
+const QUESTIONS_PER_TURN: usize = 4096;
 const STEPS_PER_TURN: usize = 16384;
 /// About what a message takes in the inbox, beside its bytes.
 const INBOX_OVERHEAD_BYTES: usize = 64;
@@ -111,10 +112,10 @@ pub struct Broker {
     /// The lookups that wait for a census.
     held_lookups: Vec<(PeerLookup, Box<[u8]>)>,
     interests: Interests,
-    /// The topics of each subscription whose reply waits, until the homes are asked.
-    unconfirmed: BTreeMap<BatchId, Vec<(TopicKind, TopicName)>>,
+    /// The homes of each subscription whose reply waits, until they are asked.
+    unconfirmed: BTreeMap<BatchId, BTreeSet<TopicHome>>,
     /// Those subscriptions that wait only for the changes of interest to have been sent.
-    confirmable: Vec<BatchId>,
+    confirmable: VecDeque<BatchId>,
     /// The messages for this node's subscribers, in order.
     inbox: VecDeque<Arrival>,
     event_order: EventOrder,
@@ -214,7 +215,8 @@ impl Broker {
         now: MonoTime,
     ) -> BatchId {
         let id = self.batches.add(Publication { conn: Some(conn), ..Publication::default() }, now);
-        self.unconfirmed.insert(id, topics);
+        self.unconfirmed
+            .insert(id, topics.iter().map(|(kind, name)| TopicHome::of(*kind, name)).collect());
         id
     }
 
@@ -228,19 +230,18 @@ impl Broker {
         self.send_gaps(peers);
         subscriptions.sweep();
         self.interests.resync(peers);
-        for change in std::iter::from_fn(|| subscriptions.poll_change()).take(CHANGES_PER_TURN) {
-            self.interests.announce(&change, peers);
-        }
+        subscriptions.poll_changes(|change| self.interests.announce(&change, peers));
         if self.directory.settle(peers) {
             self.review_questions(subscriptions, peers);
         }
         if self.batches.check_gates(peers) {
             self.tell_of_dropped_events(peers);
         }
+        let mut questions = 0;
         for _ in 0..STEPS_PER_TURN {
             match self.batches.poll_step() {
                 Some(Step::Route(id)) if self.unconfirmed.contains_key(&id) => {
-                    self.confirmable.push(id);
+                    self.confirmable.push_back(id);
                 }
                 Some(Step::Route(id)) => self.route(id, peers),
                 Some(Step::Send(id)) => self.send(id, backlog_bytes, peers),
@@ -248,11 +249,11 @@ impl Broker {
                     let Self { batches, directory, lookups, .. } = self;
                     lookups.bypass_former_homes(&mut Asker { batches, directory, peers });
                 }
-                None if self.confirmable.is_empty() || subscriptions.has_changes() => break,
-                None => {
-                    let confirmable = std::mem::take(&mut self.confirmable);
-                    confirmable.into_iter().for_each(|id| self.ask_homes(id, peers));
-                }
+                None if subscriptions.has_changes() || (questions >= QUESTIONS_PER_TURN) => break,
+                None => match self.confirmable.pop_front() {
+                    Some(id) => questions += self.ask_homes(id, peers),
+                    None => break,
+                },
             }
         }
         self.has_steps_left = self.batches.has_steps()
@@ -487,9 +488,10 @@ impl Broker {
     }
 
     /// Has a subscription's reply wait until every lookup would find it.
-    fn ask_homes(&mut self, id: BatchId, peers: &mut Peers<'_>) {
+    /// Returns about how many questions that has been the work of.
+    fn ask_homes(&mut self, id: BatchId, peers: &mut Peers<'_>) -> usize {
         let topics = self.unconfirmed.remove(&id).expect("only subscriptions are confirmable");
-        let lanes = BTreeSet::from_iter(topics.iter().map(|it| peers.home_lane(it.0, &it.1)));
+        let lanes = BTreeSet::from_iter(topics.iter().map(|&it| peers.lane_of_home(it)));
         let mut subjects = Vec::from_iter(lanes.iter().flatten().map(|&it| Subject::Listed(it)));
         // A former owner may still be answering, by an older map. The present one may become that during the wait.
         let mut homes = BTreeSet::new();
@@ -506,8 +508,9 @@ impl Broker {
         subjects.extend(homes.into_iter().map(|(node, lane)| Subject::Reached(node, lane)));
         let Self { batches, directory, lookups, .. } = self;
         let asker = &mut Asker { batches, directory, peers };
-        subjects.into_iter().for_each(|subject| lookups.ask(id, subject, asker));
+        subjects.iter().for_each(|&subject| lookups.ask(id, subject, asker));
         batches.complete(id);
+        subjects.len() + topics.len() / 8
     }
 
     fn route(&mut self, id: BatchId, peers: &mut Peers<'_>) {

@@ -1,7 +1,8 @@
 //! All that the broker knows of the cluster: the map, and a way to send to any member.
 
 use cluster::{
-    ClusterMap, KeyEventScope, LaneId, LaneRoute, MapVersion, MemberState, MonoTime, NodeId,
+    ClusterMap, HashSlot, KeyEventScope, LaneId, LaneRoute, MapVersion, MemberState, MonoTime,
+    NodeId,
 };
 use commands::{KEYEVENT_PREFIX, TopicKind};
 
@@ -19,6 +20,23 @@ pub struct Peers<'a> {
     pub has_controller: bool,
     pub transport: &'a mut Transport,
     pub lanes: &'a mut LaneTable,
+}
+
+/// All of a topic that its home depends on, under any map.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TopicHome {
+    slot: Option<HashSlot>,
+    is_key_event: bool,
+}
+
+impl TopicHome {
+    pub fn of(kind: TopicKind, name: &[u8]) -> Self {
+        Self { slot: kind.home_slot(name), is_key_event: is_key_event(kind, name) }
+    }
+}
+
+fn is_key_event(kind: TopicKind, name: &[u8]) -> bool {
+    (kind == TopicKind::Channel) && name.starts_with(KEYEVENT_PREFIX)
 }
 
 impl Peers<'_> {
@@ -75,16 +93,22 @@ impl Peers<'_> {
 
     /// The lane whose owner must know of a topic's subscribers, or `None` if every owner must.
     pub(super) fn home_lane(&self, kind: TopicKind, name: &[u8]) -> Option<LaneId> {
-        let slot = kind.home_slot(name).filter(|_| !self.is_event_of_all_lanes(kind, name))?;
+        self.lane_of_home(TopicHome::of(kind, name))
+    }
+
+    pub(super) fn lane_of_home(&self, home: TopicHome) -> Option<LaneId> {
+        let slot = home.slot.filter(|_| !(home.is_key_event && self.are_events_of_cluster()))?;
         Some(self.map.lane_of(slot))
+    }
+
+    fn are_events_of_cluster(&self) -> bool {
+        self.map.settings.key_events.scope == KeyEventScope::Cluster
     }
 
     /// Whether the owner of every lane announces to this channel. Were its list kept at one home, that node
     /// would be asked about every event in the cluster.
     pub(super) fn is_event_of_all_lanes(&self, kind: TopicKind, name: &[u8]) -> bool {
-        self.map.settings.key_events.scope == KeyEventScope::Cluster
-            && kind == TopicKind::Channel
-            && name.starts_with(KEYEVENT_PREFIX)
+        self.are_events_of_cluster() && is_key_event(kind, name)
     }
 
     pub(super) fn check_gate(&self, gate: &ReplyGate) -> GateState {

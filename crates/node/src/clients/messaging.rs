@@ -211,7 +211,7 @@ impl Node {
             // No home has called a node that is no member, so there is nobody to tell.
             let subscriptions = self.clients.runner.engine.subscriptions_mut();
             subscriptions.sweep();
-            while subscriptions.poll_change().is_some() {}
+            subscriptions.poll_changes(drop);
         }
         let (clients, context, actions) = self.split_borrows();
         if clients.runner.messaging.broker.take_gap() {

@@ -127,6 +127,7 @@ impl Holding {
     /// Goes on as another node.
     pub fn reset(&mut self, lanes: &mut LaneTable, node: NodeId) {
         self.pass_to(lanes, node);
+        lanes.abandon_inquiries();
         self.leases.reset(node);
         self.unheard_heirs.reset();
         self.unsent_requests.clear();
@@ -209,7 +210,7 @@ impl Holding {
                     self.heartbeat_due = true;
                 }
             }
-            LaneEvent::HandedOver => self.freeze_retired(lanes, id),
+            LaneEvent::HandedOver => self.freeze_retired(lanes, id, now),
             LaneEvent::TookOver => self.leases.handle_handover(id, now),
             LaneEvent::TooOld => {
                 self.give_up(lanes, id);

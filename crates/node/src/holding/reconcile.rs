@@ -41,8 +41,8 @@ pub fn apply_map(
     // A reshape has retired these lanes' stripes, and may have given their ids to others.
     let ended = table.iter().filter(|(id, lane)| lane.origin() < map.stripe(id.stripe).born);
     for id in Vec::from_iter(ended.map(|(id, _)| id)) {
-        table.note_end_of_source(id);
         let lane = table.take(id).expect("it has just been listed");
+        table.note_departure(id, &lane, None, now);
         holding.keep_dormant(table, id, *lane);
     }
     for (id, stripe) in map.stripes_with_ids().filter(|(_, stripe)| Some(stripe.epoch) > known) {
@@ -161,9 +161,10 @@ pub fn reconcile_lane(
             let is_stuck = lane.data().is_some_and(|it| !it.owner().can_save_under(&view.config()));
             table.insert(id, lane);
             return if is_stuck {
-                holding.freeze_retired(table, id)
+                holding.freeze_retired(table, id, now)
             };
         }
+        view.hand_over_at_once(holding, table, &mut lane, now);
         return holding.keep_dormant(table, id, *lane);
     };
     let stripe_peers = Vec::from_iter(view.stripe.holders_and_recorders().map(|(_, it)| it.node));
@@ -179,7 +180,8 @@ pub fn reconcile_lane(
 
     let from = LaneAddress::of(holder_id(place, holder));
     let envelope = Envelope { stripe: view.id, epoch: view.stripe.epoch.0, from, to: from };
-    if let Some(former) = held.take_if(|lane| lane.incarnation() != holder.incarnation) {
+    if let Some(mut former) = held.take_if(|lane| lane.incarnation() != holder.incarnation) {
+        view.hand_over_at_once(holding, table, &mut former, now);
         holding.keep_dormant(table, id, *former);
     }
     let mut role = match held {
@@ -344,7 +346,10 @@ impl<'a> StripeView<'a> {
         let mut ranges = self.stripe.future_slots().iter().chain(&self.map.slots);
         let slots = ranges.find(|range| range.lane == lane);
         let no_slots = std::ops::RangeInclusive::new(1, 0);
-        Superblock::new(slots.map_or(no_slots, |range| range.first.0..=range.last.0), self.map.seed)
+        Superblock::new(
+            slots.map_or(no_slots, |range| range.first.0..=range.last.0),
+            self.map.key_seed(),
+        )
     }
 
     fn config(self) -> StripeConfig {
@@ -399,6 +404,28 @@ impl<'a> StripeView<'a> {
     fn slack(self) -> u8 {
         let whole = self.stripe.placed().filter(|(_, holder)| holder.whole).count();
         (whole as u8).saturating_sub(self.k)
+    }
+
+    /// Hands over a data lane that has been moved or given back, but that cannot stay to save its last writes. The very
+    /// map that ends a move may begin the move back.
+    fn hand_over_at_once(
+        self,
+        holding: &Holding,
+        table: &mut LaneTable,
+        lane: &mut HeldLane,
+        now: MonoTime,
+    ) {
+        let place = lane.envelope().from.place;
+        let follows =
+            |it| lane.data().is_some_and(|data| data.owner().is_followed_by(holder_id(place, it)));
+        if self.holder(place).is_some_and(follows) && self.retire(holding, table, lane, now) {
+            let io = &mut table.io(lane.envelope());
+            lane.data().expect("only an owner retires").owner().send_handover(io);
+        }
+        if let LaneState::Retiring { successor } = lane.state() {
+            let id = LaneId { stripe: self.id, place };
+            table.note_departure(id, lane, Some(NodeId(successor.node)), now);
+        }
     }
 
     /// Starts retiring a data lane that has been moved or given back, and returns whether the lane is

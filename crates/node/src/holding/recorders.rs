@@ -32,10 +32,12 @@ impl Holding {
         let recorded_bytes = self.recorded_bytes(lanes);
         let lengths: u64 = recorders().map(|it| u64::from(it.length())).sum();
         // The absent processes' allowances are free too, which is what lets a small cluster record all of its data.
+        // A quarter stays unspent, since the node's own queues and heap grow in an outage (journal/3960).
         let budget_bytes = match self.recording_limit {
             RecordingLimit::Room => u64::MAX,
             RecordingLimit::Promise | RecordingLimit::Nothing => {
-                lanes.limits().fixed_costs.allowance_bytes + lengths / RECORDED_SHARE_DIVISOR
+                lanes.limits().fixed_costs.allowance_bytes / 4 * 3
+                    + lengths / RECORDED_SHARE_DIVISOR
             }
         };
         let room_bytes = self.room_bytes(lanes).map_or(u64::MAX, |room_bytes| {

@@ -147,9 +147,14 @@ impl Holding {
 
     /// Freezes a retiring owner, which stays only for the replies that wait on it. A successor that is
     /// returning has asked for its streams too early, and is sent them now.
-    pub(super) fn freeze_retired(&mut self, lanes: &mut LaneTable, id: LaneId) {
-        let Some(held) = lanes.get_mut(id) else { return };
-        let LaneState::Retiring { successor } = held.state() else { return };
+    pub(super) fn freeze_retired(&mut self, lanes: &mut LaneTable, id: LaneId, now: MonoTime) {
+        let Some(LaneState::Retiring { successor }) = lanes.get(id).map(HeldLane::state) else {
+            return;
+        };
+        let held = lanes.take(id).expect("it has just been found");
+        lanes.note_departure(id, &held, Some(NodeId(successor.node)), now);
+        lanes.insert(id, held);
+        let held = lanes.get_mut(id).expect("it has just been put back");
         let (origin, envelope) = (held.origin(), held.envelope());
         let LaneRole::Data(data) = held.role_mut() else { return };
         let Some(lane) = data.owner_mut().freeze() else { return };
@@ -207,7 +212,7 @@ impl Holding {
         let overdue = lanes.data_lanes().filter(|(_, it)| it.is_due(LaneTimer::Retirement, now));
         let overdue = overdue.map(|(id, it)| (id, it.is_due(LaneTimer::Retention, now)));
         for (id, is_over) in Vec::from_iter(overdue) {
-            self.freeze_retired(lanes, id);
+            self.freeze_retired(lanes, id, now);
             if is_over && let Some(lane) = lanes.take(id) {
                 lanes.end_lane(id, *lane);
             }

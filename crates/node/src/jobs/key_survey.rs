@@ -93,10 +93,16 @@ impl KeySurveyor {
         if lane_keys == 0 || !data.has_clients() || !data.owner().is_whole() {
             return;
         }
-        let (cursor, mut sample, mut progress) = (data.progress().survey_cursor, Vec::new(), None);
+        let cursor = data.progress().survey_cursor;
+        // The names lie end to end, so that no key takes an allocation of its own.
+        let mut names = Vec::new();
+        let mut sample = Vec::with_capacity(2 * count);
+        let mut progress = None;
         let outcome = lane.transact(options, &mut |keys| {
             let mut keep = |key: SampledKey<'_>| {
-                sample.push((key.name.to_vec(), SampledKey { name: &[], ..key }));
+                let start = names.len();
+                names.extend_from_slice(key.name);
+                sample.push((start..names.len(), SampledKey { name: &[], ..key }));
             };
             keys.sample_keys(cursor, count, &mut keep).map(|it| progress = Some(it))
         });
@@ -108,7 +114,7 @@ impl KeySurveyor {
         for (name, key) in sample {
             // One huge key must not stand for more bytes than its lane has.
             let bytes = (f64::from(key.bytes) * weight).min(record_bytes as f64);
-            self.round.add(SampledKey { name: &name, ..key }, weight * share, bytes * share);
+            self.round.add(SampledKey { name: &names[name], ..key }, weight * share, bytes * share);
         }
     }
 }
@@ -118,9 +124,12 @@ impl RoundSums {
     fn add(&mut self, key: SampledKey<'_>, keys: f64, bytes: f64) {
         let idle_s = key.idle_ms / 1000;
         self.all.add(keys, bytes, idle_s);
-        for (counted, prefix) in self.prefixes.iter_mut().zip(prefixes_of(key.name)) {
-            if counted.len() < MAX_COUNTED_PREFIXES || counted.contains_key(&prefix) {
-                counted.entry(prefix).or_default().add(keys, bytes, idle_s);
+        let mut buffer = [0; MAX_PREFIX_BYTES];
+        for (counted, prefix) in self.prefixes.iter_mut().zip(prefixes_of(key.name, &mut buffer)) {
+            if let Some(estimate) = counted.get_mut(prefix) {
+                estimate.add(keys, bytes, idle_s);
+            } else if counted.len() < MAX_COUNTED_PREFIXES {
+                counted.entry(prefix.to_vec()).or_default().add(keys, bytes, idle_s);
             }
         }
         let rank = self.idlest.partition_point(|it| it.idle_s >= idle_s);
@@ -161,21 +170,30 @@ impl Estimate {
 /// A key's first part, and its first two if the second also names a kind of key.
 ///
 /// Parts end with a colon. A digit or a hash tag's content is taken for the start of an id, so `user7` counts under
-/// `user`, and `{ada}:gold` under `{*}:` and `{*}:gold`.
-fn prefixes_of(key: &[u8]) -> Vec<Vec<u8>> {
+/// `user`, and `{ada}:gold` under `{*}:` and `{*}:gold`. The prefixes are written into `buffer`.
+fn prefixes_of<'b>(
+    key: &[u8],
+    buffer: &'b mut [u8; MAX_PREFIX_BYTES],
+) -> impl Iterator<Item = &'b [u8]> {
     let position = |byte| key.iter().position(|it| *it == byte);
     let tag = position(b'{').zip(position(b'}')).filter(|(open, close)| open < close);
-    let mut key = match tag {
-        Some((open, close)) => [&key[..=open], b"*", &key[close..]].concat(),
-        None => key.to_vec(),
+    let pieces: &[&[u8]] = match tag {
+        Some((open, close)) => &[&key[..=open], b"*", &key[close..]],
+        None => &[key],
     };
-    key.truncate(MAX_PREFIX_BYTES);
+    let mut length = 0;
+    for piece in pieces {
+        let taken = piece.len().min(MAX_PREFIX_BYTES - length);
+        buffer[length..length + taken].copy_from_slice(&piece[..taken]);
+        length += taken;
+    }
+    let key = &buffer[..length];
     let id_start = key.iter().position(u8::is_ascii_digit);
     let mut parts = key[..id_start.unwrap_or(key.len())].split_inclusive(|byte| *byte == b':');
     let first = parts.next().unwrap_or_default();
     // With no tag, the last part is the key's own name.
     let second = parts.next().filter(|it| it.ends_with(b":") || first.contains(&b'}'));
-    [first.to_vec()].into_iter().chain(second.map(|it| [first, it].concat())).collect()
+    [first].into_iter().chain(second.map(|it| &key[..first.len() + it.len()]))
 }
 
 #[cfg(test)]
@@ -184,7 +202,9 @@ mod tests {
 
     #[test]
     fn a_prefix_leaves_out_what_looks_like_an_id() {
-        let cases: [(&str, &[&str]); 8] = [
+        let long_key = "x".repeat(2 * MAX_PREFIX_BYTES) + "{ada}:gold";
+        let cases: [(&str, &[&str]); 9] = [
+            (&long_key, &[&long_key[..MAX_PREFIX_BYTES]]),
             ("session:42", &["session:"]),
             ("session:ada", &["session:"]),
             ("game:player:42:gold", &["game:", "game:player:"]),
@@ -195,11 +215,9 @@ mod tests {
             ("}{", &["}{"]),
         ];
         for (key, prefixes) in cases {
-            let found = prefixes_of(key.as_bytes());
-            assert_eq!(
-                Vec::from_iter(found.iter().map(|it| str::from_utf8(it).unwrap())),
-                prefixes
-            );
+            let mut buffer = [0; MAX_PREFIX_BYTES];
+            let found = prefixes_of(key.as_bytes(), &mut buffer);
+            assert_eq!(Vec::from_iter(found.map(|it| str::from_utf8(it).unwrap())), prefixes);
         }
     }
 }

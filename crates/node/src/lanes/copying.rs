@@ -1,6 +1,6 @@
 //! What a data lane does for a reshape, as a source or as a target.
 
-use cluster::{LaneId, Stripe};
+use cluster::Stripe;
 use commands::TxnBody;
 use keyspace::{ChangeLog, KeyChange, Keyspace, TxnAbort, ValueError};
 use probes::{Rule, follows_rule};
@@ -8,8 +8,7 @@ use probes::{Rule, follows_rule};
 use super::data::DataLane;
 use super::handle::{LaneHandle, only_reads};
 use super::memory::LaneMemory;
-use super::table::LaneTable;
-use super::txn::{GateState, ReplyGate, TxnDenial, TxnOptions, TxnOutcome};
+use super::txn::{ReplyGate, TxnDenial, TxnOptions, TxnOutcome};
 
 /// Whether clients can use a lane, as far as a reshape decides that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,30 +73,6 @@ impl DataLane {
             self.unix_ms(options).min(self.snapshot.latest_background_ms())
         } else {
             TxnOptions::HELD_UNIX_MS
-        }
-    }
-}
-
-impl LaneTable {
-    /// Notes how much a lane has saved, because a reshape has retired its stripe.
-    pub fn note_end_of_source(&mut self, lane: LaneId) {
-        if let Some(data) = self.data(lane).filter(|data| data.has_clients())
-            && let Some(position) = data.acknowledged()
-        {
-            let saved = ReplyGate { lane, generation: data.generation, position, wrote: true };
-            self.ended_sources.insert(lane, saved);
-        }
-    }
-
-    /// The state of a gate whose generation is over.
-    #[cold]
-    pub(super) fn check_gate_of_ended(&self, gate: &ReplyGate) -> GateState {
-        let covers =
-            |it: &ReplyGate| it.generation == gate.generation && gate.position <= it.position;
-        if self.ended_sources.get(&gate.lane).is_some_and(covers) {
-            GateState::Open
-        } else {
-            GateState::Failed
         }
     }
 }

@@ -67,7 +67,7 @@ pub struct MemoryAccount {
 pub struct MemoryBudget {
     /// The most that the node takes while it keeps to the limits below.
     pub bound_bytes: u64,
-    /// A node that takes more than this could pass its bound in one burst.
+    /// A node that takes more than this could pass its bound, or its `--memory`, in one burst.
     pub nearly_bound_bytes: u64,
     /// With more than this unsaved in all, a lane takes no write until its last is saved. With twice as much,
     /// it takes only short ones.
@@ -143,7 +143,10 @@ impl MemoryBudget {
             unsaved_bytes /= FRUGALITY as usize;
         }
         let client_bytes = (clients + connection_bytes as usize) / 2;
-        let nearly_bound_bytes = bound_bytes - allowance_bytes / 2;
+        // A small node that is full meets its `--memory` before the promised bound.
+        let nearly_full_bytes =
+            limits.memory_bytes.unwrap_or(u64::MAX).saturating_sub(allowance_bytes / 2);
+        let nearly_bound_bytes = (bound_bytes - allowance_bytes / 2).min(nearly_full_bytes);
         // Half of the links' share is the logs'. But a share that is not spent is also slack for what the ledger does not
         // count, so the logs keep spare room in it only while the node is seen to be clear of its limits (journal/3250).
         let mut clear_bytes = nearly_bound_bytes.saturating_sub(account.resident_bytes);
@@ -153,6 +156,10 @@ impl MemoryBudget {
         // A surplus has paid the logs already, with what it lends.
         let assured_share = (links / 2).min(assured_bytes as usize / 4).max(unsaved_bytes);
         let log_share = assured_share.min(unsaved_bytes + clear_bytes as usize);
+        // What is lent comes out of the bound, and not out of `--memory` (journal/3551).
+        let free_bytes = nearly_full_bytes.saturating_sub(account.resident_bytes);
+        let log_bytes = (log_share as u64 + lendable_bytes)
+            .min(free_bytes.saturating_add(unsaved_bytes as u64));
         Self {
             bound_bytes,
             nearly_bound_bytes,
@@ -160,7 +167,7 @@ impl MemoryBudget {
             backlog_bytes: links / LINK_BYTES_PER_BACKLOG_BYTE,
             granted_bytes: links / 2,
             link_buffer_bytes: (links / 2).min(limits.backlog_bytes),
-            log_bytes: log_share + lendable_bytes as usize,
+            log_bytes: log_bytes as usize,
             client_bytes: client_bytes.min(limits.client_bytes),
             most_client_bytes: (unused_bytes.max(clients) + connection_bytes as usize)
                 .min(2 * limits.client_bytes),
@@ -245,6 +252,22 @@ mod tests {
             let resident_bytes = roomy.nearly_bound_bytes - clear_bytes;
             let near = budget(&MemoryAccount { resident_bytes, ..idle });
             assert_eq!(near.log_bytes, near.unsaved_bytes + clear_bytes as usize);
+        }
+    }
+
+    #[test]
+    fn logs_keep_no_spare_room_near_a_nodes_memory_though_it_is_clear_of_its_bound() {
+        let limits = NodeLimits::real(Some(128 * MIB));
+        let data = MemoryAccount { held_bytes: 95 * MIB, ..account(60 * MIB, 1.55, 64) };
+        let parity = MemoryAccount { raw_bytes: 0, charged_bytes: MIB, ..data };
+        for full in [data, parity] {
+            let at = |resident_bytes| {
+                MemoryBudget::of(&MemoryAccount { resident_bytes, ..full }, &limits)
+            };
+            let (clear, near) = (at(110 * MIB), at(121 * MIB));
+            assert!(near.bound_bytes > 136 * MIB && near.nearly_bound_bytes == 120 * MIB);
+            assert!(clear.log_bytes > 2 * clear.unsaved_bytes);
+            assert_eq!(near.log_bytes, near.unsaved_bytes);
         }
     }
 

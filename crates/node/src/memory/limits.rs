@@ -57,6 +57,8 @@ pub struct NodeLimits {
     pub use_mark_bytes: usize,
     /// About how many keys one visit of the survey of keys reads.
     pub surveyed_keys: usize,
+    /// What the whole node may take, if that is bounded.
+    pub memory_bytes: Option<u64>,
     /// What all lanes together may take, if memory is bounded.
     pub lane_bytes: Option<u64>,
     /// What is charged for each lane beyond the [`COVERED_LANES`].
@@ -111,6 +113,7 @@ impl NodeLimits {
             },
             use_mark_bytes: share(2 << 20) / 2,
             surveyed_keys: 24,
+            memory_bytes: memory,
             lane_bytes: memory.map(lane_share),
             lane_overhead_bytes: LANE_OVERHEAD_BYTES,
             counts_state_files: true,
@@ -145,6 +148,7 @@ impl NodeLimits {
             receipt_bytes: ReceiptBytes::LEAST,
             use_mark_bytes: 0,
             surveyed_keys: 1,
+            memory_bytes: None,
             lane_bytes: memory,
             lane_overhead_bytes: 0,
             counts_state_files: false,

@@ -409,6 +409,10 @@ impl Transport {
             && (self.has_direct_path(to, outbox)
                 || (is_first && self.link_as_hub(from, to, map, outbox)))
         {
+            // This node may be the sender's hub, on a socket that it has dialled for its own messages.
+            if is_first {
+                self.insist_on_socket(from);
+            }
             self.detours.relayed.0 += outbox.send_relayed(to, &PeerMessage::Detour(message));
             return;
         }

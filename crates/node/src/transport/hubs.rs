@@ -7,6 +7,7 @@
 //!
 //! **A hub gets one try.** A far link that stalls, or that needs a new connection soon again, dials its peer as any
 //! other does. So a hub that is slow or full sheds its links, and a dead peer is still known by its closed port.
+//! After a while the link closes that socket at an idle moment, and its next message tries a hub again.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use probes::{RarePath, reach};
 
 use super::detour_message::DetourMessage;
 use super::{Outbox, Transport};
+use crate::CloseReason;
 use crate::io::ActionQueue;
 
 /// In a cluster of up to this many members, sockets to them all cost less than the second hop would.
@@ -52,6 +54,17 @@ impl Transport {
         if let Some(link) = self.links.get_mut(&peer).filter(|link| link.is_far()) {
             link.insist_on_socket(self.now);
             self.review_at = self.now;
+        }
+    }
+
+    /// Closes the idle sockets that far links have had for long enough.
+    pub(super) fn return_to_hubs(&mut self, outbox: &mut Outbox, actions: &mut ActionQueue) {
+        let overdue = self.links.iter().filter_map(|(&peer, link)| {
+            link.overdue_socket(self.now)
+                .filter(|_| outbox.queue(peer).stream.waiting_since().is_none())
+        });
+        for conn in Vec::from_iter(overdue) {
+            self.handle_close(conn, CloseReason::Broken, outbox, actions);
         }
     }
 

@@ -40,6 +40,8 @@ const MIN_BREAK: Duration = MIN_RECONNECT_TIMEOUT.saturating_mul(2);
 
 /// A far link whose hub has failed it this soon after a try dials its peer instead.
 const MIN_HUB_TRY_INTERVAL: Duration = Duration::from_secs(10);
+/// It gives that socket up again after this long, so that faults do not add up to a socket for each pair of nodes.
+const FAR_SOCKET_TIME: Duration = Duration::from_secs(20);
 
 pub struct PeerLink {
     pub inbound: ReceiveStream,
@@ -77,8 +79,9 @@ pub struct PeerLink {
     successor_backoff: Duration,
     /// The least timeout for a stall that begins soon after `adopted_at`.
     reconnect_backoff: Duration,
-    /// When `conn` was opened.
+    /// When `conn` was opened, and whether by our dial.
     adopted_at: MonoTime,
+    is_conn_ours: bool,
     /// When the last dial began.
     dialled_at: MonoTime,
     /// The earliest time for the next dial, after a connection has ended.
@@ -119,6 +122,7 @@ impl PeerLink {
             successor_backoff: MIN_SUCCESSOR_BACKOFF,
             reconnect_backoff: MIN_RECONNECT_TIMEOUT,
             adopted_at: now,
+            is_conn_ours: false,
             dialled_at: now,
             redial_at: now + tiebreak_delay,
             tried_since: None,
@@ -160,11 +164,23 @@ impl PeerLink {
     /// Whether the link is far, and has no timer running.
     pub fn may_rest(&self) -> bool {
         self.is_far
+            && self.socket_in_place_of_hub().is_none()
             && self.dial.is_none()
             && self.search.is_none()
             && (self.crossed_since.is_none() || self.is_on_detour())
             && !self.is_receiving_long_frame
             && !self.inbound.has_deferred()
+    }
+
+    /// The socket that we have dialled for a link which a hub could carry. The peer looks after those that it has dialled.
+    fn socket_in_place_of_hub(&self) -> Option<ConnId> {
+        let is_ours = self.is_far && self.carries_messages && self.is_conn_ours;
+        self.conn.filter(|conn| is_ours && !conn.is_detour())
+    }
+
+    /// That socket, once it is time to try a hub again.
+    pub fn overdue_socket(&self, now: MonoTime) -> Option<ConnId> {
+        self.socket_in_place_of_hub().filter(|_| now - self.adopted_at >= FAR_SOCKET_TIME)
     }
 
     pub fn may_try_hub(&self, now: MonoTime) -> bool {
@@ -238,6 +254,7 @@ impl PeerLink {
         self.reconnect_backoff =
             (self.backoff_at(waiting_since.unwrap_or(now)) * factor).min(MAX_RECONNECT_BACKOFF);
         self.adopted_at = now;
+        self.is_conn_ours = is_ours;
         self.tried_since = Some(now);
         self.is_dial_optional = false;
         self.search.iter_mut().for_each(RelaySearch::forget_relay);

@@ -160,7 +160,7 @@ impl Transport {
             search.filter(|it| it.rounds > 0 && it.found.is_none() && is_evidence(it))
         {
             search.found = Some(relay);
-            search.next_round_at = self.now + MIN_OVERDUE_WAIT + outbox.usual_wait(peer);
+            search.next_round_at = self.now + MIN_OVERDUE_WAIT + direct_wait(peer, outbox);
             self.review_at = self.now;
         }
     }
@@ -248,6 +248,7 @@ impl Transport {
         // A relay on probation may well answer first, so it is asked only once the others have had two rounds.
         relays.retain(|&relay| relay != peer && (round > 1 || !is_on_probation(relay, map)));
         relays.sort_by_cached_key(rank);
+        tracing::debug!(peer = member.profile.peer_address, round, ?silence, relays = relays.len(), caution = ?self.search_budget.caution(), "a search asks relays");
         let first = (round * RELAYS_PER_ROUND) % relays.len().max(1);
         for &relay in relays.iter().cycle().skip(first).take(RELAYS_PER_ROUND.min(relays.len())) {
             self.send_through(relay, peer, DetourSignal::Seek { asked_at: now }, outbox);
@@ -257,8 +258,7 @@ impl Transport {
         let needs_more = (silence >= ACK_TIMEOUT) || (relays.len() < FEW_RELAYS);
         let is_in_own_pod = member.pod == map.members[&local].pod;
         if needs_more && member.state == MemberState::Up && is_in_own_pod {
-            let in_pod = map.members.iter().filter(|(_, it)| it.pod == member.pod);
-            let mut others = Vec::from_iter(in_pod.map(|(&node, _)| node));
+            let mut others = self.pod.clone();
             others.retain(|&node| self.may_connect_in_pod(node, map));
             others.sort_by_cached_key(rank);
             for node in others.into_iter().take(RELAYS_PER_ROUND) {
@@ -278,5 +278,32 @@ fn host_of(node: NodeId, map: &ClusterMap) -> &str {
 
 /// How long `peer` may owe an acknowledgement before its link counts as silent.
 fn patience(peer: NodeId, outbox: &Outbox) -> Duration {
-    RELAY_SEARCH_DELAY + outbox.usual_wait(peer)
+    RELAY_SEARCH_DELAY + direct_wait(peer, outbox)
+}
+
+/// How long a direct answer may take. A link whose only answers came after stalls takes those for usual, and must
+/// still search before the controllers judge it (`journal/3602`).
+fn direct_wait(peer: NodeId, outbox: &Outbox) -> Duration {
+    let most = (ACK_TIMEOUT - RELAY_SEARCH_DELAY).max(outbox.usual_wait);
+    outbox.usual_wait(peer).min(most)
+}
+
+#[cfg(test)]
+mod tests {
+    use cluster::ProtocolVersion;
+
+    use super::*;
+    use crate::memory::limits::NodeLimits;
+
+    /// Seed 1000000001381.
+    #[test]
+    fn a_link_that_has_only_timed_a_stall_searches_before_it_is_reported() {
+        let mut outbox = Outbox::new(NodeId(0), NodeLimits::real(None), MonoTime(0));
+        for (peer, wait_ms) in [(1, 340), (2, 1), (3, 1)] {
+            outbox.add_peer(NodeId(peer), ProtocolVersion::NEWEST);
+            outbox.queue_mut(NodeId(peer)).stream.rtt.record(Duration::from_millis(wait_ms));
+        }
+        outbox.update_round_trips();
+        assert!(patience(NodeId(1), &outbox) <= ACK_TIMEOUT);
+    }
 }

@@ -89,6 +89,11 @@ impl SilenceWatch {
         self.first_renewal_due.into_iter().chain(self.first_answer_due).min()
     }
 
+    /// Has the controllers told once more, if `peer` is still overdue.
+    pub fn report_again(&mut self, peer: NodeId) {
+        self.has_news |= self.questions.iter().any(|it| it.peer == peer && it.is_overdue);
+    }
+
     #[inline]
     pub fn take_news(&mut self) -> bool {
         std::mem::take(&mut self.has_news)

@@ -132,6 +132,8 @@ pub async fn cut_over(args: CutOverArgs) -> anyhow::Result<ExitCode> {
          It is sent every change, for `stripewell go-back`, until `stripewell import --finish`.",
         pause.as_secs_f64()
     ));
+    // The cut-over is done, whatever becomes of the source now.
+    _ = switch.await_hangups();
     if args.unsaved_fence {
         warn_of_old_files(switch.fence.renew_append_only_files());
     }

@@ -26,6 +26,9 @@ use crate::pages::PageBuf;
 use crate::snapshot::CommonVersions;
 use crate::{BulkPath, Epoch, HolderId, LaneIo, LaneMessage};
 
+/// About as many spans as a lane gathers in a tick, if no source holds it up.
+const SPANS_PER_AWAITED_TICK: u64 = 64;
+
 /// Identifies a gather among all those of its node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct GatherId(pub u64);
@@ -82,7 +85,7 @@ impl Route {
 #[derive(Default)]
 pub(crate) struct Gathers {
     open: Vec<Gather>,
-    /// How many spans each place has been asked for.
+    /// How many spans each place has been asked for, and has been charged for keeping gathers waiting.
     asked_spans: Vec<u64>,
 }
 
@@ -95,6 +98,8 @@ pub(crate) struct Gather {
     shared_with: Option<HolderId>,
     /// The sources whose versions have yet to come.
     awaited: Vec<HolderId>,
+    /// Whether a tick has passed since it began.
+    has_met_tick: bool,
     spans: Vec<GatheredSpan>,
     sums: Option<GatherSums>,
 }
@@ -164,6 +169,7 @@ impl Gathers {
             ignored_lane,
             shared_with,
             awaited: sources,
+            has_met_tick: false,
             spans,
             sums: None,
         });
@@ -210,6 +216,18 @@ impl Gathers {
     pub fn stage(&self, id: GatherId) -> Option<GatherStage> {
         let gather = self.open.iter().find(|it| it.id == id)?;
         Some(if gather.awaited.is_empty() { GatherStage::Sent } else { GatherStage::Requested })
+    }
+
+    /// Counts a whole tick's wait for a source as if it had sent more, so that others are asked in its place. A source
+    /// that makes room for its own clients answers questions as promptly as any, and only this wait shows it (`journal/3650`).
+    pub fn tick(&mut self) {
+        for gather in &mut self.open {
+            if std::mem::replace(&mut gather.has_met_tick, true) {
+                for source in &gather.awaited {
+                    self.asked_spans[usize::from(source.place)] += SPANS_PER_AWAITED_TICK;
+                }
+            }
+        }
     }
 
     /// How many pages are being gathered for `purpose`.

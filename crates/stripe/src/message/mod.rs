@@ -116,7 +116,7 @@ pub enum ToFollower<'a> {
         #[serde(with = "wire::AddedField::<3>")]
         limit: GrowthLimit,
     },
-    /// To the successor in a planned move or a return: all my writes are saved, and I answer no more reads.
+    /// To the successor in a planned move or a return: I send no more deltas, and answer no more reads.
     Handover,
     /// Your pages lack a write that another holder knows to be saved.
     TooOld,

@@ -413,6 +413,22 @@ fn a_write_that_arrives_behind_lost_replies_undoes_nothing() -> Result<()> {
     Ok(())
 }
 
+/// To the node, this client is one that has closed, and has then been cut off before the probe could bring its reset.
+#[test]
+fn a_late_write_whose_probe_is_lost_undoes_nothing() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let mut client = RawClient::connect(cluster.address(0))?;
+    let key = client.own_key()?;
+    let socket = connections_after_outage(&cluster.address(0), 1)?.remove(0);
+    assert_eq!(client.call(&["SET", &key, "latest"])?, "OK");
+    lose_replies(&socket)?;
+    write_with_hangup(&socket, &format!("SET {key} late\r\n"))?;
+    socket.shutdown(Shutdown::Write)?;
+    await_only_client(&mut client)?;
+    assert_eq!(client.call(&["GET", &key])?, "latest");
+    Ok(())
+}
+
 /// TCP doubles its wait after each lost copy of a reply. Left alone, it sends one after 13 s and the next after 26 s.
 #[test]
 fn known_bug_a_blocked_client_gets_its_element_long_after_an_outage() -> Result<()> {

@@ -62,6 +62,9 @@ pub struct Workload {
     pub former_owners: BTreeMap<LaneId, NodeAddress>,
     /// How often a node has redirected a client to that node's own address.
     pub self_redirects: usize,
+    /// The writes that a node has promptly refused as repeats, and that their own clients had indeed given up before.
+    /// Each has its connection and the time at which it was sent.
+    pub refused_repeats: Vec<(usize, TrueTime, Op)>,
     /// When each connection first sent what can prove it recent: `ASKING` for every slot, or `WATCH` for one.
     first_proofs: BTreeMap<(usize, Option<HashSlot>), TrueTime>,
     /// The keys that are still written, the hottest first.
@@ -105,6 +108,7 @@ impl Workload {
             focused: Vec::new(),
             former_owners: BTreeMap::new(),
             self_redirects: 0,
+            refused_repeats: Vec::new(),
             first_proofs: BTreeMap::new(),
             latency: scenario.network.latency,
             largest_value: scenario.largest_value,
@@ -148,12 +152,6 @@ impl Workload {
         self.focused = (0..self.current.len()).filter(in_lane).collect();
         self.rng.shuffle(&mut self.focused);
         self.focused.truncate(3);
-    }
-
-    /// Undoes [`Self::focus_on`].
-    #[cfg(test)]
-    pub fn drop_focus(&mut self) {
-        self.focused.clear();
     }
 
     pub fn pick_key(&mut self) -> KeyId {

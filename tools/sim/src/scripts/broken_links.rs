@@ -7,7 +7,7 @@ use status::Health;
 
 use super::{CONTROLLERS, cluster};
 use crate::actor::{ActorId, NodeAddress};
-use crate::checks::{CallOutcome, Op};
+use crate::checks::{CallOutcome, Op, RecordedCall};
 use crate::clients::LoadLevel;
 use crate::direct_client::DirectClient;
 use crate::faults::Fault;
@@ -54,10 +54,19 @@ impl World {
     /// The share of the writes of the next `ms` that are answered within a second. Redirections are left out,
     /// and so are the requests that the simulated stopwatch makes too slow.
     fn share_of_good_writes(&mut self, ms: u64) -> f64 {
+        self.share_of_good_writes_unless(ms, |_, _| false)
+    }
+
+    fn share_of_good_writes_unless(
+        &mut self,
+        ms: u64,
+        is_left_out: fn(&Self, &RecordedCall) -> bool,
+    ) -> f64 {
         let span = self.network.now..self.network.now + millis(ms);
         self.wait(ms + 1000);
         let calls = self.workload.keys.iter().flat_map(|key| &key.calls);
         let writes = calls.filter(|it| it.op != Op::Get && span.contains(&it.made));
+        let writes = writes.filter(|it| !is_left_out(self, it));
         // A client that has yet to hear of a death waits for the dead node, cut or no cut.
         let is_running = |node| self.network.machine_state(node) == MachineState::Running;
         let writes =
@@ -266,9 +275,8 @@ fn a_sick_relay_is_put_aside_and_left_and_the_hosts_that_it_joined_are_not() {
 }
 
 /// Fills every node's link for two seconds. Returns the share of good writes from ten seconds after that, and the
-/// nodes' writes to each other in a second then, over those in calm. A takeover turns most requests to one lane for
-/// good, unless the script `spreads_load` again.
-fn recovery_from_a_full_network(planted_bug: Option<Rule>, spreads_load: bool) -> (f64, f64) {
+/// nodes' writes to each other in a second then, over those in calm.
+fn recovery_from_a_full_network(planted_bug: Option<Rule>) -> (f64, f64) {
     let mut world = busy_pod("6+2", 20, None);
     probes::plant_bug(planted_bug);
     let nodes = world.nodes_on(0..20);
@@ -277,16 +285,23 @@ fn recovery_from_a_full_network(planted_bug: Option<Rule>, spreads_load: bool) -
     world.inject(Fault::Delay(nodes.clone(), everyone, millis(1), millis(30_000)));
     let mut peer_writes_at = |bytes_per_s, ms| {
         nodes.iter().for_each(|&node| world.network.limit_uplink(node, bytes_per_s));
-        if spreads_load {
-            world.workload.drop_focus();
-        }
         let before = world.network.peer_writes;
         world.wait(ms);
         (world.network.peer_writes - before) as f64 / ms as f64
     };
     let [calm, _, _, later] = [(100_000, 2000), (8000, 2000), (100_000, 9000), (100_000, 1000)]
         .map(|(bytes_per_s, ms)| peer_writes_at(bytes_per_s, ms));
-    let good_share = world.share_of_good_writes(4000);
+    let has_new_owner = !world.workload.former_owners.is_empty();
+    assert!(planted_bug.is_some() || !has_new_owner, "a living node has lost its keys");
+    // A client may send the bytes of a write that it gave up in the overload, which the node must refuse (`journal/1031`).
+    let good_share = world.share_of_good_writes_unless(4000, |world, call| {
+        call.outcome == CallOutcome::Unknown
+            && world.workload.refused_repeats.contains(&(
+                call.connection,
+                call.made,
+                call.op.clone(),
+            ))
+    });
     world.assert_linearizable();
     probes::plant_bug(None);
     (good_share, later / calm)
@@ -294,14 +309,8 @@ fn recovery_from_a_full_network(planted_bug: Option<Rule>, spreads_load: bool) -
 
 #[test]
 fn searches_for_relays_do_not_keep_a_network_full() {
-    let (good_share, traffic) = recovery_from_a_full_network(None, true);
+    let (good_share, traffic) = recovery_from_a_full_network(None);
     assert!(good_share == 1.0 && traffic < 1.5, "{good_share}, {traffic}");
-    let (good_share, traffic) = recovery_from_a_full_network(Some(Rule::TimeRelays), true);
+    let (good_share, traffic) = recovery_from_a_full_network(Some(Rule::TimeRelays));
     assert!(good_share < 0.5 && traffic > 4.0, "{good_share}, {traffic}");
-}
-
-#[test]
-fn known_bug_a_network_that_was_full_does_not_recover_under_a_load_on_one_lane() {
-    let (good_share, traffic) = recovery_from_a_full_network(None, false);
-    assert!(good_share < 1.0 || traffic >= 1.5, "{good_share}, {traffic}");
 }

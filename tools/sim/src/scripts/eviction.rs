@@ -262,3 +262,20 @@ fn a_watched_key_is_spared() {
     assert!(is_kept(None));
     assert!(!is_kept(Some(Rule::EvictSparesHeld)));
 }
+
+/// The value is several times as long as any lane of the full cache.
+#[test]
+#[should_panic(expected = "the full cache refuses it")]
+fn known_bug_a_full_cache_refuses_a_very_large_value() {
+    let mut world = small_cluster(128 << 10, 28, false);
+    world.stop_clients().unwrap();
+    set_policy(&mut world, "allkeys-lru", "page:");
+    super::long_scripts::stop_stalling(&mut world);
+    let words = ["SET", "page:large", &letters(&mut SimRng::new(1), 12_000)];
+    assert_eq!(request(&mut world, &words), "+OK");
+    assert_eq!(request(&mut world, &["DEL", "page:large"]), ":1");
+    write_pages(&mut world, 0..3000, "");
+    let reply = request(&mut world, &words);
+    assert!(!reply.starts_with("-OOM"), "the full cache refuses it");
+    assert_eq!(reply, "+OK");
+}

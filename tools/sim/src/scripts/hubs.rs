@@ -108,3 +108,20 @@ fn a_hub_that_ends_or_pauses_costs_the_other_subscribers_no_message() {
         audience.assert_all_have_every_message(&struck);
     }
 }
+
+#[test]
+fn links_that_have_left_a_stalled_hub_return_to_one_and_lose_no_message() {
+    let mut audience = Audience::new();
+    audience.publish(10);
+    let (hubs, until) = (audience.far_peers(), audience.world.network.now + millis(1500));
+    hubs.iter().for_each(|&it| audience.world.network.stall(audience.nodes[0], it, until));
+    audience.publish(100);
+    assert!(audience.far_peers().len() > POD_NODES, "no link has left its hub");
+    for _ in 0..25 {
+        audience.publish(1);
+        audience.world.wait(1000);
+    }
+    audience.assert_all_have_every_message(&[]);
+    let far_peers = audience.far_peers();
+    assert!(far_peers.len() <= 5 * PODS, "{far_peers:?}");
+}

@@ -250,3 +250,22 @@ fn a_host_that_is_waited_for_is_no_failure_and_gives_its_stripes_their_slack_bac
         pod.world.assert_heals();
     }
 }
+
+#[test]
+fn known_bug_a_large_host_that_keeps_dropping_out_gets_its_keys_back_each_time() {
+    let mut pod = LargePod::new();
+    let mut sick = pod.sicken(Sickness::Delay(millis(60)));
+    while pod.stage().is_none() {
+        pod.read_beside(&mut sick, 100, &mut Cost::default());
+    }
+    let map = pod.world.map();
+    let nodes = pod.victim.iter().map(|&it| ActorId::Node(NodeAddress::of(it, &map)));
+    let (nodes, lanes) = (Vec::from_iter(nodes), pod.lanes_of_victim());
+    for round in 0..4 {
+        pod.world.inject(Fault::Pause(nodes.clone(), millis(800)));
+        pod.read_beside(&mut sick, 790, &mut Cost::default());
+        assert_eq!(pod.lanes_of_victim(), 0, "round {round}");
+        pod.read_beside(&mut sick, 1700, &mut Cost::default());
+        assert_eq!(pod.lanes_of_victim(), lanes, "round {round}");
+    }
+}

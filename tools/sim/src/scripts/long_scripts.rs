@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use backup::{BackupKeys, KeyPiece, KeySource, SlotSpan};
+use controller::AdminRequest;
 use probes::{Rule, plant_bug};
 use stripe::Geometry;
 
@@ -39,6 +40,12 @@ fn cluster_after_one_run(adjust: impl FnOnce(&mut Scenario)) -> (World, String) 
     assert_eq!(await_reply(&mut world, client), ":1");
     assert_eq!(read(&mut world, &key), ":1");
     (world, key)
+}
+
+/// Keeps the simulated stopwatches from charging a request for a stall.
+pub(super) fn stop_stalling(world: &mut World) {
+    let stopwatches = world.processes.nodes.values_mut().flat_map(|it| &mut it.stopwatch);
+    stopwatches.for_each(|it| it.stop_stalling());
 }
 
 fn send(world: &mut World, script: &str, key: &str) -> DirectClient {
@@ -296,8 +303,7 @@ fn a_key_that_a_view_has_shown_expired_stays_so_once_the_journal_is_applied() {
     world.kill(&[0]);
     let last = format!("{key}{KEYS}");
     let get = |world: &mut World| {
-        let stopwatches = world.processes.nodes.values_mut().flat_map(|it| &mut it.stopwatch);
-        stopwatches.for_each(|it| it.stop_stalling());
+        stop_stalling(world);
         DirectClient::connect(world, &key).ask_briefly(world, &["GET", &last], millis(500))
     };
     world.wait(2_000);
@@ -309,4 +315,39 @@ fn a_key_that_a_view_has_shown_expired_stays_so_once_the_journal_is_applied() {
     world.processes.nodes.values_mut().for_each(|it| it.clock.skew_us = -3_000_000);
     world.wait_until(|it| it.holder(0) == client.owner);
     assert_eq!(get(&mut world), "$-1\r\n");
+}
+
+fn key_in_another_slot(world: &World, key: &str) -> String {
+    let (map, slot_of) = (world.map(), |key: &str| commands::slot_of(key.as_bytes()));
+    let is_neighbour = |it| (it != slot_of(key)) && (map.lane_of(it) == map.lane_of(slot_of(key)));
+    (0..).map(|it| format!("{{other{it}}}")).find(|it| is_neighbour(slot_of(it))).unwrap()
+}
+
+/// An owner that lives serves the slot within half a second. An heir takes over twice as long, since it must decode
+/// every page that the journal touches, though it serves the lane's other slots at once.
+#[test]
+#[should_panic(expected = "the slot waits")]
+fn known_bug_a_long_scripts_slot_waits_for_the_rebuild_of_its_lane() {
+    let (mut world, key) = cluster_after_one_run(|it| it.network.buffer_bytes = 1 << 20);
+    stop_stalling(&mut world);
+    let other = key_in_another_slot(&world, &key);
+    assert_eq!(
+        DirectClient::connect(&mut world, &other).ask(&mut world, &["INCR", &other]),
+        ":1\r\n"
+    );
+    world.repeat_admin_request(&AdminRequest::SetRepairRate { bytes_per_s: 1 }).unwrap();
+    let client = DirectClient::connect(&mut world, &key);
+    for round in [":2", ":3"] {
+        client.send_and_forget(&mut world, &["EVAL", ADVANCE, "1", &key, "5000"]);
+        assert_eq!(await_reply(&mut world, client), round);
+        if round == ":2" {
+            assert_eq!(client.ask(&mut world, &["GET", &key]), "$1\r\n2\r\n", "with no failure");
+        }
+    }
+    world.kill(&[0]);
+    world.wait_until(|it| it.holder(0) != client.owner);
+    let client = DirectClient::connect(&mut world, &key);
+    assert_eq!(client.ask_briefly(&mut world, &["GET", &other], millis(100)), "$1\r\n1\r\n");
+    let reply = client.ask_briefly(&mut world, &["GET", &key], millis(900));
+    assert_eq!(reply, "$1\r\n3\r\n", "the slot waits");
 }

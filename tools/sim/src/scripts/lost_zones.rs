@@ -3,7 +3,7 @@
 use cluster::{ClusterMap, RecordingLimit};
 use controller::AdminRequest;
 
-use super::{cluster, play_seeds};
+use super::{CONTROLLERS, cluster, play_seeds};
 use crate::actor::ActorId;
 use crate::checks::{CallOutcome, Op};
 use crate::clients::LoadLevel;
@@ -119,6 +119,30 @@ fn a_zone_takes_its_lanes_back_under_load_with_no_uncertain_write() {
     assert!(uncertain.is_empty(), "{uncertain:#?}");
     assert_eq!(world.reached[probes::RarePath::VacancyFilled as usize], 0, "a lane was rebuilt");
     world.assert_has_healed();
+}
+
+/// Its report that the watches have ended lapses meanwhile. To open it again would only begin the same round.
+#[test]
+fn a_closed_stand_in_gives_its_lane_back_even_if_the_map_changes_slowly() {
+    let mut world = in_three_zones(|_| ());
+    let zone = stop_a_zone(&mut world);
+    world.stop_clients().unwrap();
+    for tag in DirectClient::tag_of_every_lane(&world) {
+        let client = DirectClient::connect(&mut world, &tag);
+        assert_eq!(client.ask(&mut world, &["WATCH", &tag]), "+OK\r\n");
+        assert_eq!(client.ask(&mut world, &["UNWATCH"]), "+OK\r\n");
+    }
+    world.start_all(&zone);
+    let closed_place = |world: &World| {
+        let map = world.map();
+        let mut recordings = map.stripes[0].recordings.iter();
+        recordings.find(|it| it.is_closing && it.place < 4).map(|it| it.place)
+    };
+    world.wait_until(|it| closed_place(it).is_some());
+    let place = closed_place(&world).unwrap();
+    world.inject(Fault::Pause(CONTROLLERS.to_vec(), millis(600)));
+    world.wait_until(|it| closed_place(it) != Some(place));
+    assert!(zone.contains(&world.holder(place)), "the stand-in was opened again");
 }
 
 #[test]

@@ -401,3 +401,26 @@ fn a_large_sorted_set_that_keeps_being_trimmed_is_copied_before_its_slots_close(
     world.assert_reaches("4+2");
     assert_eq!(world.ask_owner("window", &["ZCOUNT", "window", "0", "299"]), ":3\r\n");
 }
+
+/// Seed 1000000002205. A small lane counts as caught up at once, so its targets run out of room while it is closed.
+#[test]
+fn a_reshape_that_lacks_room_holds_no_write_for_a_second() {
+    let mut longest = Duration::ZERO;
+    for memory_kib in [40, 100] {
+        let mut world = cluster("6+2", 8, |it| {
+            it.memory_bytes = Some(memory_kib << 10);
+            it.largest_value = 64;
+        });
+        world.fill_with_ballast().unwrap();
+        world.begin_reshape("6+2", 4);
+        let mut open_at = world.network.now;
+        for _ in 0..3000 {
+            world.wait(10);
+            if !STEPS[1](&world.map()) {
+                open_at = world.network.now;
+            }
+            longest = longest.max(world.network.now - open_at);
+        }
+    }
+    assert!((millis(400)..millis(900)).contains(&longest), "{longest:?}");
+}

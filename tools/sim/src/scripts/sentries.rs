@@ -97,14 +97,14 @@ fn a_sentry_that_hangs_is_missed_as_soon_and_takes_no_other_node_with_it() {
 }
 
 #[test]
-fn a_resting_node_that_hangs_alone_in_an_idle_pod_is_missed_within_1200_ms() {
-    let time = longest_time_to_miss(true, |host| &host[1..2]);
-    assert!(time < millis(1200), "{time:?}");
+fn a_resting_node_that_hangs_alone_in_an_idle_pod_is_missed_as_soon() {
+    let times = [true, false].map(|rests| longest_time_to_miss(rests, |host| &host[1..2]));
+    assert!(times[0] <= times[1] + millis(10), "{times:?}");
 }
 
 /// The first pause leaves the pod without roll calls, so only its peers' stalled links show the second.
 #[test]
-fn a_resting_node_that_hangs_under_load_in_a_pod_that_is_not_whole_is_missed_within_700_ms() {
+fn a_resting_node_that_hangs_under_load_in_a_pod_that_is_not_whole_is_missed_within_600_ms() {
     for phase in 0..8 {
         let mut world = idle_pod(true);
         world.workload.has_scans = false;
@@ -121,7 +121,7 @@ fn a_resting_node_that_hangs_under_load_in_a_pod_that_is_not_whole_is_missed_wit
         let began = world.network.now;
         world.inject(Fault::Pause(vec![resting], millis(3000)));
         world.wait_until(|it| it.away_nodes().contains(&resting));
-        assert!(world.network.now - began < millis(700), "{:?}", world.network.now - began);
+        assert!(world.network.now - began < millis(600), "{:?}", world.network.now - began);
         world.assert_heals();
     }
 }

@@ -3,12 +3,15 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use cluster::SlowPart;
+use cluster::{MemberState, SlowPart};
+use controller::AdminRequest;
 
 use super::cluster;
 use crate::actor::{ActorId, NodeAddress};
 use crate::clients::LoadLevel;
+use crate::direct_client::DirectClient;
 use crate::faults::Fault;
+use crate::layout::Imbalance;
 use crate::sick_hosts::{SickHost, Sickness, TIME_TO_ADAPT};
 use crate::time::millis;
 use crate::world::World;
@@ -166,4 +169,78 @@ fn where_every_host_is_somewhat_late_only_one_that_stands_out_is_put_aside() {
         world.write_beside(&mut hosts, Duration::from_secs(15)).unwrap();
         assert_eq!(world.slow_hosts(), BTreeSet::new(), "{share}");
     }
+}
+
+/// Seed 1040. A roll call takes the host's parity, and a planned move then brings it back through the delay.
+#[test]
+fn a_move_that_has_ended_does_not_excuse_a_host_that_turns_slow_just_after_it() {
+    for pause_ms in (1500..3500).step_by(250) {
+        let mut world = pod_of_twelve();
+        world.end_a_move(0);
+        world.await_recovery().unwrap();
+        world.write_beside(&mut [], millis(pause_ms)).unwrap();
+        let name = world.host_names(4..5);
+        let mut sick = world.sick_parities(&[Sickness::Delay(millis(65))]);
+        world.write_beside(&mut sick, millis(2000)).unwrap();
+        assert_eq!(world.slow_hosts(), name, "{pause_ms}");
+    }
+}
+
+/// Seed 17160. All its nodes are pinged, so they are most of the peers that any other node times.
+#[test]
+fn a_slow_host_with_many_nodes_stays_aside_for_as_long_as_it_is_slow() {
+    let mut world = cluster("3+1", 6, |it| {
+        it.layout.imbalance = Imbalance::LargeHosts { hosts: 1, extra_nodes: 5 };
+        it.layout.stripes = 5;
+        it.has_watches = false;
+    });
+    world.write_beside(&mut [], millis(2500)).unwrap();
+    let mut sick = [world.sick_host(NodeAddress(0), Sickness::Delay(millis(80)))];
+    world.write_beside(&mut sick, millis(2000)).unwrap();
+    for step in 0..30 {
+        world.write_beside(&mut sick, millis(500)).unwrap();
+        assert_eq!(Vec::from_iter(world.slow_hosts()), ["host00"], "{step}");
+    }
+}
+
+/// Seed 11219. The host must wait ever longer to be marked up, and its probation would end first.
+#[test]
+fn one_absence_is_not_taken_for_a_relapse_too() {
+    let mut world = pod_of_twelve();
+    let ActorId::Node(parity) = world.holder(4) else { panic!() };
+    let nodes = Vec::from_iter(world.scenario.layout.nodes_of_host(parity).map(ActorId::Node));
+    let is_up = |world: &World| world.map().members.values().all(|it| it.state == MemberState::Up);
+    for _ in 0..4 {
+        world.inject(Fault::Pause(nodes.clone(), millis(2000)));
+        world.wait(2000);
+        world.wait_until(is_up);
+    }
+    assert_eq!(world.slow_hosts().len(), 1);
+    world.wait(5000);
+    assert_eq!(world.slow_hosts(), BTreeSet::new());
+}
+
+/// Seeds 2250 and 2471, judged with no excuse.
+#[test]
+fn known_bug_the_trial_of_a_host_that_is_sick_only_under_load_slows_the_others_again() {
+    let mut world = cluster("4+2", 8, |it| it.has_watches = false);
+    // The host must count as large. In a pod of one stripe, a parity that has been rebuilt does not come back.
+    DirectClient::fill_every_lane(&mut world, 200, &"v".repeat(1500));
+    world.inject(Fault::AdminRequest(AdminRequest::SetRepairRate { bytes_per_s: 50_000 }));
+    world.write_beside(&mut [], millis(2500)).unwrap();
+    let mut sick = world.sick_parities(&[Sickness::Quota(millis(73))]);
+    world.write_beside(&mut sick, TIME_TO_ADAPT).unwrap();
+    let tallies = [(); 2].map(|()| world.write_beside(&mut sick, millis(2500)).unwrap());
+    assert!(tallies.iter().any(|it| it.is_slowed()), "{tallies:?}");
+}
+
+/// Seeds 15965 and 1000000000091.
+#[test]
+fn known_bug_a_lane_that_moves_off_a_slow_host_waits_for_its_handover() {
+    let mut world = cluster("3+2", 8, |it| it.has_watches = false);
+    world.write_beside(&mut [], millis(2500)).unwrap();
+    let ActorId::Node(owner) = world.holder(0) else { panic!() };
+    let mut sick = [world.sick_host(owner, Sickness::Delay(millis(111)))];
+    let tally = world.write_beside(&mut sick, millis(12_000)).unwrap();
+    assert!(tally.late_excused > 0, "{tally:?}");
 }

@@ -18,7 +18,7 @@ mod restores;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cluster::timeouts::{LEAVING_LANE_REPORT_PERIOD, UNPINNED_WATCH_TIMEOUT};
+use cluster::timeouts::LEAVING_LANE_REPORT_TIMEOUT;
 use cluster::{
     ClusterMap, CopyState, HashSlot, Holder, LaneId, MonoTime, NodeId, ReshapeBatchId, ReshapeJob,
     SlotRange, Stripe, StripeId, StripeStage,
@@ -40,7 +40,7 @@ const SETBACK_REST: Duration = Duration::from_millis(100);
 const MAX_DOUBLINGS: u32 = 6;
 /// A batch waits for its watches for at most this long, which is the longest wait of one lane. An owner calls its lane
 /// unwatched only briefly, so owners whose waits began at different times might never all do so at once.
-const MAX_WATCH_WAIT: Duration = UNPINNED_WATCH_TIMEOUT.saturating_add(LEAVING_LANE_REPORT_PERIOD);
+const MAX_WATCH_WAIT: Duration = LEAVING_LANE_REPORT_TIMEOUT;
 /// Lanes that have no home are dealt in runs of neighbours, of which about this many make a node's share.
 const RUNS_PER_SHARE: u32 = 8;
 

@@ -155,7 +155,8 @@ impl GuardHost for RequestAttempt<'_, '_, '_> {
     fn admit_watch(&mut self, lane: LaneId, hides_last_redirect: bool) -> Result<(), HostError> {
         self.request.note = Some(RequestNote::Watch);
         let wait = WakeCondition::on(lane, None);
-        if !self.node_guard.leaving_lanes.admit_watch(lane) && !self.terms.is_overdue {
+        let now = self.node.txn_options.now;
+        if !self.node_guard.leaving_lanes.admit_watch(lane, now) && !self.terms.is_overdue {
             self.outcome.wait = Some(wait);
             return Err(HostError::Wait);
         }

@@ -18,6 +18,9 @@ const LONGEST_REPAIR: Duration = Duration::from_secs(300);
 const LONGEST_URGENT_REPAIR: Duration = Duration::from_secs(60);
 /// A repair aims to take no longer than this.
 const AIMED_REPAIR: Duration = Duration::from_secs(30);
+/// A node whose clients need room aims for this instead. A hot key can keep it so for good, and every heir that reads from
+/// it goes at its pace, so the floor would be too little (`journal/3650`).
+const AIMED_YIELDING_REPAIR: Duration = Duration::from_secs(60);
 /// A small one aims to move at least this many full spans a second.
 const LEAST_AIMED_SPANS_PER_S: u64 = 50;
 /// It also aims to move this many pages for each that a client has waited for.
@@ -80,13 +83,12 @@ impl LaneSet {
         self.peak_bytes / time.as_secs()
     }
 
-    /// While `clients_need_room`, the repair aims only for what will give them some.
     pub fn aim_bytes_per_s(&self, clients_need_room: bool, span_bytes: u64) -> u64 {
         if self.lanes.is_empty() {
             return 0;
         }
         let in_time = match clients_need_room {
-            true => 0,
+            true => self.peak_bytes / AIMED_YIELDING_REPAIR.as_secs(),
             false => {
                 (self.peak_bytes / AIMED_REPAIR.as_secs()).max(LEAST_AIMED_SPANS_PER_S * span_bytes)
             }
@@ -102,7 +104,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn while_clients_need_room_a_repair_aims_only_at_a_multiple_of_their_decodes() {
+    fn while_clients_need_room_a_repair_aims_at_half_its_pace_or_a_multiple_of_their_decodes() {
         let mut floor = RepairFloor::default();
         floor.heirs.lanes.push(LaneId { stripe: StripeId(0), place: 0 });
         let mut aims_in_mb_after = |asked| {
@@ -116,7 +118,7 @@ mod tests {
         };
         assert_eq!(
             [0, 102, 1024, 0].map(&mut aims_in_mb_after),
-            [[10, 0], [10, 3], [30, 30], [10, 0]]
+            [[10, 5], [10, 5], [30, 30], [10, 5]]
         );
     }
 }

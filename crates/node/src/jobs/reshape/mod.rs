@@ -30,6 +30,9 @@ use crate::transport::{CopyFlow, ReshapeMessage};
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// A target waits this long for memory.
 const ROOM_TIMEOUT: Duration = Duration::from_secs(2);
+/// It waits only this long once its source is closed, since clients then wait too. A closure that ran out first would
+/// be taken for one that needs more time, and the next would be longer (`journal/3604`).
+const CLOSED_ROOM_TIMEOUT: Duration = Duration::from_millis(500);
 /// Sending and applying each get this much of a turn, or a quarter of what the turn's requests took if that is more.
 const MIN_SLICE: Duration = Duration::from_micros(100);
 
@@ -76,6 +79,7 @@ impl Job for Reshaper {
     fn handle_map(&mut self, table: &mut JobTable<'_>, map: &ClusterMap, _: NodeId) {
         let batch_of = |lane: LaneId| map.stripe(lane.stripe).stage.batch();
         self.inflows.retain(|flow, _| batch_of(flow.target) == Some(flow.batch));
+        self.inflows.values_mut().for_each(|inflow| inflow.follow(map));
         self.sources.retain(|&id, it| batch_of(id) == Some(it.batch()) && table.data(id).is_some());
         for (id, data) in table.data_lanes_mut() {
             let stripe = map.stripe(id.stripe);
@@ -192,7 +196,7 @@ impl Reshaper {
         let stripe = map.stripe(flow.target.stripe);
         let is_open = stripe.stage.batch() == Some(flow.batch) && !stripe.has_slots();
         is_open.then(|| {
-            self.inflows.entry(flow).or_insert_with(|| Inflow::new(flow, peer, generation))
+            self.inflows.entry(flow).or_insert_with(|| Inflow::new(flow, peer, generation, map))
         })
     }
 

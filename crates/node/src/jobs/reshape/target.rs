@@ -2,11 +2,11 @@
 
 use std::collections::VecDeque;
 
-use cluster::{CopyState, MonoTime, NodeId};
+use cluster::{ClusterMap, CopyState, MonoTime, NodeId};
 use keyspace::{KeyCopy, Keyspace, TrainedDictionary, TxnAbort};
 
-use super::ROOM_TIMEOUT;
 use super::receipts::{BATCH_BYTES, BATCH_RECEIPTS};
+use super::{CLOSED_ROOM_TIMEOUT, ROOM_TIMEOUT};
 use crate::jobs::JobTable;
 use crate::lanes::{GateState, ReplyGate, TxnDenial};
 use crate::transport::{CopyFlow, PeerMessage, ReshapeMessage, SourceDictionary};
@@ -23,6 +23,7 @@ struct Delivery {
 pub struct Inflow {
     flow: CopyFlow,
     source_owner: NodeId,
+    is_source_closed: bool,
     /// The lane's generation when the flow began. In any other, unsaved writes may have been retracted.
     generation: u64,
     /// The source's dictionary, until the lane has one.
@@ -46,11 +47,12 @@ fn batch_length(copies: &VecDeque<KeyCopy>) -> usize {
 }
 
 impl Inflow {
-    pub fn new(flow: CopyFlow, source_owner: NodeId, generation: u64) -> Self {
+    pub fn new(flow: CopyFlow, source_owner: NodeId, generation: u64, map: &ClusterMap) -> Self {
         let (unapplied, unsaved) = Default::default();
         Self {
             flow,
             source_owner,
+            is_source_closed: map.stripe(flow.source.stripe).is_closed(),
             generation,
             dictionary: None,
             unapplied,
@@ -59,6 +61,10 @@ impl Inflow {
             sweep_rank: 0,
             has_failed: false,
         }
+    }
+
+    pub fn follow(&mut self, map: &ClusterMap) {
+        self.is_source_closed = map.stripe(self.flow.source.stripe).is_closed();
     }
 
     pub fn buffer_bytes(&self) -> usize {
@@ -100,7 +106,9 @@ impl Inflow {
                 Ok(added_keys) => delivery.added_keys += added_keys,
                 // Other lanes give back what they have claimed beyond their needs.
                 Err(TxnDenial::Aborted(TxnAbort::Full)) => {
-                    if options.now - *self.full_since.get_or_insert(options.now) > ROOM_TIMEOUT {
+                    let timeout =
+                        if self.is_source_closed { CLOSED_ROOM_TIMEOUT } else { ROOM_TIMEOUT };
+                    if options.now - *self.full_since.get_or_insert(options.now) > timeout {
                         self.fail(CopyState::OutOfRoom, table);
                     }
                     return false;

@@ -166,6 +166,23 @@ fn a_gateway_closes_a_subscriber_whose_node_hangs() -> Result<()> {
 }
 
 #[test]
+fn a_client_that_has_no_subscription_left_outlasts_its_subscribers_link() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let requests = ["UNSUBSCRIBE", "PUNSUBSCRIBE a*", "SUBSCRIBE a", "UNSUBSCRIBE"];
+    let (mut client, mut direct) = (gateway.client()?, RawClient::connect(cluster.address(0))?);
+    for request in requests.map(|it| format!("{it}\r\n")) {
+        assert_eq!(client.exchange(request.as_bytes())?, direct.exchange(request.as_bytes())?);
+    }
+    for address in cluster.addresses() {
+        RawClient::connect(address)?.call(&["CLIENT", "KILL", "TYPE", "normal"])?.parse::<u64>()?;
+    }
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    assert_eq!(client.call(&["SET", "key", "value"])?, "OK");
+    Ok(())
+}
+
+#[test]
 fn no_message_overtakes_one_whose_link_to_its_node_has_broken() -> Result<()> {
     let mut cluster = TestCluster::start(small_plan())?;
     let gateway = TestGateway::start(&cluster, "")?;

@@ -208,15 +208,24 @@ fn a_slot_can_begin_to_move_in_the_source_and_then_stops_both_switches() -> Resu
     cluster.run(&["import", "--from", &source.address(0)])?;
     let owner = source.call(0, "CLUSTER MYID")?;
     for command in ["cut-over", "go-back"] {
-        if command == "go-back" {
-            // The import hangs up just after the cut-over, and a step that began before would wait for it in vain. The
-            // master's own replica stays.
-            source.wait_to_hear(1, "INFO replication", "connected_slaves:1", 1)?;
-        }
         source.call(1, &format!("CLUSTER SETSLOT 0 IMPORTING {owner} TIMEOUT 20000"))?;
         expect_refusal(&cluster, &[command], &["is moving a slot"])?;
         source.call(1, "CLUSTER SETSLOT 0 STABLE TIMEOUT 20000")?;
         switch(&cluster, command)?;
+    }
+    Ok(())
+}
+
+/// A step of a resharding would otherwise wait in vain for the import to confirm it.
+#[test]
+fn the_import_has_hung_up_by_the_time_that_a_cut_over_returns() -> Result<()> {
+    let source = SourceServers::cluster(3)?;
+    let cluster = TestCluster::start(small_plan())?;
+    cluster.run(&["import", "--from", &source.address(0)])?;
+    switch(&cluster, "cut-over")?;
+    for master in 0..3 {
+        let info = source.call(master, "INFO replication")?;
+        ensure!(!info.contains("port=0,"), "{info}");
     }
     Ok(())
 }

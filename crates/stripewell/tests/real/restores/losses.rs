@@ -251,8 +251,11 @@ fn a_restore_is_not_repeated_after_a_reshape_and_a_loss() -> Result<()> {
     set_all(&cluster, "later")?;
     run_patiently(&cluster, &["backup"])?;
     lose_every_node(&mut cluster)?;
-    wait_for("the loss to be known", TEST_TIMEOUT, || list_loss(&cluster))?;
-    wait_for("the lost slots", TEST_TIMEOUT, || cluster.run(&["restore", "--lost"]))?;
+    // A list that is made before every node has called is too short, and the restore then refuses.
+    wait_for("the lost slots", TEST_TIMEOUT, || {
+        list_loss(&cluster)?;
+        cluster.run(&["restore", "--lost"])
+    })?;
     wait_for("the second run", TEST_TIMEOUT, || cluster.run(&undo))?;
     expect_all(&cluster, |_| Some("later"))
 }

@@ -91,6 +91,8 @@ pub struct SimClient {
     routes: FxHashMap<HashSlot, NodeAddress>,
     next_burst: TrueTime,
     tickets: Option<ClientTickets>,
+    /// The writes on which it has hung up.
+    given_up: Vec<(KeyId, Op)>,
 }
 
 /// A connection to one node.
@@ -124,8 +126,17 @@ enum WatchState {
 
 impl SimClient {
     pub fn new(actor: ActorId, behaviour: ClientBehaviour, rng: SimRng) -> Self {
-        let (conns, routes) = Default::default();
-        Self { actor, behaviour, rng, conns, routes, next_burst: TrueTime::ZERO, tickets: None }
+        let (conns, routes, given_up) = Default::default();
+        Self {
+            actor,
+            behaviour,
+            rng,
+            conns,
+            routes,
+            next_burst: TrueTime::ZERO,
+            tickets: None,
+            given_up,
+        }
     }
 
     /// No wall clock is wrong by more than `skew`.
@@ -297,7 +308,15 @@ impl SimClient {
         debug!("{} at {node_address:?}: {:?}", key.name, key.calls[request.call]);
         let slot = key.slot;
         let op = key.calls[request.call].op.clone();
+        let connection = key.calls[request.call].connection;
         let is_transaction = key.kind == KeyKind::Vault && matches!(op, Op::SetIf(..));
+        // An outcome that is unknown here came from an `UNCERTAIN` reply, since a timeout ends in `hang_up`.
+        if outcome == CallOutcome::Unknown
+            && (now - request.sent < millis(1000))
+            && self.given_up.contains(&(request.key, op.clone()))
+        {
+            workload.refused_repeats.push((connection, request.sent, op.clone()));
+        }
         if let CallOutcome::Refused(error) = &outcome
             && (error.starts_with("MOVED") || error.starts_with("ASK"))
             && error.ends_with(&ActorId::Node(node_address).address(PortKind::Client))
@@ -357,6 +376,8 @@ impl SimClient {
             }
             let key = &mut workload.keys[request.key.0];
             key.end(request.call, outcome);
+            let op = &key.calls[request.call].op;
+            self.given_up.extend((!unsent && *op != Op::Get).then(|| (request.key, op.clone())));
             debug!("{} at {node_address:?}: {:?}", key.name, key.calls[request.call]);
         }
         network.close(conn.stream.socket);

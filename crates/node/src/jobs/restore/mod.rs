@@ -11,6 +11,8 @@
 //! A lane's first bytes tell any owner its [`OverwriteStage`]. So a restore that is cancelled empties only
 //! the lanes that are half written, and opens the intact ones even if their stripes can save nothing.
 
+mod standby;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,15 +21,16 @@ use cluster::{
     ClusterMap, HashSlot, LaneId, LaneRestoreState, MonoTime, NodeId, RestoreJob, RestorePhase,
     RestoreStats, SlotRange,
 };
-use keyspace::{Keyspace, OverwriteStage, TxnAbort, UsedNumbers};
+use keyspace::{Keyspace, OverwriteStage, Superblock, TxnAbort, UsedNumbers};
 use probes::{RarePath, Rule, follows_rule, reach};
 use stripe::TxnError;
 
+use self::standby::{FollowStep, LogFollower};
 use super::training;
 use crate::jobs::{Job, JobTable, TurnBudget};
 use crate::lanes::LaneHandle;
 use crate::lanes::data::DataLane;
-use crate::lanes::progress::{LaneWrite, RestoreStep};
+use crate::lanes::progress::{FollowedLane, LaneWrite, RestoreStep};
 use crate::lanes::table::LaneTable;
 use crate::lanes::txn::{TxnDenial, TxnOptions};
 use crate::load::NodeLoad;
@@ -63,6 +66,8 @@ pub struct RestoreScheduler {
     job: u64,
     phase: RestorePhase,
     source: Option<LaneSource>,
+    /// Set if the job was a standby's when this node learnt of it.
+    follower: Option<LogFollower>,
     skips_damage: bool,
     /// Whether lanes may have the format for receipts.
     has_tickets: bool,
@@ -94,24 +99,41 @@ impl Job for Option<RestoreScheduler> {
     }
 
     fn deadline(&self, _: &LaneTable, _: NodeLoad, now: MonoTime) -> Option<MonoTime> {
-        self.as_ref().is_some_and(|restore| restore.is_writing).then_some(now)
+        let restore = self.as_ref()?;
+        if restore.is_writing { Some(now) } else { restore.follower.as_ref()?.deadline() }
     }
 }
 
 impl RestoreScheduler {
     /// Closes and opens lanes, and starts, replaces or ends the scheduler, as the map says.
     pub fn follow_map(scheduler: &mut Option<Self>, map: &ClusterMap, table: &mut JobTable<'_>) {
+        for range in map.slots.iter().take_while(|_| map.settings.adopted.slots_at.is_some()) {
+            if let Some((data, _)) = table.data_mut(range.lane) {
+                data.adopt(Superblock::new(range.first.0..=range.last.0, map.key_seed()));
+            }
+        }
         let job = map.settings.restore.as_ref();
         let former = scheduler.take();
         if former.is_none() && job.is_none() {
             return;
         }
-        let former =
+        let mut former =
             former.filter(|it| job.is_some_and(|job| (job.id, job.phase) == (it.job, it.phase)));
+        let follower = former.as_mut().and_then(|it| it.follower.as_mut());
+        let is_promotion = follower.is_some_and(|it| {
+            map.standby().is_none() && !std::mem::replace(&mut it.is_promoted, true)
+        });
         for id in Vec::from_iter(table.data_lanes().map(|(id, _)| id)) {
             let (data, mut io) = table.data_mut(id).expect("it has just been found");
             match job.filter(|job| job.closed.contains(id)) {
                 Some(job) if former.is_some() && data.is_closed() => {
+                    // What has kept a standby's lane from following may not keep it from being restored.
+                    if is_promotion
+                        && let Some(step @ RestoreStep::Queued { .. }) =
+                            &mut data.progress_mut().restore
+                    {
+                        *step = RestoreStep::QUEUED;
+                    }
                     if job.suspended.contains(id) {
                         data.progress_mut().restore = Some(RestoreStep::Suspended);
                     }
@@ -132,9 +154,7 @@ impl RestoreScheduler {
                         None => RestoreStep::Inspecting,
                         Some(_) if job.suspended.contains(id) => RestoreStep::Suspended,
                         Some(_) if job.cancelled.contains(id) => RestoreStep::Inspecting,
-                        Some(_) => {
-                            RestoreStep::Queued { ready_at: MonoTime::default(), error: None }
-                        }
+                        Some(_) => RestoreStep::QUEUED,
                     });
                 }
                 None => {
@@ -146,7 +166,9 @@ impl RestoreScheduler {
         }
         *scheduler = job.map(|job| match former {
             // A job stays in the map after it has opened its last lane. A new loader has no caches.
-            Some(it) if job.closed.is_empty() => Self { source: source_of(job, map, table), ..it },
+            Some(it) if job.closed.is_empty() => {
+                Self { source: source_of(job, map, table), follower: None, ..it }
+            }
             Some(it) => it,
             None => Self::new(job, map, source_of(job, map, table)),
         });
@@ -156,6 +178,7 @@ impl RestoreScheduler {
         Self {
             job: job.id,
             phase: job.phase,
+            follower: map.standby().map(|(_, source)| LogFollower::new(source)),
             source,
             skips_damage: job.source.as_ref().is_some_and(|it| it.skips_damage),
             has_tickets: map.settings.cluster_version >= commands::TICKET_VERSION,
@@ -183,8 +206,9 @@ impl RestoreScheduler {
         let awaits_backup =
             options.now < *self.awaits_backup_until.get_or_insert(options.now + patience);
         self.is_writing = false;
+        let mut followed_bytes = 0;
         for id in closed {
-            let mut has_lost_keys = false;
+            let (mut has_lost_keys, mut has_followed) = (false, false);
             let mut lane = table.lane(id).expect("it is closed");
             let step = match lane.data_mut().progress_mut().restore.take().expect("it is closed") {
                 RestoreStep::Checking => self.check(&mut lane, options),
@@ -205,6 +229,31 @@ impl RestoreScheduler {
                     let next = self.advance(id, write, step_bytes, options, &mut lane);
                     next.unwrap_or_else(|error| self.fail(error, retry_at))
                 }
+                RestoreStep::Following(mut followed) => {
+                    let follower = self.follower.as_mut().expect("only a standby's lanes follow");
+                    match follower.advance(
+                        &mut followed,
+                        &mut lane,
+                        followed_bytes < step_bytes,
+                        options.now,
+                    ) {
+                        FollowStep::Wait => RestoreStep::Following(followed),
+                        FollowStep::Wrote(bytes) => {
+                            followed_bytes += bytes.max(1);
+                            RestoreStep::Following(followed)
+                        }
+                        FollowStep::Reload => RestoreStep::QUEUED,
+                        FollowStep::Open => match saved_key_count(&mut lane, options) {
+                            Some(keys) => {
+                                has_followed = true;
+                                self.loaded_keys += keys;
+                                self.loaded_lanes.push((id, keys));
+                                self.report(LaneRestoreState::Loaded, Vec::new())
+                            }
+                            None => RestoreStep::Following(followed),
+                        },
+                    }
+                }
                 step => step,
             };
             match step {
@@ -217,12 +266,20 @@ impl RestoreScheduler {
                 _ => {}
             }
             lane.data_mut().progress_mut().restore = Some(step);
+            if has_followed {
+                let (data, mut io) = table.data_mut(id).expect("it is closed");
+                data.forget_keys(&mut io);
+            }
             if has_lost_keys {
                 // No request has seen the keys go, so a new generation has clients drop their caches. The lane
                 // keeps its own, or replies that are about to be sent would fail. `EXEC` finds by itself
                 // that a watched key is gone.
                 table.issue_generation();
             }
+        }
+        self.is_writing |= followed_bytes > 0;
+        if let Some(follower) = &mut self.follower {
+            follower.look_if_due(table);
         }
         // Lanes that keep failing must not keep the others from their turn.
         queued.sort_unstable();
@@ -235,6 +292,12 @@ impl RestoreScheduler {
     fn begin(&mut self, id: LaneId, max_bytes: u32, table: &mut JobTable<'_>, options: TxnOptions) {
         let superblock = table.data(id).expect("it is closed").superblock();
         let request = self.source.clone().map(|(url, loader)| {
+            let follower = self.follower.as_ref();
+            if let Some(task) =
+                follower.and_then(|it| it.copy_task(superblock.slots().into(), max_bytes, table))
+            {
+                return table.store_queue().push(&url, task);
+            }
             let now_ms = options.unix_ms;
             let unbuilt = table.data_lanes().filter(|(_, it)| {
                 matches!(
@@ -274,6 +337,10 @@ impl RestoreScheduler {
         table: &mut JobTable<'_>,
         now: MonoTime,
     ) {
+        if let Some(follower) = self.follower.as_mut().filter(|it| it.awaits(id)) {
+            self.is_writing = true;
+            return follower.handle_look(outcome, table, now);
+        }
         let retry_at = now + retry_delay(table);
         let is_waiting = |data: &DataLane| matches!(data.progress().restore, Some(RestoreStep::Building(it)) if it == id);
         let Some((_, data)) = table.data_lanes_mut().find(|(_, data)| is_waiting(data)) else {
@@ -302,10 +369,10 @@ impl RestoreScheduler {
             return self.report(LaneRestoreState::Built(lane.bytes.len() as u32), Vec::new());
         }
         RestoreStep::Writing(LaneWrite {
+            has_ticket_floors: !self.has_tickets || lane.cursor.is_some(),
             lane,
             written_bytes: 0,
             is_announced: false,
-            has_ticket_floors: !self.has_tickets,
             generation: data.generation(),
             refused_since: None,
         })
@@ -335,6 +402,20 @@ impl RestoreScheduler {
         if write.written_bytes == bytes.len() && length == bytes.len() {
             if !lane.data().is_writable() || !lane.data().has_saved_everything() {
                 return Ok(RestoreStep::Writing(write));
+            }
+            if let Some(cursor) = write.lane.cursor {
+                lane.data_mut().forget_backup();
+                let (changes, saved_moment_us, is_last, refused_since, error) = Default::default();
+                return Ok(RestoreStep::Following(Box::new(FollowedLane {
+                    cursor,
+                    changes,
+                    saved_moment_us,
+                    advanced_at: now,
+                    is_last,
+                    generation: write.generation,
+                    refused_since,
+                    error,
+                })));
             }
             reach(RarePath::LaneRestored);
             self.loaded_keys += write.lane.keys;
@@ -403,11 +484,13 @@ impl RestoreScheduler {
         // A page that is absent has been requested, and a later turn will find it.
         let Ok(head) = read_head(lane) else { return RestoreStep::Inspecting };
         match OverwriteStage::of(&head) {
+            // Of a standby's lanes, only those that have the slots and the seed in the map can be read.
+            OverwriteStage::Intact if is_foreign(&head, lane.data()) => RestoreStep::QUEUED,
             OverwriteStage::Intact if lane.data().progress().is_replaced && !head.is_empty() => {
                 self.report(LaneRestoreState::Replaced(()), Vec::new())
             }
             OverwriteStage::Intact if head.is_empty() && self.fills_empty_lanes => {
-                RestoreStep::Queued { ready_at: MonoTime::default(), error: None }
+                RestoreStep::QUEUED
             }
             // A lane that was given up for this restore has no bytes, and the operator must not think that it has keys.
             OverwriteStage::Intact => {
@@ -423,9 +506,7 @@ impl RestoreScheduler {
                 }
                 RestoreStep::Inspecting
             }
-            OverwriteStage::HalfWritten => {
-                RestoreStep::Queued { ready_at: MonoTime::default(), error: None }
-            }
+            OverwriteStage::HalfWritten => RestoreStep::QUEUED,
         }
     }
 
@@ -451,6 +532,7 @@ impl RestoreScheduler {
                     }));
                 }
                 Some(RestoreStep::Queued { error, .. }) => errors.extend(error.clone()),
+                Some(RestoreStep::Following(followed)) => errors.extend(followed.error.clone()),
                 _ => {}
             }
         }
@@ -472,8 +554,15 @@ impl RestoreScheduler {
                 .reservations()
                 .restore_room(table.iter().count() as u64 * lane_headroom_bytes),
             repaired_keys: self.repaired_keys.clone(),
+            standby: self.follower.as_ref().and_then(|it| it.stats(table)),
         }
     }
+}
+
+/// Whether a lane that starts with `head` has other slots or another seed than the map gives it.
+fn is_foreign(head: &[u8], data: &DataLane) -> bool {
+    let layout = |it: Superblock| (it.slots(), it.hash_seed());
+    Superblock::read(head).is_ok_and(|found| layout(found) != layout(data.superblock()))
 }
 
 /// How many keys a lane has, once all its writes are saved and its first page is at hand.
