@@ -2,9 +2,7 @@
 FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY . .
-# As in the packages, the names of functions stay, for backtraces.
-RUN cargo build --release --locked --package stripewell \
-    && strip --strip-debug target/release/stripewell
+RUN cargo build --release --locked --package stripewell
 
 FROM debian:bookworm-slim
 # Backups to S3 need the public authorities.

@@ -1,12 +1,12 @@
 # 3960 The last checks
 
-Subject: testing. State: current.
+Subject: testing. State: replaced in part by 3970.
 
 An hour of torture failed on a bound that the test had worked out wrongly, and 15 of about 14,000 fresh seeds failed, none with a loss or a wrong answer to a client. The manual is shorter, but not as short as its goals.
 
 ## Torture and a node's old lanes
 
-[The hour](3700-a-check-of-drains-dying-fronts-and-stored-writes.md) failed after 36 minutes. A node had been killed in a drain, and was started five minutes later on its old directory. It held 51.3 MiB after 0.2 s, against the 44.1 that a node with no lanes may take.
+The hour failed after 36 minutes. A node had been killed in a drain, and was started five minutes later on its old directory. It held 51.3 MiB after 0.2 s, against the 44.1 that a node with no lanes may take.
 The test forgot an address's lanes after two episodes, though a directory keeps them for as long as its node is down.
 
 |option|verdict|
@@ -64,5 +64,5 @@ A second reader found four limits that the cut had lost or made false, and they 
 
 - The pod has [not passed](3651-a-pod-of-24-servers.md) on separate machines, so 240 servers were not run again. It needs machines whose plain round trips are not late.
 - 99.9% beside a sick host needs that host's own keys to be served elsewhere within a second, at no cost to the others ([3203](3203-the-pod-on-a-quiet-machine.md)).
-- A `SET` of 100 KB, `HSET` and short lists are the widest gaps in speed ([3751](3751-the-figures-measured-again.md)).
+- A `SET` of 100 KB, `HSET` and short lists are the widest gaps in speed.
 - CI makes no release, so it did not notice that `cargo xtask release` was broken.

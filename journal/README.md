@@ -119,13 +119,13 @@ What was decided.
 |Rebuilding|[28](subjects/rebuilding.md)|[13](bugs/rebuilding.md)|
 |The map and placement|[43](subjects/map.md)|[38](bugs/map.md)|
 |Memory|[28](subjects/memory.md)|[42](bugs/memory.md)|
-|Speed|[57](subjects/speed.md)|[2](bugs/speed.md)|
-|Overload|[20](subjects/overload.md)|[17](bugs/overload.md)|
-|Commands and clients|[75](subjects/clients.md)|[148](bugs/clients.md)|
+|Speed|[56](subjects/speed.md)|[2](bugs/speed.md)|
+|Overload|[19](subjects/overload.md)|[15](bugs/overload.md)|
+|Commands and clients|[72](subjects/clients.md)|[148](bugs/clients.md)|
 |Credentials and hostile input|[8](subjects/security.md)|[23](bugs/security.md)|
-|Backups, and moving in|[27](subjects/backups.md)|[97](bugs/backups.md)|
+|Backups, and moving in|[23](subjects/backups.md)|[96](bugs/backups.md)|
 |Stored formats and upgrades|[4](subjects/formats.md)|[10](bugs/formats.md)|
 |Operating|[12](subjects/operating.md)|[68](bugs/operating.md)|
-|Testing and measuring|[49](subjects/testing.md)|[32](bugs/testing.md)|
+|Testing and measuring|[45](subjects/testing.md)|[32](bugs/testing.md)|
 |Runs on separate machines|[17](subjects/machines.md)||
-|The code and its documents|[9](subjects/code.md)|[1](bugs/code.md)|
+|The code and its documents|[10](subjects/code.md)|[1](bugs/code.md)|

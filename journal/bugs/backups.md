@@ -98,4 +98,3 @@
 - [1993 A flush trusted an old look at the store](../1993-a-flush-trusted-an-old-look-at-the-store.md). `flush` makes a round of the backup before it deletes.
 - [1994 A restart lifted the refusal beside a flush](../1994-a-restart-lifted-the-refusal-beside-a-flush.md). `restore --lost` is also refused if a flush has opened the lost lanes without emptying them.
 - [1995 Staged keys outlasted their job](../1995-staged-keys-outlasted-their-job.md). `restore` removes the staged keys of any job that has left the map while it ran.
-- [3804 A promoted standby was restored to before it followed](../3804-a-promoted-standby-was-restored-to-before-it-followed.md). A restore of a former standby's own backup, to a moment at which it was following, is refused.

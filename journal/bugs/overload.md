@@ -17,5 +17,3 @@
 - [1934 A starved node ran each costly script four times](../1934-a-starved-node-ran-each-costly-script-four-times.md). A request that runs out of time is tried again only if a stall has been counted as its CPU time.
 - [1943 A client's last link did not spare it the crowd](../1943-a-clients-last-link-did-not-spare-it-the-crowd.md). To give a client the spare link that it had used last did not get its cheap scripts past a costly crowd, and was left out. *Open.*
 - [3401 A cut-off node called itself overloaded](../3401-a-cut-off-node-called-itself-overloaded.md). While a peer is out of reach and the map still calls it up, no wait for a lease or a save counts as a queue.
-- [3501 Writes that went through a front one at a time](../3501-writes-that-went-one-at-a-time.md). One redirection, for any slot, made a busy connection's forwarded requests go alone for good.
-- [3503 Unread replies at a front](../3503-unread-replies-at-a-front.md). A front tells the owner how much it may answer to each batch.

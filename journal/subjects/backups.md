@@ -25,7 +25,3 @@
 - [2102 Status counts from the last check](../2102-status-counts-from-the-last-check.md). `status` now says up to when the backup has been confirmed by a check of its store, and raises its alarms on the uploads alone.
 - [2103 Two limits, and a cancel that left a fence](../2103-two-limits-and-a-cancel-that-left-a-fence.md). `import --cancel` now refuses unless every server that may be fenced has been opened or named as gone, and two open bugs that no server can fix have become limits in the guides.
 - [2901 A restore reads a segment once for all of a node's lanes](../2901-a-restore-reads-a-segment-once.md). A read of one lane's deltas takes in the short sections that the node's later lanes need, which cuts the requests for logs to a sixth. The CPU time is unchanged, and is mostly fresh memory on the event loops.
-- [3800 WAITAOF asks for a moment, not for a write](../3800-waitaof-asks-for-a-moment.md). Nodes and gateways record the slots that a connection has written to, and ask their present owners whether the backup's moment is later.
-- [3801 A restore by pattern is a client](../3801-a-restore-by-pattern-is-a-client.md). The command reads the matching keys from the backup, and replaces them in one transaction for each slot.
-- [3802 A standby is a restore that stays closed](../3802-a-standby-is-a-restore-that-stays-closed.md). Each lane of a standby is a copy of the primary's bytes, and takes its deltas. A promotion makes the job an ordinary restore.
-- [3803 A restore of nodes of gigabytes](../3803-a-restore-of-nodes-of-gigabytes.md). Nodes of 3 GB took 13 to 14 CPU seconds a raw GB, so a server of 25 GB should need about 90 s of four cores.

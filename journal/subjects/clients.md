@@ -74,6 +74,3 @@
 - [3350: GLIDE scans by the epoch, and two libraries check addresses](../3350-glide-scans-by-the-epoch.md). ## GLIDE's scan
 - [3400 A hub in each pod](../3400-a-hub-in-each-pod.md). In a cluster of over 128 nodes, links that carry messages to another pod begin on a detour through one node of that pod. A message for every node then costs its publisher a third as much, and the cluster has a fifth of the sockets.
 - [3403 Reading through a journal](../3403-reading-through-a-journal.md). A journal that cannot be applied to its lane is applied to a private view, and its slot is read from that.
-- [3850 Long geospatial searches run on a fork](../3850-long-searches-run-on-a-fork.md). A search through very many members starts again as a long script does, so it needed no plan of slices of its own.
-- [3851 Libraries of functions are in the map](../3851-libraries-of-functions-are-in-the-map.md). A library is a field of the map, so every node that can be given a slot has it. Backups do not hold it.
-- [3852 Nodes report version 7.4](../3852-the-version-that-nodes-report.md). redis-py and Jedis start their caches only from Redis 7.4 on, so that is the version in `HELLO` and `INFO`.

@@ -11,3 +11,4 @@
 - [770 Every language is linted and type-checked](../770-every-language-is-linted.md). `cargo xtask lint` finds Python, JavaScript, Go and Java files by their extensions, and checks them with pinned tools.
 - [860 Walls around the lanes](../860-walls-around-the-lanes.md). The lanes keep their fields private, and meet the rest of the node only in an admission, their events and a table that is lent to jobs.
 - [875 The HTTP server is hyper's](../875-hyper.md). `hyper` parses requests and writes responses, inside the same bounds on connections.
+- [3970 Fixes without their features](../3970-fixes-without-their-features.md). Commit f4daadf6 holds work that CI had refused. Its fixes are kept, and its features are left in the history.

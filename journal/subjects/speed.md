@@ -58,4 +58,3 @@
 - [3253 A pop from a short list](../3253-a-pop-from-a-short-list.md). A pop from the front of a packed list frees the start of its record, and moves nothing.
 - [3254 The profile-guided build, timed](../3254-the-profile-guided-build-timed.md). The release's build takes about a tenth less CPU than a plain one. With it, the pipelined mix has 0.76 of Valkey's rate, and JSON 0.53, which is short of its goal. *Open.*
 - [3750 The survey in the crowd's count](../3750-the-survey-in-the-crowds-count.md). The survey of keys no longer allocates for each key that it samples. That takes back nine tenths of a rise in the crowd's allocations, and three tenths of the rise in its instructions.
-- [3751 The figures, measured again](../3751-the-figures-measured-again.md). The published tables are of b1045864 and ae64b18b, on larger nodes. Writes are much cheaper than in 71530dfe, but most goals for speed and rebuilds are missed. *Open.*

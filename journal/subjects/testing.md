@@ -46,8 +46,4 @@
 - [3155 An attempt to break the quicker writes](../3155-an-attempt-to-break-the-quicker-writes.md). The logs' budget, the cache of large blocks, the quicker `PFCOUNT` and the pop that moves nothing gave no wrong answer in 16 minutes of kills. Full nodes of 128 MiB peak 8 MiB higher than before.
 - [3405 What the whole suite found](../3405-what-the-whole-suite-found.md). The cache of large blocks is gone again, since two tests of the promises on memory failed with it. A controller's start had a race, and two tests met fronts.
 - [3450 A check of fronts, journals and eviction](../3450-a-check-of-fronts-journals-and-eviction.md). No read at a front was stale, and no saved write was lost or doubled. But a forwarded write could undo a later one, and a front said that its slot had no keys.
-- [3700 A check of drains, dying fronts and stored writes](../3700-a-check-of-drains-dying-fronts-and-stored-writes.md). No saved write was lost and no read was stale. But a write that its client had given up could undo a later one in two ways, and a gateway closed clients that had only sent `UNSUBSCRIBE`. Those are mended. **Neither the 200 faults nor the hour of torture passed here.**
-- [3853 The release for arm64 is checked under emulation](../3853-arm64-under-emulation.md). `cargo xtask release --arm64` cross-compiles the program, and first runs the tests of coding and formats under `qemu-user`.
-- [3900 Outside trials of standbys, WAITAOF, restores by pattern and functions](../3900-outside-trials-of-standbys-and-functions.md). A tester who wrote none of this code tried to break it on real processes. No confirmed write was lost, and no standby diverged. A restore of a former standby could empty it, and a restore by pattern could fail halfway.
-- [3940 Outside trials of rebuilds, sentries and a former standby](../3940-outside-trials-of-rebuilds-sentries-and-standbys.md). A tester who wrote none of this code tried the last changes on real processes, and read the changed tests. No answer was wrong, and nothing was lost unasked. One check of the simulator is looser than it was.
-- [3960 The last checks](../3960-the-last-checks.md). An hour of torture failed on a bound that the test had worked out wrongly, and 15 of about 14,000 fresh seeds failed, none with a loss or a wrong answer to a client. The manual is shorter, but not as short as its goals.
+- [3960 The last checks](../3960-the-last-checks.md). An hour of torture failed on a bound that the test had worked out wrongly, and 15 of about 14,000 fresh seeds failed, none with a loss or a wrong answer to a client. The manual is shorter, but not as short as its goals. *Replaced in part by [3970](../3970-fixes-without-their-features.md).*

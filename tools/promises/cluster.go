@@ -100,7 +100,6 @@ type cluster struct {
 	rules                     map[*string]bool
 	firewalls                 atomic.Int32
 	line                      delayLine
-	standby                   []*machine // Another cluster: its controller, and then its nodes.
 }
 
 type options struct {
@@ -110,7 +109,6 @@ type options struct {
 	secret, confirmReads, backup, noDirs bool
 	upgradeTo                            string
 	clocks, ownMounts, hasFronts         bool
-	hasStandby                           bool
 }
 
 func shell(input string, words ...string) {
@@ -159,9 +157,6 @@ func newCluster(rec *Record, l layout, o options, binary, logs string) *cluster 
 		return machines
 	}
 	c.hosts, c.controllers, c.etcds = group("host", l.hosts+extraHosts, 100), group("control", 3, 10), group("etcd", 3, 20)
-	if o.hasStandby {
-		c.standby = group("standby", l.k+l.m+3, 50)
-	}
 	shell(script, "ip", "-batch", "-")
 	each(c.hosts, func(m *machine) {
 		os.Mkdir(m.dir, 0o755)
@@ -171,7 +166,7 @@ func newCluster(rec *Record, l layout, o options, binary, logs string) *cluster 
 	if o.clocks {
 		c.prepareClocks()
 	}
-	each(slices.Concat(c.machines(), c.standby), func(m *machine) {
+	each(c.machines(), func(m *machine) {
 		shell("link set lo up\naddr add "+m.ip+"/24 dev eth0\nlink set eth0 up\n", "ip", "-n", m.name, "-batch", "-")
 	})
 	for _, m := range c.etcds {

@@ -49,11 +49,6 @@ var episodes = []episode{
 	{"gateway-flush", "FLUSHALL through a gateway while lanes move and nodes come and go", withSpares, besideGateway(flushes((*run).flushAtGateway))},
 	{"fronts", "crowds read hot keys, whose owners and fronts fail", withSpares, withFans(random("destroy", "restart", "restart", "pause", "pause", "cut", "cut", "split", "move", "control"))},
 	{"fronts-late", "the same while packets between hosts are late, and those of the crowds are lost", withSpares, withFans(amid(delayFronts, amid(cutFans, random("cut", "pause", "restart"))))},
-	{"fronts-die", "the same while fronts are killed with forwarded writes on their way", withSpares, withFans((*run).killFronts)},
-	{"fronts-die-moves", "the same while lanes move to and fro as well", withSpares, withFans(amid(bounceLanes, (*run).killFronts))},
-	{"fronts-unheard", "the same while writers hang up at a slow front, and are then cut off from it", withSpares, withFans((*run).cutAfterHangups)},
-	{"fronts-drains", "the same while hot slots' owners are drained and called back, with no fault", withSpares, withFans((*run).drainAgainAndAgain)},
-	{"fronts-stored", "the same beside writers that send WAITAOF, and then a power cut", withSpares, thenRestore(withFans((*run).cutPowerAmidWaits))},
 	{"fronts-reshape", "the same while the code and the number of stripes change", forReshapes, withFans(reshapes("destroy", "restart", "pause", "cut"))},
 	{"fronts-deposed", "the same while hosts are replaced though they still run, and the crowds still reach them", anyLayout, withFans((*run).falseDeath)},
 	{"fronts-restart", "the same while every process is killed and restarted", anyLayout, withFans((*run).allRestart)},
@@ -151,9 +146,6 @@ var episodes = []episode{
 	{"all-restart", "every process is killed, and m machines lose their directories or get old ones", anyLayout, (*run).allRestart},
 	{"beyond", "more than m machines are destroyed, and the loss is accepted or restored", anyLayout, (*run).beyond},
 	{"power-cut", "every machine is destroyed under load, and the backup is restored", anyLayout, (*run).powerCut},
-	{"stored", "writers send WAITAOF amid faults, and every machine is destroyed just after one more", anyLayout, thenRestore((*run).cutPowerAmidWaits)},
-	{"gateway-stored", "the same at a gateway too", withSpares, thenRestore(besideGateway((*run).cutPowerAmidWaits))},
-	{"standby", "the same, but a standby has followed the backup amid faults of its own, and is promoted", anyLayout, (*run).promoteStandby},
 	{"join-drain", "a join and a drain, and then m deaths beside the drained host", withSpares, (*run).joinAndDrain},
 	{"no-control", "all controllers, and then all of etcd, are down", anyLayout, (*run).noControl},
 }
@@ -199,9 +191,6 @@ func play(rec *Record, e episode, binary, logs string) {
 	}
 	o.clocks = e.name == "clocks" || e.name == "until" || e.name == "mix" && runtime.GOARCH == "amd64" && rng.Intn(2) == 0
 	o.hasFronts = strings.Contains(e.name, "fronts")
-	if o.hasStandby = e.name == "standby"; o.hasStandby {
-		o.stripes = 24
-	}
 	o.ownMounts = strings.HasSuffix(e.name, "-backup")
 	if e.name == "reject" {
 		o.noDirs = rng.Intn(2) == 0
@@ -215,9 +204,6 @@ func play(rec *Record, e episode, binary, logs string) {
 	if isMove {
 		r.startSource()
 	}
-	if o.hasStandby {
-		r.startStandby()
-	}
 	if e.name == "gateway-far" {
 		rec.Nodes = append(rec.Nodes, r.hosts[len(r.hosts)-1].ip+":6380")
 	} else if strings.HasPrefix(e.name, "gateway-") {
@@ -227,9 +213,6 @@ func play(rec *Record, e episode, binary, logs string) {
 	r.load = newLoad(r.cluster, keys, strings.Contains(e.name, "flush") || e.name == "halt", keys > 20_000, hasInventories)
 	if strings.HasSuffix(e.name, "large") {
 		r.load.addLargeKeys()
-	}
-	if strings.HasSuffix(e.name, "stored") || o.hasStandby {
-		r.load.addReceipts()
 	}
 	if e.name == "journals" {
 		r.load.addRolls()
@@ -765,21 +748,13 @@ func (r *run) powerCut() {
 }
 
 func (r *run) loseAllAndRestore() {
-	r.cutPower()
-	r.restoreAll()
-}
-
-func (r *run) cutPower() {
-	r.begin(noControl, "every machine is destroyed")
-	r.unpowered = r.liveHosts()
-	each(r.unpowered, func(host *machine) { host.signal(syscall.SIGSTOP) })
-	each(r.unpowered, func(host *machine) { host.kill(); os.RemoveAll(host.dir) })
-}
-
-func (r *run) restoreAll() {
 	r.rec.tested("P30")
+	r.begin(noControl, "every machine is destroyed")
+	hosts := r.liveHosts()
+	each(hosts, func(host *machine) { host.signal(syscall.SIGSTOP) })
+	each(hosts, func(host *machine) { host.kill(); os.RemoveAll(host.dir) })
 	r.load.stop()
-	each(r.unpowered, r.start)
+	each(hosts, r.start)
 	for deadline := now() + 40*second; ; sleep(1) {
 		sleep(1)
 		r.operate(20*time.Second, "accept-loss") // This only lists the loss.

@@ -34,7 +34,6 @@ type run struct {
 	isStuck    bool
 	needsScrub bool       // Bits have flipped since protection was last seen.
 	spoiled    []*machine // They have been given old files since then.
-	unpowered  []*machine // They ran until the power was cut.
 
 	repairRate, marks atomic.Uint64 // The last rate that the episode has asked for, and how often a rate has been set.
 	ballastBytes      atomic.Int64  // Values that an episode has written beside the load's, which count as raw data.

@@ -3,14 +3,12 @@ package main
 // Episodes in which crowds read hot keys, so that their slots get fronts. A key has one history, whichever node is asked.
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 )
 
@@ -294,62 +292,4 @@ func cutFans(r *run, rng *rand.Rand) {
 		r.rec.locked(func() { r.rec.HeldRequests = append(r.rec.HeldRequests, Span{start, now()}) })
 	}
 	sleep(2)
-}
-
-// killFronts delays what a host sends to its peers, and kills it. So its clients learn of its death, and write again
-// elsewhere, while their forwarded writes are still on their way.
-func (r *run) killFronts() {
-	for end := now() + 2*faultTime; now() < end && !r.isStuck; r.settle(false) {
-		host, delay := r.someFront(), oneOf(r.rng, 0.03, 0.06, 0.1, 0.15)
-		endDelay, mend := r.begin(badLinks, fmt.Sprintf("its packets to its peers take %v s", delay), host), r.delayTo(r.hosts, host, delay)
-		r.load.lateHost.Store(host)
-		sleep(oneOf(r.rng, 0.1, 0.2, 0.4))
-		r.restart(host, syscall.SIGKILL, oneOf(r.rng, 0, 0.5))
-		r.load.lateHost.Store(nil)
-		together(mend, endDelay)
-		sleep(2.5)
-	}
-}
-
-// cutAfterHangups holds writes up at a front until their clients have hung up. It then loses what those clients' kernels
-// send, so that the front's probe gets no reset.
-func (r *run) cutAfterHangups() {
-	var fans []string
-	for _, crowd := range r.load.fanCrowds {
-		fans = append(fans, crowd.ip)
-	}
-	for end := now() + 2*faultTime; now() < end && !r.isStuck; r.settle(false) {
-		host, delay := r.someFront(), oneOf(r.rng, 0.6, 0.9)
-		endDelay, mendDelay := r.begin(badLinks, fmt.Sprintf("its packets to its peers take %v s", delay), host), r.delayTo(r.hosts, host, delay)
-		r.load.lateHost.Store(host)
-		sleep(delay - 0.1)
-		r.load.lateHost.Store(nil)
-		start := now()
-		endCut, mendCut := r.begin(harmless, "the fans are cut off from it", host), r.drop(fans, ips(host), 100, false)
-		sleep(0.5)
-		together(mendDelay, endDelay)
-		sleep(0.7)
-		together(mendCut, endCut)
-		r.rec.locked(func() { r.rec.HeldRequests = append(r.rec.HeldRequests, Span{start, now()}) })
-		sleep(2)
-	}
-}
-
-// someFront gives a host that some fans are shown for the key that is always hot.
-func (r *run) someFront() *machine {
-	return r.hosts[int(max(0, oneOf(r.rng, r.load.fanCrowds...).table.Load()[r.load.hotStage(0).banner.slot]))/r.perHost]
-}
-
-func (r *run) drainAgainAndAgain() {
-	r.setRepairRate(oneOf(r.rng, GiB, 8*MiB))
-	span := Span{Start: now()}
-	for now() < span.Start+2*faultTime {
-		host := cmp.Or(r.pickTarget(), r.someHosts(1)[0])
-		r.plannedDrain(host)
-		r.cancelDrain(host)
-		sleep(oneOf(r.rng, 0.3, 1, 2))
-	}
-	r.awaitCalm()
-	span.End = now()
-	r.rec.Moving = append(r.rec.Moving, span)
 }

@@ -17,6 +17,8 @@ const (
 	backupLag  = 2 * second
 	// How far a node's stamp on a write may be from the write, which is a turn of its loop.
 	stampSlack = second / 10
+	// A write that a front has forwarded can outlive that front by so long.
+	forwardedWriteLife = second / 5
 )
 
 // A Verdict is what is kept of every episode.
@@ -63,8 +65,6 @@ func judge(r *Record) (Verdict, []Breach) {
 			} else {
 				promises = append(promises, byContext...)
 			}
-		} else if b.Promise == "P30" || b.Promise == "P96" {
-			promises = append(promises, "P105")
 		} else if b.Promise == "P15" {
 			promises = append(promises, "P18", "P25", "P40")
 		}
@@ -135,19 +135,11 @@ func (r *Record) asRestored(ops []Op) []Op {
 	promised := r.Announced
 	if r.PowerCutAt != 0 {
 		promised = r.PowerCutAt - backupLag
-	} else if r.CaughtUpAt != 0 {
-		promised = r.CaughtUpAt
 	} else if r.Until == 0 {
 		return ops
 	}
-	// A slot is restored to one moment, so what came before a stored write is there too.
-	for _, op := range ops {
-		if op.IsStored {
-			promised = max(promised, op.Call)
-		}
-	}
 	for i := range ops {
-		if op := &ops[i]; op.Phase != restored && op.Out == done && op.Ret > promised && !op.IsStored {
+		if op := &ops[i]; op.Phase != restored && op.Out == done && op.Ret > promised {
 			op.Out = unknown
 		}
 	}
@@ -176,9 +168,6 @@ func (r *Record) judgeHistories() (breaches []Breach) {
 			promise := map[Phase]string{final: f.promise, cached: "P26", salvaged: "P21", restored: "P30", everywhere: "P27"}[extra]
 			if extra == restored && r.Until != 0 {
 				promise, f.what = "P31", "after a restore to a moment, by the writes until then: "+f.what
-			}
-			if extra == restored && slices.ContainsFunc(f.proof, func(op *Op) bool { return op.IsStored }) {
-				promise = "P96"
 			}
 			if extra == everywhere {
 				f.what = "a key outlived a FLUSHALL to which every node said OK (X14)"
@@ -211,9 +200,15 @@ func (r *Record) allowForFronts(ops []Op) []Op {
 		return ops
 	}
 	// One that was held up on its way to the front may show no sign of that, and then runs as it would at the owner.
-	return slices.DeleteFunc(slices.Clone(ops), func(op Op) bool {
+	ops = slices.DeleteFunc(slices.Clone(ops), func(op Op) bool {
 		return op.Out == unknown && slices.ContainsFunc(r.HeldRequests, func(span Span) bool { return span.Start <= op.Ret && op.Call <= span.End })
 	})
+	for i, op := range ops {
+		if r.Words[op.Note] == string(closed) {
+			ops[i].Ret += forwardedWriteLife
+		}
+	}
+	return ops
 }
 
 // situation tells, from the check's own doings, how things stood at a moment.

@@ -32,7 +32,6 @@ type load struct {
 	largeKeys    []*key // Not among the others, since only their own clients use them.
 	lasting      map[string]*key
 	rolls, pages []*key
-	receipts     []*key
 	lateHost     atomic.Pointer[machine] // One whose packets to its peers are being delayed.
 	stages       []*stage
 	fanCrowds    []*crowd

@@ -68,7 +68,6 @@ P61 CLUSTERSCAN
 P62 stripewell flush
 P63 the writes of clients that hung up
 P64 no second cluster forms
-P73 no error in a planned stop
 P76 a live move loses no write
 P77 messages come once and in order
 P78 overload applies nothing refused
@@ -83,9 +82,7 @@ P91 writes go on without a zone
 P92 repairs leave sound pages
 P93 a restart needs no controller
 P94 fronts change no answer
-P95 only a cache is evicted
-P96 WAITAOF outlasts a power cut
-P105 a standby takes over`, "\n")
+P95 only a cache is evicted`, "\n")
 
 var (
 	length     = flag.Duration("time", 10*time.Minute, "go on starting episodes for this long; each that is chosen runs at least once")
@@ -97,7 +94,7 @@ var (
 	keepAll    = flag.Bool("keep", false, "keep them for episodes that pass too")
 	plant      = flag.String("plant", "", "have a build with debug assertions break this rule of docs/design.md")
 	lend       = flag.Bool("lend", false, "have I/O threads read and write every client's socket in every episode, and not only for one seed in three")
-	released   = flag.String("released", "target/released/0.3.0/stripewell", "the last release, for the episode `upgrade`")
+	released   = flag.String("released", "target/released/0.4.0/stripewell", "the last release, for the episode `upgrade`")
 	list       = flag.Bool("list", false, "list the episodes")
 	selfTest   = flag.Bool("self-test", false, "test the judge on made-up histories, against an exhaustive search")
 	rejudge    = flag.String("judge", "", "judge a kept record.gz again")

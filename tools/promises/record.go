@@ -81,7 +81,6 @@ type Op struct {
 	Kind          Kind
 	Out           Outcome
 	Phase         Phase
-	IsStored      bool // A WAITAOF has said that this write is in the backup.
 }
 
 // A Flush is a FLUSHALL at one node. Stayed has the slots that the node claimed before and after it.
@@ -161,7 +160,6 @@ type Record struct {
 	HeldRequests             []Span // While the requests of some fans were lost on their way.
 	NodeLimit                int64  // --memory, where it is put to the test.
 	PowerCutAt               int64
-	CaughtUpAt               int64 // When `stripewell backup` last began, if faults and a power cut followed.
 	Until, Announced         int64 // The moment that a restore was asked for, and the one that it promised.
 	Skews                    []Skew
 	BeyondAt                 int64    // When more than m machines were destroyed, or 0.
@@ -245,9 +243,6 @@ func (r *Record) describe(op Op) string {
 	}
 	if op.Expires != 0 {
 		text += fmt.Sprintf(" until %.4f", seconds(op.Expires))
-	}
-	if op.IsStored {
-		text += " STORED"
 	}
 	text += [...]string{"", " REFUSED ", " UNKNOWN "}[op.Out] + r.Words[op.Note]
 	return text + [...]string{"", " (read back)", " (cached)", " (after the restore)", " (after the loss)", ""}[op.Phase]

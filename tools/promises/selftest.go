@@ -92,10 +92,6 @@ func testRules() (code int) {
 		return &Record{Until: 5 * second, Announced: 4 * second,
 			Ops: []Op{at(1, write, 1), at(2, write, 2), at(4.5, write, 3), at(6, write, 4), at(9, read, seen, afterRestore)}}
 	}
-	afterWait := func(seen uint64) *Record {
-		stored := func(op *Op) { op.IsStored = true }
-		return &Record{CaughtUpAt: second, Ops: []Op{at(2, write, 1), at(3, write, 2, stored), at(4, write, 3), at(9, read, seen, afterRestore)}}
-	}
 	fastClock := []Skew{{Span{2 * second, 4 * second}, 60 * second}}
 	for _, test := range []struct {
 		name, broken string
@@ -107,10 +103,6 @@ func testRules() (code int) {
 		{"a restore to the announced moment", "", toMoment(2)},
 		{"a restore to the moment asked for", "", toMoment(3)},
 		{"a restore that goes too far", "P31", toMoment(4)},
-		{"a restore that lacks a stored write", "P96", afterWait(1)},
-		{"a restore that lacks a stored write's key", "P96", afterWait(0)},
-		{"a restore that ends at a stored write", "", afterWait(2)},
-		{"a restore that goes beyond it", "", afterWait(3)},
 		{"an early expiry by a fast clock", "", &Record{Skews: fastClock, Ops: []Op{at(1, write, 1, expiring), at(3, read, 0)}}},
 		{"an early expiry once it is right", "P2", &Record{Skews: fastClock, Ops: []Op{at(10, write, 1, expiring), at(11, read, 0)}}},
 	} {

@@ -17,14 +17,13 @@ const BLOCKING = /^(bl(pop|move|mpop)|brpop(lpush)?|bz(pop(min|max)|mpop)|xread(
 // These leave no receipt, so a repeat reads again.
 const READS = new Set(
   `bitcount bitfield_ro bitpos dump eval_ro evalsha_ro exists expiretime get getbit getrange hexists
-  fcall_ro geodist geohash geopos georadius_ro georadiusbymember_ro geosearch
   hexpiretime hget hgetall hkeys hlen hmget hpexpiretime hpttl hrandfield hscan hstrlen httl hvals lcs
   lindex llen lpos lrange mget object pexpiretime pfcount pttl scard sdiff sinter sintercard sismember
   smembers smismember sort_ro srandmember sscan strlen substr sunion touch ttl type xinfo xlen xpending
   xrange xread xrevrange zcard zcount zdiff zinter zintercard zlexcount zmscore zrandmember zrange
   zrangebylex zrangebyscore zrank zrevrange zrevrangebylex zrevrangebyscore zrevrank zscan zscore zunion`.split(/\s+/),
 );
-const KEY_IS_SECOND = /^(object|xinfo|xgroup|bitop|msetex|[lz]mpop|zunion|zinter|zdiff|[sz]intercard)$/;
+const KEY_IS_SECOND = /^(object|xinfo|xgroup|bitop|[lz]mpop|zunion|zinter|zdiff|[sz]intercard)$/;
 const MANY_KEYS = /^(mget|mset|del|unlink|exists|touch)$/;
 const SCRIPT = /^(eval|evalsha|fcall)(_ro)?$/;
 

@@ -27,11 +27,6 @@ pub enum BackupError {
     /// No checkpoint is old enough, or there is none at all.
     #[error("the backup has no checkpoint from before that moment")]
     NoCheckpoint,
-    /// A standby's lane has other slots than its primary's.
-    #[error(
-        "the primary now divides its slots into other lanes, so they are not followed. A promotion still restores them"
-    )]
-    OtherLanes,
     /// The log ends before the moment that the operator was told.
     #[error("their log ends before the moment that was announced")]
     Behind,

@@ -78,7 +78,6 @@ fn no_number_in_a_name_a_manifest_or_a_segment_is_trusted() {
             is_import: false,
             announced_us: None,
             damaged_slots: None,
-            follows: false,
             until_us,
             skips_damage,
         };

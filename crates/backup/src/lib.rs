@@ -12,7 +12,7 @@
 //! The modules form layers. Each uses only those that come later in this list:
 //!
 //! 1. `task`: what a node asks of the store.
-//! 2. `follow`, `matches`, `load`, `import`, `plan`, `verify` and `retention`: restoring keys, and the work on a whole backup.
+//! 2. `load`, `import`, `plan`, `verify` and `retention`: restoring keys, and the work on a whole backup.
 //! 3. `builder`, `reader` and `catalog`: a new lane, an old one, and which checkpoint to take for each slot.
 //! 4. `format`, `doubts`, `marks`, `moments`, `segment_index`, `pieces`, `object`, `names` and `error`: the format.
 //! 5. `store` and `spare_buffer`: the interface to a directory or a bucket, and the memory of uploads.
@@ -22,14 +22,12 @@ mod builder;
 mod catalog;
 mod doubts;
 mod error;
-mod follow;
 #[cfg(test)]
 mod forgeries;
 mod format;
 mod import;
 mod load;
 mod marks;
-mod matches;
 mod moments;
 mod names;
 mod object;
@@ -49,11 +47,9 @@ pub use catalog::{
 };
 pub use doubts::{DateDoubt, DoubtChange};
 pub use error::{BackupError, NO_MEMORY_LEFT, ObjectFlaw, STORE_FAILED, SlotsError};
-pub use follow::{ChainCursor, ChainNews, LogLook, signs_of_life};
 pub use import::{StagedKeys, StagingWriter};
 pub use load::{BackupKeys, KeyPiece, KeySource, KeyVisitor, LaneLoader, LoadedLane};
 pub use marks::Mark;
-pub use matches::MatchingKeys;
 pub use moments::{KeptMoments, POINTS_PER_RETENTION, Retention};
 pub use names::{CheckpointName, CheckpointRank, LogName, SegmentName, SlotSpan};
 pub use object::{ChainEntry, Manifest, NewObject};

@@ -34,16 +34,8 @@ pub(crate) struct BackupReader<'a> {
 
 /// A segment whose header has been read.
 pub(crate) struct OpenSegment {
-    pub start: Bytes,
+    start: Bytes,
     pub header: ObjectHeader<Vec<ChainEntry>>,
-}
-
-/// How far a lane has been read.
-pub(crate) struct ChainEnd {
-    pub chain: u64,
-    /// The last segment that has been replayed.
-    pub last_segment: u64,
-    pub position: stripe::Position,
 }
 
 /// A segment's index, with its first bytes if they had to be read.
@@ -93,23 +85,11 @@ impl BackupReader<'_> {
     /// They are put together in `image`.
     pub fn with_lane<T>(
         self,
-        checkpoint: (CheckpointName, u64),
-        until_us: Option<u64>,
-        image: LaneImage,
-        cache: &LogCache,
-        visit: impl FnOnce(&[u8]) -> Result<T, BackupError>,
-    ) -> Result<T, BackupError> {
-        self.with_lane_and_end(checkpoint, until_us, image, cache, |bytes, _| visit(bytes))
-    }
-
-    /// The same, and tells `visit` how far that is.
-    pub fn with_lane_and_end<T>(
-        self,
         (name, taken_at_us): (CheckpointName, u64),
         until_us: Option<u64>,
         mut image: LaneImage,
         cache: &LogCache,
-        visit: impl FnOnce(&[u8], ChainEnd) -> Result<T, BackupError>,
+        visit: impl FnOnce(&[u8]) -> Result<T, BackupError>,
     ) -> Result<T, BackupError> {
         let manifest = self.manifest((name, taken_at_us))?;
         let invalid = |_| self.invalid_lane((name, taken_at_us));
@@ -125,12 +105,10 @@ impl BackupReader<'_> {
 
         let listed = self.segments(&[(name.log, name.first_segment)])?.concat();
         let run = self.segment_run(name, manifest, &listed, until_us)?;
-        let mut last_segment = name.first_segment;
         'chain: {
             for batch in run.segments.chunks(SEGMENTS_AT_ONCE) {
                 let (logs, error) = self.chain_logs(batch, manifest.chain, cache)?;
-                for (log, (segment, _)) in logs.iter().zip(batch) {
-                    last_segment = segment.number;
+                for log in &logs {
                     if self.replay(log, &mut image, until_us.unwrap_or(u64::MAX), invalid)? {
                         break 'chain;
                     }
@@ -142,8 +120,7 @@ impl BackupReader<'_> {
             }
             run.gap.map_or(Ok(()), Err)?;
         }
-        let end = ChainEnd { chain: manifest.chain, last_segment, position: image.position() };
-        visit(image.verified_bytes(manifest.place).map_err(invalid)?, end)
+        visit(image.verified_bytes(manifest.place).map_err(invalid)?)
     }
 
     /// Returns whether the log has gone beyond `until_us`.

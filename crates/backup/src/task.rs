@@ -56,19 +56,6 @@ pub enum StoreTask {
         /// Given by the one node that also prunes checkpoints, and the logs of former members.
         whole_cluster: Option<ClusterPruning>,
     },
-    /// Reads a lane of a standby's primary as it is.
-    Copy {
-        /// The primary.
-        cluster: ClusterId,
-        /// Its lanes' geometry.
-        geometry: stripe::Geometry,
-        /// The lane's slots.
-        slots: SlotSpan,
-        /// The longest that the lane may be.
-        max_bytes: u32,
-    },
-    /// Reads what that primary has logged since.
-    Look(crate::LogLook),
     /// Builds a lane from a restore's source.
     Load {
         /// The source.
@@ -134,8 +121,6 @@ pub enum StoreOutcome {
     },
     /// The lane has been built.
     Loaded(LoadedLane),
-    /// The log has been looked at, with this news for each cursor.
-    Looked(Vec<crate::ChainNews>),
     /// The task failed for this reason. It may have been done all the same, or in part.
     Failed(String),
     /// The lane's source broke an invariant of its reader, which would only happen again.
@@ -169,12 +154,6 @@ impl StoreTask {
                     whole_cluster.as_ref().map_or(Ok(()), prune_cluster);
                 retention::prune_log(store, *cluster, *log).and(pruned)?;
             }
-            &Self::Copy { cluster, geometry, slots, max_bytes } => {
-                let reader = crate::reader::BackupReader { store, cluster };
-                let lane = crate::follow::copy_lane(reader, geometry, slots, max_bytes);
-                return Ok(StoreOutcome::Loaded(lane.map_err(|error| error.in_slots(slots))?));
-            }
-            Self::Look(look) => return Ok(StoreOutcome::Looked(look.run(store)?)),
             Self::Load { loader, superblock, now_ms, max_bytes, unbuilt, read_ahead_bytes } => {
                 loader.expect(store, unbuilt, *read_ahead_bytes);
                 let lane = loader.load(store, *superblock, *now_ms, *max_bytes)?;

@@ -9,7 +9,7 @@ use crate::presence::Presence;
 use crate::prompts::{PromptState, RefusalHistory};
 use crate::recency::{OwnershipStamp, Recency};
 use crate::redirects::PipelineRedirects;
-use crate::request::{Fingerprint, GuardedRequest, RequestNote};
+use crate::request::{GuardedRequest, RequestNote};
 use crate::resends::{AbandonedWrites, AppliedWrites};
 
 const RESENT_ERROR: &str = "UNCERTAIN this client has just sent the same write, and hung up without its reply: it was not run again";
@@ -79,19 +79,12 @@ impl ConnGuard {
         !self.has_hung_up() && self.recency.is_plain() && self.redirects.is_empty()
     }
 
-    /// Whether the requests for `slot` that directly follow one which has passed the guards would pass them too, as far as
-    /// the connection's past goes. What it has had to do with other slots does not count.
-    pub fn is_calm_in(&self, (slot, lane): (HashSlot, LaneId), now: MonoTime) -> bool {
-        self.recency.is_undisturbed(slot)
-            && self.redirects.get(lane, now).is_none()
+    /// The same for a write.
+    pub fn is_ordinary_for_writes(&self, node: &NodeGuard, now: MonoTime) -> bool {
+        self.is_ordinary()
             && !self.presence.is_in_doubt(now)
-            && !self.applied.has_refused_repeat_in(slot)
-    }
-
-    /// Whether a write with these bytes might be refused as a repeat.
-    pub fn may_be_repeat(&self, request: &[u8], node: &NodeGuard) -> bool {
-        !node.abandoned.is_empty()
-            && node.abandoned.may_expect(&self.applied, Fingerprint::of_request(request))
+            && !self.applied.has_refused_repeat()
+            && (node.abandoned.is_empty() || !self.applied.is_kept())
     }
 
     /// Input has arrived. `has_answered_all` says whether all earlier input has been answered.

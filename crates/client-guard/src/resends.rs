@@ -289,12 +289,6 @@ impl AbandonedWrites {
         }
     }
 
-    /// Whether [`Self::take_resend`] would have anything to do with `request`.
-    pub fn may_expect(&self, applied: &AppliedWrites, request: Fingerprint) -> bool {
-        let is_known = |id| self.expected.contains_key(&id) || self.piece_starts.contains_key(&id);
-        applied.id_of(request).is_some_and(is_known)
-    }
-
     /// Whether `request` must be refused, as it may repeat an abandoned write.
     pub fn take_resend(&mut self, applied: &AppliedWrites, request: Fingerprint) -> bool {
         let Some(write) = applied.id_of(request) else { return false };

@@ -50,9 +50,6 @@ pub struct RestoreSource {
     /// Elsewhere, a node that misses an object has another view of the store, and skips nothing.
     #[serde(with = "wire::AddedField::<3>")]
     pub damaged_slots: Option<Vec<(HashSlot, HashSlot)>>,
-    /// Whether the cluster is a standby: its lanes go on taking the backup's writes, and stay closed until this is cleared.
-    #[serde(default, with = "wire::AddedField::<4>")]
-    pub follows: bool,
 }
 
 /// A restore or a flush. It stays in the map until the operator has seen its end, and has all that it takes
@@ -98,9 +95,6 @@ pub struct RestoreJob {
     /// The restored lanes that the cluster's backup is not known to have copied again.
     #[serde(with = "wire::AddedField::<3>")]
     pub awaited_copies: BTreeMap<LaneId, FirstCheckpoint>,
-    /// The last slot of each lane of a standby's primary, in order, until the job begins to load and the map adopts them.
-    #[serde(with = "wire::AddedField::<4>")]
-    pub primary_lane_ends: Vec<HashSlot>,
 }
 
 /// Divides a lane's checkpoints into those from before its restore, which are less, and those from after it.
@@ -117,17 +111,8 @@ pub struct FirstCheckpoint {
 impl RestoreSource {
     /// The backup of `cluster` as of `until_us`, with no moment announced and no damage skipped.
     pub fn backup(url: String, cluster: ClusterId, until_us: Option<u64>) -> Self {
-        let (is_import, announced_us, skips_damage, damaged_slots, follows) = Default::default();
-        Self {
-            url,
-            cluster,
-            is_import,
-            until_us,
-            announced_us,
-            skips_damage,
-            damaged_slots,
-            follows,
-        }
+        let (is_import, announced_us, skips_damage, damaged_slots) = Default::default();
+        Self { url, cluster, is_import, until_us, announced_us, skips_damage, damaged_slots }
     }
 
     /// Whether this is the backup of `cluster`, as of its latest moment.
@@ -155,42 +140,6 @@ impl RestoreSource {
         let is_same_backup = (&self.url, self.cluster) == (&first.url, first.cluster);
         let is_earlier = self.until_us.unwrap_or(u64::MAX) < first.until_us.unwrap_or(u64::MAX);
         is_same_backup && (!is_earlier || first.is_shown_as(self.until_us))
-    }
-}
-
-/// The key of the hash in a lane's index. It is a secret, and so is kept out of logs.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HashSeed(pub u64);
-
-impl fmt::Debug for HashSeed {
-    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        out.write_str("HashSeed")
-    }
-}
-
-/// What a standby must share with its primary, to have copies of that one's lanes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AdoptedLayout {
-    /// The primary's seed, once a lane has shown it.
-    pub seed: Option<HashSeed>,
-    /// The version that gave the lanes the slots of the primary's.
-    pub slots_at: Option<MapVersion>,
-    /// The Unix times at which the cluster last became a standby, and stopped being one. Its own backup has nothing of
-    /// the keys that it had in between.
-    pub standby_us: Option<(u64, u64)>,
-}
-
-impl crate::ClusterMap {
-    /// The job and the source of a standby that has yet to be promoted.
-    pub fn standby(&self) -> Option<(&RestoreJob, &RestoreSource)> {
-        let job = self.settings.restore.as_ref().filter(|job| !job.closed.is_empty())?;
-        Some((job, job.source.as_ref().filter(|source| source.follows)?))
-    }
-
-    /// The seed with which the lanes hash their keys.
-    #[inline]
-    pub fn key_seed(&self) -> u64 {
-        self.settings.adopted.seed.map_or(self.seed, |seed| seed.0)
     }
 }
 
@@ -223,7 +172,6 @@ impl RestoreJob {
             was_tried: false,
             doubtful: LaneSet::default(),
             awaited_copies: BTreeMap::new(),
-            primary_lane_ends: Vec::new(),
         }
     }
 
@@ -418,22 +366,6 @@ pub struct RestoreStats {
     /// How many checkpoints the node has begun, of any lanes.
     #[serde(default, with = "wire::AddedField::<3>")]
     pub checkpoints_begun: u64,
-    /// Set while the node takes its cluster for a standby.
-    #[serde(default, with = "wire::AddedField::<4>")]
-    pub standby: Option<StandbyStats>,
-}
-
-/// How far a node of a standby has followed.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct StandbyStats {
-    /// How many of its data lanes follow.
-    pub lanes: u32,
-    /// Those have saved every write that the primary acknowledged before this Unix time.
-    pub moment_us: Option<u64>,
-    /// The Unix time of this report.
-    pub unix_us: u64,
-    /// The seed of the primary's lanes, once one has shown it.
-    pub seed: Option<HashSeed>,
 }
 
 /// Lengths of the lanes of one node, as a restore's bounds on them or as its needs.

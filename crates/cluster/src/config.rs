@@ -1,7 +1,6 @@
 //! The settings that go by Redis's names. Both `CONFIG SET` and `stripewell set` change them for the whole cluster.
 
 use serde::{Deserialize, Serialize};
-use wire::ProtocolVersion;
 
 /// The most entries in a node's slow log. Each takes up to 5 KiB.
 const MAX_SLOWLOG_ENTRIES: i64 = 4096;
@@ -44,12 +43,6 @@ impl Default for ClusterConfig {
 }
 
 impl ClusterConfig {
-    /// The first cluster version at which the values can change.
-    pub const VERSION: ProtocolVersion = ProtocolVersion(4);
-    /// Why they cannot before that.
-    pub const NEEDS_UPGRADE: &str =
-        "that needs cluster version 4: end the upgrade with `stripewell set cluster-version 4`";
-
     /// Each setting's name and value, as `CONFIG GET` gives them.
     pub fn values(&self) -> Vec<(&'static str, String)> {
         let threshold = self.slowlog_threshold_us.map_or("-1".to_owned(), |it| it.to_string());

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, HashSlot, LaneRoute, MemberState, NodeId, ProtocolVersion, stable_hash};
+use crate::{ClusterMap, HashSlot, LaneRoute, MemberState, NodeId, stable_hash};
 
 /// Every node ranks all masters for each of these slots, at each version of the map.
 const MAX_FRONTED_SLOTS: usize = 64;
@@ -54,14 +54,10 @@ pub struct SlotFronts {
 }
 
 impl FrontsChange {
-    /// The first cluster version that has fronts.
-    pub const SINCE: ProtocolVersion = ProtocolVersion(4);
-
     /// Makes the change, as far as there is room for it. To make it twice changes nothing more.
     pub fn apply(&self, map: &mut ClusterMap) {
         let slots = &mut map.settings.fronted_slots;
         match self {
-            _ if map.settings.cluster_version < Self::SINCE => {}
             Self::Raise(slot, count)
                 if slots.contains_key(slot) || map_has_room(slots.len(), *slot) =>
             {

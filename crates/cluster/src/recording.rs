@@ -7,7 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Holder, Layer, MapVersion, NodeId, ProtocolVersion, Stripe, interned};
+use crate::{Holder, Layer, MapVersion, NodeId, Stripe, interned};
 
 /// How much the recorders of absent places may hold. Writes are refused beyond that.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,9 +57,6 @@ pub struct RecordedLayer {
 }
 
 impl Recording {
-    /// The first cluster version at which places may have recorders.
-    pub const VERSION: ProtocolVersion = ProtocolVersion(4);
-
     /// Both recorders, once the place has them. Until then neither is sent anything.
     pub fn pair(&self) -> Option<[Recorder; 2]> {
         self.recorders.as_slice().try_into().ok()

@@ -11,13 +11,11 @@
 use crate::timeouts::{HEARTBEAT_INTERVAL, REST_INTERVAL, WAKE_PERIOD};
 use crate::{
     ClusterId, ClusterMap, Heartbeat, LatePeer, LatencyReport, MapVersion, Member, MemberState,
-    MonoTime, NodeId, ProtocolVersion,
+    MonoTime, NodeId,
 };
 
 /// A controller hears this many nodes with a small part of a core. So no node of such a cluster rests.
 const MOST_MEMBERS_WITHOUT_REST: usize = 1000;
-/// The first version whose controllers know of sentries.
-const SENTRY_VERSION: ProtocolVersion = ProtocolVersion(4);
 /// Some node of a busy pod has always missed a deadline or two, and no verdict rests on that.
 const MOST_STRAY_MISSES: u16 = 2;
 const TICKS_PER_REST: u64 = (REST_INTERVAL.as_micros() / HEARTBEAT_INTERVAL.as_micros()) as u64;
@@ -36,7 +34,7 @@ impl ClusterMap {
     ) -> Option<NodeId> {
         let is_large =
             self.members.len() > MOST_MEMBERS_WITHOUT_REST || probes::rests_at_any_size();
-        if !is_large || self.settings.cluster_version < SENTRY_VERSION {
+        if !is_large {
             return None;
         }
         let is_well = |it: &Member| it.state == MemberState::Up && it.slowness.is_none();

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ClusterId, ClusterMap, Holder, LaneId, MapVersion, Member, MemberState, NodeId, NodeProfile,
-    ProtocolVersion, stored,
+    stored,
 };
 
 /// What a process that was started on a state directory says of itself, if no controller admits it.
@@ -26,9 +26,6 @@ pub struct Successor {
 }
 
 impl Successor {
-    /// The first protocol version in which a member listens to a successor.
-    pub const SINCE: ProtocolVersion = ProtocolVersion(4);
-
     /// Whether the member is another process on the same directory, in the same place. If the successor has seen it in
     /// a map, the directory's lock shows that it has ended.
     pub fn follows(&self, member: &Member) -> bool {

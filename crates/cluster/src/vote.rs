@@ -152,7 +152,6 @@ mod tests {
             stripes,
             code,
             slots,
-            libraries: None,
         }))
     }
 

@@ -75,9 +75,7 @@ impl UserTable {
     /// Admits the processes of a live import, which give one of `passwords` and may do nothing else.
     pub fn with_import_user(mut self, passwords: &[String]) -> Self {
         let access = passwords.iter().map(|password| format!(">{password}"));
-        // All but the first command are for `stripewell restore --match`.
-        let rules = "on +stripewell|import ~* +clusterscan +watch +multi +exec +unlink +restore";
-        let rules = rules.split(' ').map(String::from).chain(access);
+        let rules = ["on", "+stripewell|import"].map(String::from).into_iter().chain(access);
         self.import =
             Some(user_from_rules(IMPORT_USER, rules).expect("these rules are valid").into());
         self

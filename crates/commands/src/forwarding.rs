@@ -62,11 +62,6 @@ impl CommandEngine {
         self.shared.sessions[&client].host()
     }
 
-    /// Whether the first request in `input` may write, and has not come through a front.
-    pub fn is_direct_write(&mut self, client: ClientId, input: &[u8]) -> bool {
-        !self.shared.sessions[&client].is_relayed && self.may_write_next(client, input)
-    }
-
     /// Says whether the node owns a slot that has fronts, and so must see each read.
     pub fn set_has_fronts(&mut self, has_fronts: bool) {
         self.shared.unusual.set(Unusual::HAS_FRONTS, has_fronts);
@@ -140,18 +135,6 @@ impl CommandEngine {
             out.extend_from_slice(reply);
         }
         self.shared.advance_session(client, &mut self.lookahead, out, start);
-    }
-
-    /// Notes for `WAITAOF` that a forwarded write to `slot` has had this `reply`.
-    pub fn record_forwarded_write(
-        &mut self,
-        client: ClientId,
-        (slot, reply): (HashSlot, &[u8]),
-        now: cluster::MonoTime,
-    ) {
-        let session = self.shared.sessions.get_mut(&client).expect("the session is open");
-        session.record_write(Some(slot), || now);
-        session.record_refusal(Some(slot), reply, now);
     }
 
     /// Readies a new session for a front's requests. Returns whether this node knows their user.

@@ -15,33 +15,6 @@ const ATTEMPT_NS_PER_BYTE: usize = 4;
 #[derive(Clone, Copy)]
 pub struct GlobPattern<'a>(&'a [u8]);
 
-/// A pattern of keys as `SCAN` takes it, for use outside a node.
-#[derive(Clone)]
-pub struct KeyPattern(Vec<u8>);
-
-impl KeyPattern {
-    /// Fails if no node would take the pattern.
-    pub fn new(text: &str) -> Result<Self, String> {
-        let error = format!("a pattern must have from 1 to {MAX_PATTERN_BYTES} bytes");
-        (1..=MAX_PATTERN_BYTES).contains(&text.len()).then(|| Self(text.into())).ok_or(error)
-    }
-
-    /// The pattern's text.
-    pub fn as_bytes(&self) -> &[u8] {
-        &self.0
-    }
-
-    /// The slot of all keys that match, if they can have only one.
-    pub fn only_slot(&self) -> Option<HashSlot> {
-        GlobPattern(&self.0).only_slot()
-    }
-
-    /// Whether `key` matches.
-    pub fn matches(&self, key: &[u8]) -> bool {
-        GlobPattern(&self.0).matches_within(key, |_| Ok::<_, ()>(())) == Ok(true)
-    }
-}
-
 impl<'a> GlobPattern<'a> {
     pub const ALL: Self = Self(b"*");
 

@@ -1,8 +1,6 @@
 //! What the node does for operators between requests: it takes a census, feeds monitors and passes settings on.
 
-use std::sync::Arc;
-
-use cluster::{ClusterConfig, ConfigChange, FunctionLibraries, LibraryChange, MonoTime};
+use cluster::{ClusterConfig, ConfigChange, MonoTime};
 
 use crate::acl::IMPORT_USER;
 use crate::client_id::ClientId;
@@ -17,14 +15,13 @@ impl CommandEngine {
         self.shared.census.is_served = true;
     }
 
-    /// Whether any of the next four methods has anything to do.
+    /// Whether any of the next three methods has anything to do.
     #[inline]
     pub fn has_inspection(&self) -> bool {
         let shared = &self.shared;
         shared.unusual.contains(Unusual::MONITORED)
             || shared.census.is_wanted()
             || shared.wanted_config.is_some()
-            || shared.wanted_libraries.is_some()
     }
 
     /// Measures the connections that some request is waiting to hear of.
@@ -52,16 +49,6 @@ impl CommandEngine {
     /// The change that a `CONFIG SET` waits for. Each attempt at that request asks again.
     pub fn take_wanted_config(&mut self) -> Option<ConfigChange> {
         self.shared.wanted_config.take()
-    }
-
-    /// The same for a request that changes the libraries of functions.
-    pub fn take_wanted_libraries(&mut self) -> Option<LibraryChange> {
-        self.shared.wanted_libraries.take()
-    }
-
-    /// Call this with each new map's libraries.
-    pub fn set_libraries(&mut self, libraries: &Arc<FunctionLibraries>) {
-        self.shared.scripts.get_mut().set_libraries(libraries);
     }
 
     /// Call this with each new map's settings.

@@ -15,8 +15,8 @@
 //! 5. `entry_reply`, `list_search`,
 //!    `typed_keyspace`, `observers`, `long_plan`, `fork_outcome`, `runaways`, `acl`, `key_locks`, `tracking`, `change_log`, `pubsub`, `statistics`,
 //!    `latency`, `monitor`, `census`, `client_report`,
-//!    `script_cache`, `function_index`, `script_source`,
-//!    `sweep_guard`, `scan_progress`, `cluster_cursor`, `blocked`, `relayed_reads`, `unstored_writes`, `watch`, `lost_watches`, `slowlog`, `cost`, `topology`, `glob`,
+//!    `script_cache`, `script_source`,
+//!    `sweep_guard`, `scan_progress`, `cluster_cursor`, `blocked`, `relayed_reads`, `watch`, `lost_watches`, `slowlog`, `cost`, `topology`, `glob`,
 //!    `hot_keys`, `crowds`, `slot_traffic`, `score`, `scratch_bytes` and `long_double`: state and algorithms that know of no command.
 //! 6. `meter`, `fork_link` and `coroutine`: the time and memory of the running request, and how it is suspended.
 //! 7. `unsupported`, `arg`, `failure`, `host`, `settings`, `category`, `client_id`, `gateway_link`, `ticket`, `unusual`, `slot` and
@@ -44,7 +44,6 @@ mod failure;
 mod fork_link;
 mod fork_outcome;
 mod forwarding;
-mod function_index;
 mod gateway_link;
 mod glob;
 mod groups;
@@ -91,7 +90,6 @@ mod topology;
 mod tracking;
 mod typed_keyspace;
 mod unblocking;
-mod unstored_writes;
 mod unsupported;
 mod unusual;
 mod watch;
@@ -114,8 +112,6 @@ pub use forwarding::{Forwardable, ForwardedLogin};
 pub use gateway_link::{
     GatewayLinkId, MAX_KEPT_READ_BYTES, PublisherStamp, Refusal, SCRIPT_ERROR_PREFIX, UNKEPT, UNRUN,
 };
-pub use glob::KeyPattern;
-pub use groups::can_restore_in_transaction;
 pub use groups::{CLEARED_POSITION, PIECE_WORD, has_command, keys_of_write, slot_of_write};
 pub use host::{
     CommandHost, GuardHost, Hold, HostCounters, HostError, LaneMoves, NodeView, Scheduler, TxnBody,
@@ -139,15 +135,11 @@ pub use request::leaves_no_receipt;
 pub use route::{Route, route, written_keys};
 pub use screening::ScreeningResult;
 pub use script_source::MAX_SCRIPT_BYTES;
-pub use settings::{
-    CommandSettings, MAX_REQUEST_BYTES, MAX_WATCHED_BYTES, MAX_WATCHES, REDIS_VERSION,
-    RequestLimits,
-};
+pub use settings::{CommandSettings, MAX_REQUEST_BYTES, REDIS_VERSION, RequestLimits};
 pub use slot::{slot_of, tag_of};
 pub use ticket::{
     AHEAD_PREFIX, DONE, FORGOTTEN_PREFIX, INVALID_TICKET, SUPERSEDED, TICKET_VERSION,
     TICKETS_NEED_UPGRADE, Ticket,
 };
 pub use tracking::{InvalidationTracker, NULL_INVALIDATION};
-pub use unstored_writes::{StoreWait, StoredQuestion, UnstoredWrites};
 pub use unusual::Unusual;

@@ -2,13 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::sync::Arc;
 
-use cluster::FunctionLibraries;
 use lua::{CompiledScript, Library};
 
 use crate::failure::{CommandResult, exceed, fail};
-use crate::function_index::FunctionIndex;
 use crate::meter::RequestMeter;
 use crate::script_source::{NO_SCRIPT, ScriptAccess, ScriptDigest};
 
@@ -29,8 +26,6 @@ pub struct ScriptCache {
     inherited_uses: u64,
     /// Made when first needed, so that a node without scripts pays nothing.
     library: Option<Rc<Library>>,
-    /// The map's functions. Their libraries are compiled when they are needed, and cached as scripts are.
-    pub functions: Rc<FunctionIndex>,
 }
 
 #[derive(Clone)]
@@ -56,7 +51,6 @@ impl ScriptCache {
             uses: 0,
             inherited_uses: 0,
             library: None,
-            functions: Rc::default(),
         }
     }
 
@@ -80,14 +74,8 @@ impl ScriptCache {
         }
     }
 
-    pub fn set_libraries(&mut self, libraries: &Arc<FunctionLibraries>) {
-        if self.functions.libraries != *libraries {
-            self.functions = Rc::new(FunctionIndex::new(libraries.clone()));
-        }
-    }
-
     pub fn flush(&mut self) {
-        *self = Self { functions: self.functions.clone(), ..Self::new(self.is_enabled) };
+        *self = Self::new(self.is_enabled);
     }
 
     /// Adds a script that the cache does not have, and evicts others if it must.

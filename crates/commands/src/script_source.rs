@@ -7,7 +7,7 @@ use crate::meter::RequestMeter;
 /// A script of this length compiles within a request's time, and fits in the cache.
 pub const MAX_SCRIPT_BYTES: usize = 64 << 10;
 pub const NO_SCRIPT: &str = "NOSCRIPT No matching script. Please use EVAL.";
-pub const DIGEST_NS_PER_BYTE: usize = 4;
+const DIGEST_NS_PER_BYTE: usize = 4;
 
 /// What a script may do to keys.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -23,19 +23,8 @@ pub struct ScriptDigest([u8; 40]);
 impl ScriptDigest {
     pub fn of(text: &[u8], meter: &RequestMeter) -> CommandResult<Self> {
         meter.charge(text.len() * DIGEST_NS_PER_BYTE)?;
-        Ok(Self::of_text(text))
-    }
-
-    /// The name of a library in the cache. It has a capital, so no `EVALSHA` can reach it.
-    pub fn of_library(text: &[u8]) -> Self {
-        let mut digest = Self::of_text(text);
-        digest.0[0] = b'L';
-        digest
-    }
-
-    fn of_text(text: &[u8]) -> Self {
         let hex = sha1_smol::Sha1::from(text).digest().to_string();
-        Self(hex.as_bytes().try_into().expect("SHA-1 has 160 bits"))
+        Ok(Self(hex.as_bytes().try_into().expect("SHA-1 has 160 bits")))
     }
 
     pub fn parse(word: &[u8]) -> CommandResult<Self> {
@@ -92,42 +81,4 @@ fn parse_shebang(line: &str) -> CommandResult<ScriptAccess> {
         }
     }
     Ok(access)
-}
-
-/// The text of `FUNCTION LOAD`.
-pub struct LibrarySource<'t> {
-    pub name: &'t [u8],
-    pub code: &'t [u8],
-}
-
-impl<'t> LibrarySource<'t> {
-    pub fn parse(text: &'t [u8]) -> CommandResult<Self> {
-        if text.len() > MAX_SCRIPT_BYTES {
-            return exceed(format!("ERR a library may take at most {MAX_SCRIPT_BYTES} bytes"));
-        }
-        let text = text.strip_prefix(b"#!").ok_or("ERR Missing library metadata")?;
-        let (line, code) =
-            text.split_at(memchr::memchr(b'\n', text).ok_or("ERR Invalid library metadata")?);
-        let mut words = line.split(u8::is_ascii_whitespace);
-        let (engine, mut name) = (words.next().unwrap_or_default(), None);
-        for word in words.filter(|word| !word.is_empty()) {
-            let Some((_, value)) =
-                word.split_at_checked(5).filter(|(key, _)| key.is_keyword("name="))
-            else {
-                return fail(format!("ERR Invalid metadata value given: {}", word.excerpt()));
-            };
-            let value = match value {
-                [b'"', inner @ .., b'"'] | [b'\'', inner @ .., b'\''] => inner,
-                _ => value,
-            };
-            if name.replace(value).is_some() {
-                return fail("ERR Invalid metadata value, name argument was given multiple times");
-            }
-        }
-        let name = name.ok_or("ERR Library name was not given")?;
-        if !engine.is_keyword("lua") {
-            return fail(format!("ERR Engine '{}' not found", engine.excerpt()));
-        }
-        Ok(Self { name, code })
-    }
 }

@@ -3,18 +3,13 @@
 use keyspace::MAX_VALUE_BYTES;
 use rdb::{PayloadReader, RdbError};
 
-/// The version of Redis that clients are told. Some libraries start their caches only from this one on (journal/3852).
-pub const REDIS_VERSION: &str = lua::REDIS_VERSION;
+/// The version of Redis whose replies these are.
+pub const REDIS_VERSION: &str = "7.0.15";
 
 /// The longest request, but for a `RESTORE`. It is far above the longest value, so that a client that sends too large
 /// a value gets an error and keeps its connection.
 pub const MAX_REQUEST_BYTES: usize = 16 << 20;
 const _: () = assert!(MAX_REQUEST_BYTES <= client_guard::Fingerprint::MAX_HASHED_BYTES);
-/// The most keys that one connection may watch. Adding and dropping watches cannot be interrupted, so this limit and
-/// the next bound how long that takes.
-pub const MAX_WATCHES: usize = 10_000;
-/// The most bytes that their names may take.
-pub const MAX_WATCHED_BYTES: usize = 1 << 20;
 /// What a `RESTORE` may take besides its payload.
 const RESTORE_WORDS_BYTES: usize = 4 << 10;
 /// The longest payload that every node takes, and that is handled in one turn.

@@ -121,13 +121,6 @@ impl CommandEngine {
 
     /// Another node has answered the read with this id.
     pub fn handle_relayed_reply(&mut self, (client, number): (u64, u64), reply: Vec<u8>) {
-        let session = self.shared.sessions.get_mut(&ClientId(client));
-        if let Some(wait) = session.and_then(|it| it.backup_wait.as_mut())
-            && wait.number == number
-        {
-            wait.reply = Some(reply);
-            return;
-        }
         let blocked = &mut self.shared.observers.blocked;
         if let Some(Some(relay)) = blocked.relay_of(ClientId(client))
             && relay.number == number

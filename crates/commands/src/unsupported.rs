@@ -10,11 +10,19 @@ pub struct AbsentFeature {
     pub commands: &'static str,
 }
 
+const KEEP_A_REDIS: &str = "keep a Redis beside it for that";
+
 pub const ABSENT_FEATURES: &[AbsentFeature] = &[
     AbsentFeature {
-        name: "modules",
-        advice: "keep a Redis beside it for that",
-        commands: "module",
+        name: "geospatial indexes",
+        advice: KEEP_A_REDIS,
+        commands: "geoadd geodist geohash geopos georadius georadius_ro georadiusbymember \
+                   georadiusbymember_ro geosearch geosearchstore",
+    },
+    AbsentFeature {
+        name: "functions or modules",
+        advice: "use EVAL",
+        commands: "fcall fcall_ro function module",
     },
     AbsentFeature {
         name: "JSON documents yet",

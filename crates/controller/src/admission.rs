@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cluster::stored::{self, UnusableMap, version_2};
+use cluster::stored::{self, UnusableMap, unspoken};
 use cluster::{NodeId, NodeProfile};
 
 use crate::Controller;
@@ -148,14 +148,14 @@ impl Controller {
             && record.map_relation(self.map().map(Arc::as_ref)) == MapRelation::Forked
     }
 
-    /// Ends this controller if it was started in a running cluster whose version was never raised to 3. The nodes
+    /// Ends this controller if it was started in a running cluster whose version was never raised to 4. The nodes
     /// have not converted their maps, so a change to the converted map would not fit theirs.
     pub(crate) fn check_conversion(&mut self) {
-        let speaks_version_2 = |it: &NodeRecord| it.profile.versions.contains(version_2::VERSION);
-        if self.map().is_some_and(|map| version_2::is_freshly_converted(map))
-            && self.nodes.records.values().any(speaks_version_2)
+        let speaks_old_version = |it: &NodeRecord| it.profile.versions.contains(unspoken::NEWEST);
+        if self.map().is_some_and(|map| unspoken::is_freshly_converted(map))
+            && self.nodes.records.values().any(speaks_old_version)
         {
-            self.fatal_error = self.versions.check(version_2::VERSION).err();
+            self.fatal_error = self.versions.check(unspoken::NEWEST).err();
         }
     }
 

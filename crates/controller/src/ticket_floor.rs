@@ -26,29 +26,14 @@ pub(crate) fn follow_replaced_lanes(
         && follows_rule(Rule::LossShutsOutTickets)
     {
         after.settings.ticket_floor_us = unix_us().max(old.ticket_floor_us);
-        date_standby(before, after);
     }
 }
 
-/// The start and the end of a standby each raise the floor, which so dates them.
-fn date_standby(before: &ClusterMap, after: &mut ClusterMap) {
-    let is_standby = |map: &ClusterMap| map.standby().is_some_and(|(job, _)| job.is_loading());
-    let (was, is, now_us) = (is_standby(before), is_standby(after), after.settings.ticket_floor_us);
-    let stretch = &mut after.settings.adopted.standby_us;
-    match (was, is) {
-        (false, true) => *stretch = Some((now_us, u64::MAX)),
-        (true, false) => *stretch = stretch.map(|(from_us, _)| (from_us, now_us)),
-        _ => {}
-    }
-}
-
-/// The id of a restore or a flush that is changing lanes, and whether it is a standby's. A promotion counts as a new
-/// restore, since the primary's own floor is not in its backup.
-fn replacing_restore(settings: &ClusterSettings) -> Option<(u64, bool)> {
+/// The id of a restore or a flush that is changing lanes.
+fn replacing_restore(settings: &ClusterSettings) -> Option<u64> {
     let job = settings.restore.as_ref()?;
     let is_replacing = matches!(job.phase, RestorePhase::Loading | RestorePhase::Flushing);
-    let follows = job.source.as_ref().is_some_and(|source| source.follows);
-    (is_replacing && !job.closed.is_empty()).then_some((job.id, follows))
+    (is_replacing && !job.closed.is_empty()).then_some(job.id)
 }
 
 fn is_importing(settings: &ClusterSettings) -> bool {

@@ -78,7 +78,6 @@ pub struct Caller {
     blocking_link: Option<(Address, Rc<Link>)>,
     /// The shares of the running transaction, if each goes in a call of its own.
     pub later_shares: Vec<Bytes>,
-    pub unstored: Rc<std::cell::RefCell<commands::UnstoredWrites>>,
     has_written: bool,
     must_close: bool,
 }
@@ -115,7 +114,6 @@ impl Caller {
             messages: AnsweredMessages::default(),
             blocking_link: None,
             later_shares: Vec::new(),
-            unstored: Rc::default(),
             has_written: false,
             must_close: false,
         }
@@ -262,7 +260,6 @@ impl Caller {
             account: self.account.clone(),
             forwarded: self.forwarded.is_needed().then(|| self.forwarded.clone()),
             tickets: self.has_written.then_some(self.tickets),
-            unstored: self.unstored.clone(),
         }
     }
 
@@ -381,9 +378,6 @@ impl Caller {
 
     /// Gives each part that can publish its place among the client's messages.
     fn stamp(&self, parts: &mut [Part]) {
-        for part in parts.iter().filter(|part| !part.is_repeatable) {
-            self.unstored.borrow_mut().record(part.slot, || self.nodes.clock.now());
-        }
         let (gateway, connection) = (&self.nodes.gateway, self.connection);
         for part in parts.iter_mut().filter(|part| part.publishing != Publishing::Never) {
             let serial = gateway.stamps.fetch_add(1, Ordering::Relaxed);

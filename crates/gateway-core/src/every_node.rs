@@ -114,7 +114,6 @@ pub async fn count_keys(caller: &Caller, args: RequestArgs<'_>) -> Bytes {
 }
 
 pub async fn flush(caller: &Caller, args: RequestArgs<'_>) -> Bytes {
-    caller.unstored.borrow_mut().record(None, || caller.nodes.clock.now());
     complete_round(caller, &frames::request_of(args), true).await.err().unwrap_or(frames::OK)
 }
 
@@ -140,12 +139,6 @@ pub async fn find_scripts(caller: &mut Caller, args: RequestArgs<'_>) -> Bytes {
 pub async fn flush_scripts(caller: &Caller, args: RequestArgs<'_>) -> Bytes {
     let outcome = complete_round(caller, &frames::request_of(args), false).await;
     outcome.inspect(|_| caller.nodes.gateway.scripts.clear()).err().unwrap_or(frames::OK)
-}
-
-/// One master would make the change. But each answers only once it has heard of it, and so can run the new functions.
-pub async fn change_libraries(caller: &Caller, args: RequestArgs<'_>) -> Bytes {
-    let outcome = complete_round(caller, &frames::request_of(args), false).await;
-    outcome.map_or_else(|error| error, |mut replies| replies.swap_remove(0))
 }
 
 pub async fn random_key(caller: &Caller, args: RequestArgs<'_>) -> Bytes {

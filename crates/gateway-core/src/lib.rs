@@ -10,7 +10,7 @@
 //!    has given up, and `overload` whether it outruns the cluster.
 //!    `short_way` forwards the usual requests while their session sleeps, and `shared_reads` joins
 //!    equal reads.
-//! 2. `connection`, `transaction`, `blocking`, `subscriber`, `wait_aof` and `every_node` run the commands that need more than
+//! 2. `connection`, `transaction`, `blocking`, `subscriber` and `every_node` run the commands that need more than
 //!    forwarding. `split` divides a command whose keys are in several slots, and `watch_reports` speaks to the
 //!    nodes for clients that watch. `cluster_view` is what a cluster client is told.
 //! 3. `caller` sends requests to their nodes. `tickets` lets a write be sent again, `part` decides which are, and
@@ -59,7 +59,6 @@ mod subscriber;
 mod tasks;
 mod tickets;
 mod transaction;
-mod wait_aof;
 mod wait_limit;
 mod watch_reports;
 

@@ -102,8 +102,6 @@ pub enum PartKind {
     EvalSha {
         needs_body: bool,
     },
-    /// Every node has the function, so its body is never sent.
-    FunctionCall,
     /// `MULTI`, so many commands, and `EXEC`.
     Transaction {
         commands: usize,
@@ -131,7 +129,7 @@ impl Publishing {
             _ if route.is_plain => return (Self::Never, false),
             "publish" | "spublish" => Mention::Plain,
             "eval" | "eval_ro" => scripts.mention_in(args, false),
-            "evalsha" | "evalsha_ro" | "fcall" | "fcall_ro" => scripts.mention_in(args, true),
+            "evalsha" | "evalsha_ro" => scripts.mention_in(args, true),
             _ => return (Self::Never, false),
         };
         let publishing = if mention == Mention::None { Self::Unlikely } else { Self::Likely };
@@ -220,7 +218,6 @@ impl Part {
         let kind = match route.name {
             "eval" | "eval_ro" => PartKind::Eval,
             "evalsha" | "evalsha_ro" => PartKind::EvalSha { needs_body: false },
-            "fcall" | "fcall_ro" => PartKind::FunctionCall,
             _ => PartKind::Plain,
         };
         let (publishing, has_message) = Publishing::judge(route, args, scripts);
@@ -288,7 +285,7 @@ impl Part {
     }
 
     pub fn is_script(&self) -> bool {
-        matches!(self.kind, PartKind::Eval | PartKind::EvalSha { .. } | PartKind::FunctionCall)
+        matches!(self.kind, PartKind::Eval | PartKind::EvalSha { .. })
     }
 
     /// Whether a later message of its client must not leave before it, since it may write or publish.
@@ -357,9 +354,7 @@ impl Part {
             PartKind::Transaction { .. } => self.handle_transaction(replies),
             // On a sound link only a script can say this, as its own result.
             _ if self.reply == frames::QUEUED && !self.is_script() => self.handle_lost_step(),
-            PartKind::Eval | PartKind::EvalSha { .. } | PartKind::FunctionCall => {
-                self.handle_script()
-            }
+            PartKind::Eval | PartKind::EvalSha { .. } => self.handle_script(),
             PartKind::Plain | PartKind::Poll if frames::is_error(&self.reply) => {
                 self.handle_error(&self.reply.clone())
             }
@@ -502,7 +497,7 @@ pub fn is_harmless_twice(route: &Route, args: RequestArgs<'_>) -> bool {
 }
 
 fn is_reading_script(route: &Route) -> bool {
-    matches!(route.name, "eval_ro" | "evalsha_ro" | "fcall_ro")
+    matches!(route.name, "eval_ro" | "evalsha_ro")
 }
 
 fn is_scripts_error(reply: &[u8]) -> bool {

@@ -110,7 +110,7 @@ impl ScriptBodies {
         }
     }
 
-    /// The most that the script of an `EVAL`, an `EVALSHA` or an `FCALL` says of `PUBLISH`, in its body or among its arguments.
+    /// The most that the script of an `EVAL` or an `EVALSHA` says of `PUBLISH`, in its body or among its arguments.
     pub fn mention_in(&self, args: RequestArgs<'_>, is_digest: bool) -> Mention {
         let table = self.table();
         if !table.publishers.is_empty()
@@ -162,8 +162,7 @@ fn parse_digest(word: &[u8]) -> Option<Digest> {
 /// The digest of the script that a request runs, if it runs one.
 fn script_in(args: RequestArgs<'_>) -> Option<Digest> {
     match &*args[0].to_ascii_lowercase() {
-        // A function goes by the digest of its name.
-        b"eval" | b"eval_ro" | b"fcall" | b"fcall_ro" => Some(digest_of(&args[1])),
+        b"eval" | b"eval_ro" => Some(digest_of(&args[1])),
         b"evalsha" | b"evalsha_ro" => parse_digest(&args[1]),
         _ => None,
     }

@@ -709,11 +709,7 @@ impl Wave {
             (Some(_), Some(_)) => {
                 (publishing != Publishing::Likely) || self.predecessors.are_all_in(route.slot)
             }
-            (None, None) => {
-                !last.is_script()
-                    && !route.name.starts_with("eval")
-                    && !route.name.starts_with("fcall")
-            }
+            (None, None) => !last.is_script() && !route.name.starts_with("eval"),
             _ => false,
         }
     }
@@ -726,12 +722,6 @@ fn runs_alone(route: &Route) -> bool {
     }
     // A command that changes its connection must never reach a shared link, so this lists those that do not.
     let command = route.name.split('|').next().unwrap_or(route.name);
-    if command == "function" {
-        return !matches!(
-            route.name,
-            "function|list" | "function|dump" | "function|stats" | "function|help"
-        );
-    }
     route.name == "stripewell|gateway"
         || !matches!(
             command,
@@ -745,8 +735,6 @@ fn runs_alone(route: &Route) -> bool {
                 | "evalsha"
                 | "eval_ro"
                 | "evalsha_ro"
-                | "fcall"
-                | "fcall_ro"
                 | "wait"
                 | "role"
                 | "command"
@@ -840,11 +828,7 @@ impl SessionCommands {
             "flushall" | "flushdb" => every_node::flush(caller, args).await,
             "script|load" => every_node::load_script(caller, args).await,
             "script|flush" => every_node::flush_scripts(caller, args).await,
-            "function|load" | "function|delete" | "function|flush" | "function|restore" => {
-                every_node::change_libraries(caller, args).await
-            }
             "script|exists" => every_node::find_scripts(caller, args).await,
-            "waitaof" => crate::wait_aof::run(caller, args).await,
             "asking" | "readonly" | "readwrite" => frames::OK,
             _ if route.may_block => blocking::run(caller, route, args, ticket).await,
             name if runs_alone(route) => connection::unsupported(name),

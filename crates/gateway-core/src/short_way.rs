@@ -13,7 +13,7 @@ use std::task::Poll;
 
 use bytes::Bytes;
 use cluster::{HashSlot, MonoTime};
-use commands::{Route, UnstoredWrites};
+use commands::Route;
 use resp::{ParseProgress, RequestArgs, RequestParser};
 use tokio::sync::oneshot;
 
@@ -39,7 +39,6 @@ pub struct Terms {
     pub forwarded: Option<Rc<ForwardedWrites>>,
     /// There is none while the client's writes need its session.
     pub tickets: Option<TicketIssuer>,
-    pub unstored: Rc<RefCell<UnstoredWrites>>,
 }
 
 /// The session's side. To drop this leaves the socket to the session again.
@@ -67,7 +66,6 @@ struct LentClient {
     account: Rc<Account>,
     forwarded: Option<Rc<ForwardedWrites>>,
     tickets: Cell<Option<TicketIssuer>>,
-    unstored: Rc<RefCell<UnstoredWrites>>,
     /// The session must look at its client's path before any later request runs.
     look_at: Cell<MonoTime>,
     heard_at: Cell<Option<MonoTime>>,
@@ -102,14 +100,13 @@ pub struct ShortWay {
 
 impl ShortWay {
     pub fn lend(self: &Rc<Self>, terms: Terms) -> Loan {
-        let Terms { socket, pool, account, forwarded, tickets, unstored } = terms;
+        let Terms { socket, pool, account, forwarded, tickets } = terms;
         let client = Rc::new(LentClient {
             socket,
             pool,
             account,
             forwarded,
             tickets: tickets.into(),
-            unstored,
             look_at: Cell::default(),
             heard_at: Cell::default(),
             stage: Stage::Idle.into(),
@@ -198,7 +195,6 @@ impl LentClient {
         let mut ticket = None;
         if !route.is_repeatable {
             ticket = self.admit_write((&request, &route, args), slot, &node, nodes)?;
-            self.unstored.borrow_mut().record(Some(slot), || now);
         } else {
             self.forwarded.iter().for_each(|it| it.handle_input(request.len()));
         }

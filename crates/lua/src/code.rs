@@ -20,7 +20,6 @@ pub struct CompiledScript {
     /// the last.
     pub(crate) functions: Box<[Function]>,
     pub(crate) constants: Box<[Value]>,
-    pub(crate) chunk_name: &'static str,
 }
 
 #[derive(Default)]

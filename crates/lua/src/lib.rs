@@ -28,22 +28,15 @@ mod vm;
 pub use budget::{MAX_STRING_BYTES, StopReason};
 pub use code::CompiledScript;
 pub use library::Library;
-pub use library::registration::RegisteredFunction;
 pub use number::format_trimmed;
 use resp::{ReplyWriter, RequestArgs, RespVersion};
 
 use crate::budget::RunBudget;
-use crate::library::registration;
 use crate::value::Value;
-use crate::vm::{Unwind, Vm, VmResult};
+use crate::vm::{Unwind, Vm};
 
 /// The name that errors give to a script's text.
-const CHUNK_NAME: &str = "user_script";
-/// The same for a library of functions.
-const LIBRARY_CHUNK_NAME: &str = "user_function";
-/// The version of Redis that scripts and clients are told.
-pub const REDIS_VERSION: &str = "7.4.0";
-const REDIS_VERSION_NUMBER: u32 = 0x07_04_00;
+pub const CHUNK_NAME: &str = "user_script";
 const MAX_ERROR_BYTES: usize = 64 << 10;
 
 /// What a script needs from the request that runs it.
@@ -127,82 +120,17 @@ impl CompiledScript {
         invocation: Invocation<'_>,
         host: &mut dyn ScriptHost,
     ) -> Result<(), ScriptError> {
-        self.with_vm(library, invocation.memory_bytes, host, |vm| {
-            vm.invoke(invocation)?;
-            let result = vm.run_main()?;
-            Ok(reply::write(&mut vm.heap, &result, vm.protocol)?)
-        })
-    }
-
-    /// Compiles the text of a library of functions.
-    pub fn compile_library(text: &[u8], host: &mut dyn ScriptHost) -> Result<Self, ScriptError> {
-        match Self::compile(text, host) {
-            Ok(script) => Ok(Self { chunk_name: LIBRARY_CHUNK_NAME, ..script }),
-            Err(ScriptError::Script { message, line }) => Err(ScriptError::Script {
-                message: message.replacen(CHUNK_NAME, LIBRARY_CHUNK_NAME, 1),
-                line,
-            }),
-            Err(stop) => Err(stop),
-        }
-    }
-
-    /// The name that errors give to the text.
-    pub fn chunk_name(&self) -> &'static str {
-        self.chunk_name
-    }
-
-    /// Runs the body of a library of functions, and returns what it registers.
-    pub fn list_functions(
-        &self,
-        library: &Library,
-        memory_bytes: usize,
-        host: &mut dyn ScriptHost,
-    ) -> Result<Vec<RegisteredFunction>, ScriptError> {
-        self.with_vm(library, memory_bytes, host, |vm| {
-            let registry = vm.run_library()?;
-            Ok(registration::list(&mut vm.heap, registry)?)
-        })
-    }
-
-    /// Runs the function at this `position` of that list, as [`Self::run`] does a script. Nothing outlives a run, so
-    /// the library's body runs first.
-    pub fn run_function(
-        &self,
-        position: usize,
-        library: &Library,
-        invocation: Invocation<'_>,
-        host: &mut dyn ScriptHost,
-    ) -> Result<(), ScriptError> {
-        self.with_vm(library, invocation.memory_bytes, host, |vm| {
-            let registry = vm.run_library()?;
-            let function = registration::callback(&vm.heap, registry, position);
-            vm.protocol = RespVersion::Resp2;
-            vm.invoke(invocation)?;
-            let result = vm.call(function, [Library::KEYS.into(), Library::ARGV.into()])?;
-            Ok(reply::write(&mut vm.heap, &result, vm.protocol)?)
-        })
-    }
-
-    /// Has `work` done in a new machine, and frees that.
-    #[inline]
-    fn with_vm<T>(
-        &self,
-        library: &Library,
-        memory_bytes: usize,
-        host: &mut dyn ScriptHost,
-        work: impl FnOnce(&mut Vm<'_>) -> VmResult<T>,
-    ) -> Result<T, ScriptError> {
-        let mut vm = Vm::new(self, library, RunBudget::new(host, memory_bytes))?;
-        let outcome = work(&mut vm);
-        let outcome = conclude(&mut vm, outcome);
+        let budget = RunBudget::new(host, invocation.memory_bytes);
+        let mut vm = Vm::new(self, library, budget, invocation)?;
+        let outcome = run_to_reply(&mut vm);
         vm.dismantle();
         outcome
     }
 }
 
-fn conclude<T>(vm: &mut Vm<'_>, outcome: VmResult<T>) -> Result<T, ScriptError> {
-    let outcome = match outcome {
-        Ok(result) => Ok(result),
+fn run_to_reply(vm: &mut Vm<'_>) -> Result<(), ScriptError> {
+    let outcome = match vm.run_main() {
+        Ok(result) => Ok(reply::write(&mut vm.heap, &result, vm.protocol)?),
         Err(Unwind::Raised(error)) => {
             Err(ScriptError::Script { message: describe(vm, &error)?, line: vm.current_line() })
         }

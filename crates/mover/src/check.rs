@@ -187,7 +187,7 @@ impl SourceCheck {
         }
         if info.get::<u64>("number_of_libraries") > Some(0) {
             self.warnings.insert(
-                "The source has functions, which are not copied: use FUNCTION DUMP and FUNCTION RESTORE. Loading one stops the import."
+                "The source has functions, which are not copied. Loading one stops the import."
                     .into(),
             );
         }

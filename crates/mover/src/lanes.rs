@@ -219,7 +219,12 @@ impl LaneClient {
         credentials: &Credentials,
     ) -> anyhow::Result<&mut Connection> {
         if !self.nodes.contains_key(address) {
-            let node = log_in(address, credentials, &self.stop, self.timeout)?;
+            let tls = credentials.tls().map(|tls| tls.client(address)).transpose()?;
+            let mut node = Connection::open(address, tls, &self.stop)?;
+            node.timeout = self.timeout;
+            node.run(&["AUTH", IMPORT_USER, &credentials.import_passwords()[0]]).context(
+                "cannot log in to a node. A live import needs the cluster secret, unless the nodes listen only on loopback",
+            )?;
             self.nodes.insert(address.to_owned(), node);
         }
         let node = self.nodes.get_mut(address).expect("it is open");
@@ -241,25 +246,9 @@ impl LaneClient {
     }
 }
 
-/// Connects to a node's client port as Stripewell's own user.
-pub fn log_in(
-    address: &str,
-    credentials: &Credentials,
-    stop: &StopFlag,
-    timeout: Duration,
-) -> anyhow::Result<Connection> {
-    let tls = credentials.tls().map(|tls| tls.client(address)).transpose()?;
-    let mut node = Connection::open(address, tls, stop)?;
-    node.timeout = timeout;
-    node.run(&["AUTH", IMPORT_USER, &credentials.import_passwords()[0]]).context(
-        "cannot log in to a node. A live import needs the cluster secret, unless the nodes listen only on loopback, and so does `restore --match`",
-    )?;
-    Ok(node)
-}
-
 pub const UNREADABLE_REPLY: &str = "a node's reply cannot be read: is it of another release?";
 
-pub fn moved_to(error: &[u8]) -> Option<String> {
+fn moved_to(error: &[u8]) -> Option<String> {
     let (_, address) = str::from_utf8(error).ok()?.strip_prefix("MOVED ")?.split_once(' ')?;
     address.rsplit_once(':').map(|(host, port)| join_address(host, port))
 }

@@ -6,7 +6,6 @@
 //! start, a [`Fence`] to close and open the source, and a [`Switch`] to move the clients in either direction.
 //!
 //! All of them reach the source through `source`, and the lanes through `lanes`, as clients of their owners.
-//! A [`MatchWriter`] is such a client too, for a restore by pattern.
 
 mod census;
 mod check;
@@ -19,7 +18,6 @@ mod lanes;
 mod login;
 mod saver;
 mod sender;
-mod set_back;
 mod source;
 mod switch;
 mod values;
@@ -34,7 +32,6 @@ pub use guard::describe_stray_writes;
 pub use import::fence::{FenceClaim, ForeignFence};
 pub use lanes::count_keys;
 pub use login::{NAMED_SOURCE, SourceArgs, SourceLogin};
-pub use set_back::{MatchWriter, PresentKeys};
 pub use source::Source;
 pub use switch::Switch;
 pub use workers::ImportWorkers;

@@ -199,7 +199,7 @@ impl Workers {
         };
         let run = || job.request.task.run(&TimedStore { store: &store, job });
         match job.request.task {
-            StoreTask::Load { .. } | StoreTask::Copy { .. } => self.contain_panic(job, run),
+            StoreTask::Load { .. } => self.contain_panic(job, run),
             _ => run(),
         }
     }
@@ -309,7 +309,6 @@ mod tests {
             is_import: true,
             announced_us: None,
             damaged_slots: None,
-            follows: false,
             until_us,
             skips_damage,
         };

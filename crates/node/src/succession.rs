@@ -150,7 +150,7 @@ fn member_to_ask<'a>(
     let mut members = Vec::from_iter(up.filter_map(|(&node, member)| {
         let protocol = own.versions.negotiate(member.profile.versions);
         let order = (member.profile.host == own.host, stable_hash((&own.host, node)));
-        Some((order, &*member.profile.peer_address, protocol.filter(|&it| it >= Successor::SINCE)?))
+        Some((order, &*member.profile.peer_address, protocol?))
     }));
     members.sort_unstable();
     let (_, address, protocol) = *members.get(turn as usize % members.len().max(1))?;

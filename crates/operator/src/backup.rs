@@ -14,7 +14,6 @@ use stripe::Geometry;
 
 use crate::backup_source::{self, BackupSource, describe_errors, describe_moments, format_time};
 use crate::controller_client::{ControllerClient, unexpected};
-use crate::import_job::read_map;
 use crate::progress::{self, WaitArgs, WorkProgress};
 use crate::{TargetArgs, print_line};
 
@@ -87,13 +86,7 @@ pub async fn run(args: BackupArgs) -> anyhow::Result<ExitCode> {
 
 async fn store_everything(wait: WaitArgs, target: &TargetArgs) -> anyhow::Result<ExitCode> {
     let start = Instant::now();
-    let mut client = target.controller_client().await?;
-    let url = finish_round(&mut client, wait).await?;
-    if !read_map(&mut client).await?.libraries.by_name.is_empty() {
-        print_line(
-            "A backup holds no libraries of functions: keep their source, or what FUNCTION DUMP gives.",
-        );
-    }
+    let url = finish_round(&mut target.controller_client().await?, wait).await?;
     let seconds = start.elapsed().as_secs_f64();
     print_line(format!(
         "Every write that was saved before this call is in {url} ({seconds:.1} s)."

@@ -126,9 +126,7 @@ impl RdbFiles {
             (format::count(self.files.len(), "RDB file"), format::bytes(raw_bytes as u64));
         print_line(format!("Found {} of {size} in {files}.", format::count(keys, "key")));
         if libraries > 0 {
-            print_line(
-                "What was loaded with FUNCTION LOAD is left out: copy it with FUNCTION DUMP and FUNCTION RESTORE.",
-            );
+            print_line("What was loaded with FUNCTION LOAD is left out: use EVAL instead.");
         }
         if !unsupported.is_empty() {
             print_line("Stripewell cannot hold these others:");
@@ -175,7 +173,6 @@ impl RdbFiles {
             is_import: true,
             announced_us: None,
             damaged_slots: None,
-            follows: false,
             until_us: None,
             skips_damage: false,
         })

@@ -29,14 +29,6 @@ pub async fn run(client: &mut ControllerClient, wait: WaitArgs) -> anyhow::Resul
             ensure!(!has_begun, "but a restore has just begun: run this again to cancel that");
         }
         Some(job) => {
-            if let Some(standby) = &job.standby {
-                let moment = standby.moment_us.map(crate::backup_source::format_time);
-                let moment = moment
-                    .unwrap_or("no common moment, since some lanes were not following".into());
-                print_line(format!(
-                    "Opening the standby without the rest of its backup. It has reached {moment}."
-                ));
-            }
             open_slots(client, job, wait).await?;
             // Lost slots would keep the backup from ever catching up.
             if status.lost_slots.is_empty() && job.phase == RestorePhase::Loading {

@@ -51,7 +51,7 @@ async fn find_obstacles(
         let loader = LaneLoader::new(source, Geometry::REAL, codec);
         let now_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
         let build = |range: SlotRange| {
-            let superblock = Superblock::new(range.first.0..=range.last.0, map.key_seed());
+            let superblock = Superblock::new(range.first.0..=range.last.0, map.seed);
             let lane =
                 loader.load(&backup.store, superblock, now_ms, Geometry::REAL.capacity_bytes)?;
             Ok((range.lane, lane.bytes.len() as u64))

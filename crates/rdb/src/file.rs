@@ -23,7 +23,7 @@ use crate::stream_encode::StreamLayout;
 const NO_EVICTION: u8 = 241;
 const SLOT_IMPORT: u8 = 243;
 const SLOT_SIZES: u8 = 244;
-pub(crate) const FUNCTION_LIBRARY: u8 = 245;
+const FUNCTION_LIBRARY: u8 = 245;
 const MODULE_STATE: u8 = 247;
 const IDLE_TIME: u8 = 248;
 const FREQUENCY: u8 = 249;

@@ -9,7 +9,7 @@
 //!
 //! The modules form layers. Each uses only those that come later in this list:
 //!
-//! 1. `libraries`, `file` and `payload`: the containers.
+//! 1. `file` and `payload`: the two containers.
 //! 2. `decode`, `encode` and `skip`: one value, with `list`, `stream_decode` and `stream_encode`.
 //! 3. `packed`: listpacks, ziplists and intsets, in which small collections are stored.
 //! 4. `input`, `output`, `lzf` and `checksum`: lengths, strings and CRC-64.
@@ -22,7 +22,6 @@ mod error;
 mod file;
 mod format;
 mod input;
-mod libraries;
 mod list;
 mod lzf;
 mod output;
@@ -39,7 +38,6 @@ pub use error::RdbError;
 pub use file::{FileKey, FileReader, FileWriter};
 pub use format::Dialect;
 pub use keyspace::{HashField, StreamEntry, StreamValue, Value};
-pub use libraries::{dump_libraries, read_libraries};
 pub use payload::{
     PayloadCheck, PayloadReader, PayloadWriter, SuspendedReader, dump, dump_for, dump_for_client,
     dump_in_layout,

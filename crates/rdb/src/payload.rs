@@ -57,7 +57,7 @@ fn version_of_stream(revision: u8) -> u16 {
 }
 
 /// Ends a payload whose bytes so far have this `checksum`.
-pub(crate) fn seal(out: &mut Vec<u8>, mut checksum: RunningChecksum, version: u16) {
+fn seal(out: &mut Vec<u8>, mut checksum: RunningChecksum, version: u16) {
     checksum.add(&version.to_le_bytes());
     out.extend(version.to_le_bytes());
     out.extend(checksum.value().to_le_bytes());

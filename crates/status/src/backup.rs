@@ -104,24 +104,6 @@ pub struct RestoreStatus {
     /// The keys that were damaged in the backup and have been repaired, as far as the living nodes report them.
     #[serde(default, with = "cluster::wire::AddedField::<3>")]
     pub repaired_keys: Vec<Vec<u8>>,
-    /// Set while the cluster is a standby.
-    #[serde(default, with = "cluster::wire::AddedField::<4>")]
-    pub standby: Option<StandbyStatus>,
-}
-
-/// What an operator is told who asks a standby for something else.
-pub const STANDBY_ADVICE: &str = "this cluster is a standby. `stripewell restore --promote` opens it, and \
-    `stripewell accept-loss` has it copy lost slots again";
-
-/// How far a standby has followed its primary's backup.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StandbyStatus {
-    /// How many data lanes do not follow, as while they are being copied.
-    pub waiting_lanes: usize,
-    /// The standby has every write that the primary acknowledged before this Unix time, unless some lanes wait.
-    pub moment_us: Option<u64>,
-    /// How long ago that was.
-    pub lag_ms: Option<u64>,
 }
 
 impl BackupStatus {
@@ -224,10 +206,7 @@ impl RestoreStatus {
         let reports_by_node = || {
             let all = living(status)
                 .filter_map(|node| Some((node, node.stats.as_ref()?.restore.as_ref()?)));
-            // A report from before a promotion says nothing of how that is going.
-            all.filter(|(_, report)| {
-                (report.job == job.id) && (report.standby.is_none() || map.standby().is_some())
-            })
+            all.filter(|(_, report)| report.job == job.id)
         };
         let reports = || reports_by_node().map(|(_, report)| report);
         // The fault may be one node's own, such as a missing mount.
@@ -269,16 +248,6 @@ impl RestoreStatus {
             errors: in_order_of_slots(errors.iter().chain(&obstacles)),
             skipped: in_order_of_slots(reports().flat_map(|it| &it.skipped)),
             repaired_keys: reports().flat_map(|it| it.repaired_keys.clone()).collect(),
-            standby: map.standby().map(|_| {
-                let following = || reports().filter_map(|it| it.standby);
-                let waiting_lanes =
-                    map.slots.len().saturating_sub(following().map(|it| it.lanes as usize).sum());
-                let moment_us =
-                    following().filter_map(|it| it.moment_us).min().filter(|_| waiting_lanes == 0);
-                let now_us = following().map(|it| it.unix_us).max().unwrap_or(0);
-                let lag_ms = moment_us.map(|moment_us| now_us.saturating_sub(moment_us) / 1000);
-                StandbyStatus { waiting_lanes, moment_us, lag_ms }
-            }),
         })
     }
 
@@ -314,22 +283,6 @@ impl RestoreStatus {
                     format::slots(&self.given_up_slots, 8)
                 )
             });
-        }
-        if let Some((standby, source)) = self.standby.as_ref().zip(self.source.as_ref()) {
-            let state = match standby.lag_ms {
-                Some(lag_ms) => format!("It has every write up to {} ago.", format::millis(lag_ms)),
-                None => {
-                    format!("It has yet to copy {}.", format::count(standby.waiting_lanes, "lane"))
-                }
-            };
-            let error = self.errors.first().map(|error| format!(" It is held up by {error}."));
-            return Some(format!(
-                "This cluster is a standby of cluster {} in {}, and serves no key until `stripewell restore \
-                 --promote`. {state}{}",
-                source.cluster,
-                source.url,
-                error.unwrap_or_default()
-            ));
         }
         let slots = format::count(self.closed_slot_count(), "slot");
         let mut warning = match (self.phase, &self.source) {

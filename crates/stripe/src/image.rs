@@ -20,7 +20,7 @@ use crate::delta::{self, Extent, Plane};
 use crate::geometry::PageSpan;
 use crate::pages::{self, LanePages, PageSlice};
 use crate::pieces::PieceBuffer;
-use crate::{Geometry, LaneTxn, Position, TxnError};
+use crate::{Geometry, Position};
 
 const BATCH_HEADER_BYTES: usize = 20;
 const DELTA_HEADER_BYTES: usize = 8;
@@ -218,11 +218,6 @@ impl LaneImage {
         Ok(&pages.bytes()[..self.length as usize])
     }
 
-    /// The position of the last delta that the image has.
-    pub fn position(&self) -> Position {
-        self.span_positions.last().copied().max(self.replayed).unwrap_or_default()
-    }
-
     fn span_position_range(&self) -> Result<(Position, Position), MalformedImage> {
         let positions = &self.span_positions;
         positions.first().copied().zip(positions.last().copied()).ok_or(MalformedImage)
@@ -236,71 +231,6 @@ impl LaneImage {
         let end = self.span_positions.partition_point(|&copied| copied < position) * span_bytes;
         let size = end.saturating_sub(extent.offset as usize).min(extent.bytes.len());
         self.pages.add(1, Extent { bytes: &extent.bytes[..size], ..extent });
-    }
-}
-
-/// Consecutive deltas of a backup's log, which a copy of their lane takes as one write.
-#[derive(Debug)]
-pub struct LaneChange {
-    /// The lane's length after the last.
-    length: u32,
-    extents: Vec<u8>,
-}
-
-impl LaneChange {
-    /// Adds to `changes` the deltas of a part of the log that are beyond `position`, and moves that on.
-    pub fn add_log(
-        changes: &mut Vec<Self>,
-        mut log: &[u8],
-        position: &mut Position,
-        geometry: &Geometry,
-    ) -> Result<(), MalformedImage> {
-        while !log.is_empty() {
-            let (_label, mut next) = (take_u64(&mut log)?, take_position(&mut log)?);
-            let batch_bytes = take_u32(&mut log)? as usize;
-            let mut batch = take(&mut log, batch_bytes)?;
-            while !batch.is_empty() {
-                let (length, size) =
-                    (take_length(&mut batch, geometry)?, take_u32(&mut batch)? as usize);
-                let delta = take(&mut batch, size)?;
-                require((size <= 2 * geometry.delta_bytes) && delta::is_whole(delta))?;
-                require(next.0 <= position.0 + 1)?;
-                if next > *position {
-                    *position = next;
-                    match changes.last_mut() {
-                        Some(last) if last.extents.len() + size <= geometry.unsaved_bytes / 2 => {
-                            last.length = length;
-                            last.extents.extend_from_slice(delta);
-                        }
-                        _ => changes.push(Self { length, extents: delta.to_vec() }),
-                    }
-                }
-                next.0 += 1;
-            }
-        }
-        Ok(())
-    }
-
-    /// The size of the deltas.
-    pub fn size_bytes(&self) -> usize {
-        self.extents.len()
-    }
-
-    /// Makes the change, all or nothing. A lane counts as zeros beyond its end, so only the last length matters. The copy
-    /// has checksums of its own, which depend on its place.
-    pub fn apply(&self, mut transaction: LaneTxn<'_>) -> Result<(), TxnError> {
-        transaction.resize(self.length)?;
-        let mut sum = Vec::new();
-        for extent in delta::extents(&self.extents).filter(|it| it.plane == Plane::Bytes) {
-            let size = self.length.saturating_sub(extent.offset).min(extent.bytes.len() as u32);
-            if size > 0 {
-                sum.clear();
-                let old = transaction.read(extent.offset, size)?;
-                sum.extend(old.iter().zip(extent.bytes).map(|(old, change)| old ^ change));
-                transaction.write(extent.offset, &sum)?;
-            }
-        }
-        if transaction.has_changes() { transaction.commit().map(drop) } else { Ok(()) }
     }
 }
 

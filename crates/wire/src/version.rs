@@ -31,7 +31,7 @@ pub struct VersionRange {
 impl VersionRange {
     /// This release's versions. A release that changes any layout adds a version, and keeps the
     /// newest of the release before it.
-    pub const SUPPORTED: Self = Self::new(3, 4 + cfg!(feature = "next-release") as u16);
+    pub const SUPPORTED: Self = Self::new(4, 5 + cfg!(feature = "next-release") as u16);
 
     /// The versions from `oldest` to `newest`.
     pub const fn new(oldest: u16, newest: u16) -> Self {

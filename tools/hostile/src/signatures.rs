@@ -44,13 +44,6 @@ const COLLECTION_GRAMMARS: &[(&str, &str)] = &[
     ("zremrangebyrank", "key rank rank"),
     ("zrangebyscore zrevrangebyscore zremrangebyscore zcount", "key score score"),
     ("zrangebylex zrevrangebylex zremrangebylex zlexcount", "key name name"),
-    ("geoadd", "key degrees degrees member / degrees degrees member"),
-    ("geopos geohash", "key member / member"),
-    ("geodist", "key member member"),
-    ("geosearch", "key FROMLONLAT degrees degrees BYRADIUS reach km / / DESC WITHCOORD WITHDIST"),
-    ("geosearchstore", "key key FROMMEMBER member BYBOX reach reach km / / COUNT # STOREDIST"),
-    ("georadius georadius_ro", "key degrees degrees reach km / / COUNT # ANY"),
-    ("georadiusbymember georadiusbymember_ro", "key member reach km / / ASC"),
     ("lpush rpush lpushx rpushx", "key member / member"),
     ("lpop rpop lindex", "key #"),
     ("lrange ltrim", "key rank rank"),
@@ -153,12 +146,12 @@ fn declare(commands: &RespReply<'_>, signatures: &mut Vec<Signature>) -> Option<
 impl Signature {
     /// Whether each request is answered once and promptly, as the fuzzer's clients demand. A change of
     /// subscriptions gets a reply for each channel, `MONITOR` one for each command, `CLIENT REPLY` stops replies, and
-    /// `CLIENT PAUSE` and `WAITAOF` hold them.
-    /// [`crate::modes`] sends all but the last.
+    /// `CLIENT PAUSE` holds them.
+    /// [`crate::modes`] sends those.
     fn gets_one_reply(&self) -> bool {
         let name = self.name.join(" ");
         !name.ends_with("subscribe")
-            && !matches!(&*name, "client reply" | "client pause" | "monitor" | "waitaof")
+            && !matches!(&*name, "client reply" | "client pause" | "monitor")
     }
 
     /// Takes the command's arguments from [`COLLECTION_GRAMMARS`], and returns whether it is there.
@@ -187,8 +180,6 @@ impl Signature {
             "next" => ArgKind::Keyword("> > 0 0-500"),
             "rank" => ArgKind::Keyword("0 0 -1 -1 1 -2 1000 -1000 5000"),
             "score" => ArgKind::Keyword("-inf -inf +inf +inf 0 (0 1 5000 1e300"),
-            "degrees" => ArgKind::Keyword("0 0 1.5 -85.05112878 -85.05112878 85 -180 -180 180"),
-            "reach" => ArgKind::Keyword("0 1 100 40000 40000 inf"),
             "name" => ArgKind::Keyword("- - + + [a (a [8"),
             "time" => ArgKind::Keyword("0 1 1 50 100000 4000000000000"),
             keyword => ArgKind::Keyword(keyword),
@@ -207,12 +198,6 @@ impl Signature {
         // No harmless argument would reveal what these take.
         match &*self.name[0] {
             "bitop" => self.required[0] = ArgKind::Keyword("AND OR XOR NOT"),
-            "msetex" => {
-                self.required = vec![ArgKind::Count];
-                self.repeated = vec![ArgKind::Key, ArgKind::Text];
-                self.ending = "PX #";
-                return Ok(());
-            }
             "restore" | "restore-asking" => {
                 self.required =
                     vec![ArgKind::Key, ArgKind::Keyword("0 0 1 1000000"), ArgKind::Payload];

@@ -47,13 +47,13 @@ impl TestEnvironment {
         let (server_cores, load_cores) = cores
             .split(args.server_cores.unwrap_or(cores.count() / 2))
             .context("the servers and the load each need a core: change --server-cores")?;
-        let bench = args.load_binary.clone().map_or_else(binaries::current, Ok)?;
+        let bench = binaries::current()?;
         let profile_guided =
             args.profile_guided.clone().map(|file| file.map_or_else(binaries::profile_guided, Ok));
         let profile_guided = profile_guided.transpose()?;
         Ok(Self {
             setting: setting(args, profile_guided.as_deref(), &cores, &server_cores)?,
-            stripewell: args.binary.clone().map_or_else(binaries::current, Ok)?,
+            stripewell: args.binary.clone().unwrap_or_else(|| bench.clone()),
             profile_guided,
             baseline: args.baseline.as_deref().map(binaries::earlier).transpose()?,
             valkey: valkey_of(args),

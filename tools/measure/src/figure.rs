@@ -28,9 +28,7 @@ pub enum Figure {
     Connections,
     LargeOverSmallCpu,
     ChangeCpuUs,
-    ReadP50Us,
     ReadP99Us,
-    WriteP50Us,
     WriteP99Us,
     HotWriteOverlap,
     HotWritesPerSecond,
@@ -115,8 +113,6 @@ impl Figure {
                 ("CPU time of a change among a million members, over ten", "x")
             }
             Self::ChangeCpuUs => ("CPU time of a change among a million members", " µs"),
-            Self::ReadP50Us => ("Median read", " µs"),
-            Self::WriteP50Us => ("Median write", " µs"),
             Self::ReadP99Us => ("Read p99", " µs"),
             Self::WriteP99Us => ("Write p99", " µs"),
             Self::HotWriteOverlap => ("Overlap of writes to one key", "x"),

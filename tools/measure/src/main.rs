@@ -56,9 +56,6 @@ struct Args {
     /// The `stripewell` to measure [default: this checkout's release build]
     #[arg(long, value_name = "FILE")]
     binary: Option<PathBuf>,
-    /// The `stripewell` whose `bench` makes the load. It must be a build of this checkout [default: its release build]
-    #[arg(long, value_name = "FILE")]
-    load_binary: Option<PathBuf>,
     /// Also measure a profile-guided `stripewell` [default: one that `cargo xtask release` makes now]
     #[arg(long, value_name = "FILE")]
     profile_guided: Option<Option<PathBuf>>,

@@ -34,8 +34,6 @@ pub struct ClusterShape {
     pub has_tls: bool,
     /// The threads that each node or master has besides its own, if the program has any.
     pub io_threads: usize,
-    /// The value of `--hot-key-reads`, if not the default.
-    pub hot_key_reads: Option<u64>,
 }
 
 impl ClusterShape {
@@ -47,7 +45,6 @@ impl ClusterShape {
         compress: None,
         has_tls: false,
         io_threads: 0,
-        hot_key_reads: None,
     };
     /// The same with state directories, as the units in `deploy/` run it.
     pub const DEPLOYED: Self = Self { keeps_lanes: true, ..Self::USUAL };
@@ -216,7 +213,6 @@ fn up_command(trial: &Trial, shape: ClusterShape, first: &ReservedPort, dir: &Pa
     command.args(["--nodes", &nodes.to_string(), "--code", code]);
     // `up` passes its environment on to its nodes, and a release with no I/O threads ignores this.
     command.env("STRIPEWELL_IO_THREADS", shape.io_threads.to_string());
-    command.envs(shape.hot_key_reads.map(|rate| ("STRIPEWELL_HOT_KEY_READS", rate.to_string())));
     command.args(compress.iter().flat_map(|codec| ["--compress", codec]));
     command.args(stripes.iter().flat_map(|count| ["--stripes".to_owned(), count.to_string()]));
     command

@@ -41,62 +41,13 @@ pub struct Packages {
     pub tarball: PathBuf,
 }
 
-/// What a program has been built for.
-#[derive(Clone, Copy)]
-pub enum Platform {
-    /// This machine.
-    Native,
-    /// 64-bit ARM, with Debian's cross compiler. The program runs here under emulation.
-    CrossArm64,
-}
-
-impl Platform {
-    /// The processor's name in the names of files.
-    fn processor(self) -> &'static str {
-        match self {
-            Self::Native => std::env::consts::ARCH,
-            Self::CrossArm64 => "aarch64",
-        }
-    }
-
-    fn debian_architecture(self) -> anyhow::Result<String> {
-        match self {
-            Self::Native => printed(Command::new("dpkg").arg("--print-architecture")),
-            Self::CrossArm64 => Ok("arm64".to_owned()),
-        }
-    }
-
-    fn strip(self) -> Command {
-        Command::new(match self {
-            Self::Native => "strip",
-            Self::CrossArm64 => "aarch64-linux-gnu-strip",
-        })
-    }
-
-    fn command(self, program: &Path) -> Command {
-        match self {
-            Self::Native => Command::new(program),
-            Self::CrossArm64 => {
-                let mut emulator = Command::new("qemu-aarch64");
-                emulator.args(["-L", "/usr/aarch64-linux-gnu"]).arg(program);
-                emulator
-            }
-        }
-    }
-}
-
 /// Packs `program`, which must run on this machine, and leaves the packages in `out`.
 pub fn pack(program: &Path, out: &Path) -> anyhow::Result<Packages> {
-    pack_for(Platform::Native, program, out)
-}
-
-/// The same, for a program of any `platform`.
-pub fn pack_for(platform: Platform, program: &Path, out: &Path) -> anyhow::Result<Packages> {
     let staging = TempDir::with_prefix("stripewell-package-")?;
     let root = staging.path().join("root");
-    lay_out(platform, program, &root.join("usr"))?;
+    lay_out(program, &root.join("usr"))?;
     install(&in_checkout("deploy/stripewell.toml"), &root.join("etc/stripewell/stripewell.toml"))?;
-    let architecture = platform.debian_architecture()?;
+    let architecture = printed(Command::new("dpkg").arg("--print-architecture"))?;
     describe_for_debian(&root.join("DEBIAN"), &architecture)?;
     // Whatever the builder's umask, everyone may read and only the owner write.
     printed(Command::new("chmod").args(["--recursive", "u+w,go-w,a+rX"]).arg(&root))?;
@@ -105,7 +56,7 @@ pub fn pack_for(platform: Platform, program: &Path, out: &Path) -> anyhow::Resul
     let mut dpkg_deb = Command::new("dpkg-deb");
     printed(dpkg_deb.args(["--root-owner-group", "-Zgzip", "--build"]).args([&root, &debian]))?;
 
-    let name = format!("stripewell-{VERSION}-{}-linux", platform.processor());
+    let name = format!("stripewell-{VERSION}-{}-linux", std::env::consts::ARCH);
     let tarball = out.join(format!("{name}.tar.gz"));
     fs::rename(root.join("usr"), root.join(&name))?;
     let mut tar = Command::new("tar");
@@ -114,10 +65,10 @@ pub fn pack_for(platform: Platform, program: &Path, out: &Path) -> anyhow::Resul
     Ok(Packages { debian, tarball })
 }
 
-fn lay_out(platform: Platform, program: &Path, tree: &Path) -> anyhow::Result<()> {
+fn lay_out(program: &Path, tree: &Path) -> anyhow::Result<()> {
     let installed = tree.join("bin/stripewell");
     install(program, &installed)?;
-    printed(platform.strip().arg("--strip-debug").arg(&installed))?;
+    printed(Command::new("strip").arg("--strip-debug").arg(&installed))?;
 
     for (source, target) in FROM_CHECKOUT {
         install(&in_checkout(source), &tree.join(target))?;
@@ -127,7 +78,7 @@ fn lay_out(platform: Platform, program: &Path, tree: &Path) -> anyhow::Result<()
     printed(copy.arg(tree.join("share/doc/stripewell")))?;
 
     let manual = TempDir::new()?;
-    printed(platform.command(&installed).arg("manual").arg(manual.path()))?;
+    printed(Command::new(&installed).arg("manual").arg(manual.path()))?;
     for (source, target) in COMPLETIONS {
         install(&manual.path().join(source), &tree.join(target))?;
     }
@@ -146,8 +97,7 @@ fn describe_for_debian(folder: &Path, architecture: &str) -> anyhow::Result<()> 
     for file in ["conffiles", "postinst", "prerm"] {
         install(&in_checkout("tools/release/debian").join(file), &folder.join(file))?;
     }
-    // The program needs a C library no older than the one that it was linked with. A distribution's cross
-    // compiler has the same version as its own.
+    // The program needs a C library no older than the one that it was linked with.
     let library = printed(Command::new("getconf").arg("GNU_LIBC_VERSION"))?;
     let control = include_str!("../debian/control")
         .replace("@VERSION@", VERSION)

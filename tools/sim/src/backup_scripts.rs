@@ -1,11 +1,8 @@
 //! Backups and restores under faults that no seed deals: rivals, wrong mounts, wrong clocks and
 //! unreadable sources.
 
-mod matches;
 mod missing_hosts;
 mod second_runs;
-mod standbys;
-mod waits;
 
 use backup::{BackupKeys, BackupSurvey, DateDoubt, KeyPiece, KeySource, SlotSpan};
 use backup::{Catalog, CheckpointName, CheckpointRank, LogName, MemoryStore, ObjectStore};

@@ -314,16 +314,6 @@ impl SimNetwork {
         self.release(socket);
     }
 
-    /// Ends the connections of `actor` behind all that it has sent. The end of its process may lose some of that.
-    #[cfg(test)]
-    pub fn finish_connections(&mut self, actor: ActorId) {
-        for socket in self.sockets(actor) {
-            self.ends[socket.other().0].coming.get_or_insert(CloseReason::Finished);
-            self.schedule_delivery(socket.other());
-            self.release(socket);
-        }
-    }
-
     pub fn machine_state(&self, actor: ActorId) -> MachineState {
         self.machines.get(&actor).map_or(MachineState::Stopped, |machine| machine.power)
     }

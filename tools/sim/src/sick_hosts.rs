@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use cluster::{ClusterMap, MemberState, SlotRange, Stripe};
+use cluster::{ClusterMap, MemberState, SlotRange};
 use resp::encode_request;
 use tracing::info;
 
@@ -21,11 +21,6 @@ pub const TIME_TO_ADAPT: Duration = millis(5000);
 const LATE_WRITE: Duration = millis(20);
 /// How long a seed then goes on watching.
 const WATCHED_SPAN: Duration = millis(2500);
-/// A host that is sick only under load cannot be told from one that has healed, but by giving it lanes. It then turns
-/// slow anew, and its pod gets this long for that *trial* (`journal/3600`).
-const TRIAL_SPAN: Duration = millis(1500);
-/// How long a lane's new owner may wait for the former one.
-const HANDOVER_SPAN: Duration = millis(600);
 /// Each data lane gets a write this often, which keeps its owner's lease renewed.
 const WRITE_INTERVAL: Duration = millis(23);
 /// The network of one datacenter.
@@ -59,30 +54,6 @@ pub struct SickHost {
     nodes: Vec<ActorId>,
     sickness: Sickness,
     next_stop: TrueTime,
-    /// When its stops last began again, after a time with no lanes.
-    tried_at: Option<TrueTime>,
-    /// A key of each lane that a planned move has taken from it, until that lane saves a write or its time is up.
-    handovers: BTreeMap<String, TrueTime>,
-}
-
-impl SickHost {
-    fn is_on_trial(&self, now: TrueTime) -> bool {
-        self.tried_at.is_some_and(|at| now < at + TRIAL_SPAN)
-    }
-
-    fn holds_lane_of(&self, stripe: &Stripe, map: &ClusterMap) -> bool {
-        let is_own = |node| self.nodes.contains(&ActorId::Node(NodeAddress::of(node, map)));
-        stripe.holders().any(|(_, holder)| is_own(holder.node))
-    }
-}
-
-/// Whether a write to `key` meets a known issue: its lane awaits a sick host's handover, or the only sick hosts of its
-/// stripe are on trial.
-fn meets_known_issue(key: &str, sick: &[SickHost], map: &ClusterMap, now: TrueTime) -> bool {
-    let stripe = map.stripe(map.lane_of(commands::slot_of(key.as_bytes())).stripe);
-    let mut in_stripe = sick.iter().filter(|host| host.holds_lane_of(stripe, map)).peekable();
-    sick.iter().any(|host| host.handovers.get(key).is_some_and(|&until| now < until))
-        || (in_stripe.peek().is_some() && in_stripe.all(|host| host.is_on_trial(now)))
 }
 
 /// The writes to the lanes of healthy hosts.
@@ -90,9 +61,6 @@ fn meets_known_issue(key: &str, sick: &[SickHost], map: &ClusterMap, now: TrueTi
 pub struct WriteTally {
     pub all: usize,
     pub late: usize,
-    /// Those of each that [met a known issue](meets_known_issue).
-    pub all_excused: usize,
-    pub late_excused: usize,
 }
 
 impl WriteTally {
@@ -100,11 +68,6 @@ impl WriteTally {
     /// pod may have one stripe, in which every write needs that host.
     pub fn is_slowed(self) -> bool {
         20 * self.late > self.all
-    }
-
-    fn without_excused(self) -> Self {
-        let (all, late) = (self.all - self.all_excused, self.late - self.late_excused);
-        Self { all, late, ..Self::default() }
     }
 }
 
@@ -159,18 +122,9 @@ impl World {
         self.nemesis.postpone_all_clear(self.network.now + span + millis(500));
         let mut sick = Vec::from_iter(sicknesses.iter().map(|&(it, how)| self.sick_host(it, how)));
         self.write_beside(&mut sick, TIME_TO_ADAPT)?;
-        let check = |tally: WriteTally| {
-            let slowed = || Violation::Slowed(format!("{tally:?} beside {sicknesses:?}"));
-            if tally.is_slowed() { Err(slowed()) } else { Ok(()) }
-        };
         let tally = self.write_beside(&mut sick, WATCHED_SPAN)?;
-        check(tally.without_excused())?;
-        // A whole span follows a trial, in which nothing is excused.
-        if let Some(end) = end_of_trials(&sick).filter(|_| tally.late_excused > 0) {
-            let rest = end.saturating_sub(self.network.now);
-            self.nemesis.postpone_all_clear(self.network.now + rest + WATCHED_SPAN + millis(500));
-            self.write_beside(&mut sick, rest)?;
-            check(self.write_beside(&mut sick, WATCHED_SPAN)?)?;
+        if tally.is_slowed() {
+            return Err(Violation::Slowed(format!("{tally:?} beside {sicknesses:?}")));
         }
         self.run_until(self.nemesis.all_clear())?;
         self.await_recovery()?;
@@ -185,8 +139,6 @@ impl World {
             nodes: nodes.map(ActorId::Node).collect(),
             sickness,
             next_stop: self.network.now,
-            tried_at: None,
-            handovers: BTreeMap::new(),
         }
     }
 
@@ -214,17 +166,12 @@ impl World {
             let (map, now) = (self.map(), self.network.now);
             sick.iter_mut().for_each(|host| self.stop_if_due(host, &map));
             for writer in &mut writers {
-                let is_new = self.advance_writer(writer, sick, &map);
+                let is_new = self.advance_writer(writer, &map);
                 let late_count = writer.due.iter().take_while(|&&due| now - due > late).count();
                 writer.due.drain(..late_count);
                 if sick.iter().all(|host| !host.nodes.contains(&writer.owner)) {
                     tally.all += usize::from(is_new);
                     tally.late += late_count;
-                    if (is_new || late_count > 0) && meets_known_issue(&writer.key, sick, &map, now)
-                    {
-                        tally.all_excused += usize::from(is_new);
-                        tally.late_excused += late_count;
-                    }
                 }
             }
             self.run_until(now + STEP)?;
@@ -234,12 +181,7 @@ impl World {
     }
 
     /// Follows the lane's owner, takes its reply, and sends what is due. Returns whether a write has become due.
-    fn advance_writer(
-        &mut self,
-        writer: &mut LaneWriter,
-        sick: &mut [SickHost],
-        map: &ClusterMap,
-    ) -> bool {
+    fn advance_writer(&mut self, writer: &mut LaneWriter, map: &ClusterMap) -> bool {
         let (now, owner) = (self.network.now, owner_of(&writer.key, map));
         let mut bytes = Vec::new();
         self.network.read(writer.socket, &mut bytes);
@@ -248,21 +190,14 @@ impl World {
             self.network.close(writer.socket);
             writer.socket = self.network.dial(ActorId::Nemesis, owner, PortKind::Client);
             writer.is_waiting = false;
-            let former = std::mem::replace(&mut writer.owner, owner);
-            if former != owner {
+            if std::mem::replace(&mut writer.owner, owner) != owner {
                 writer.due.clear();
-                let is_move =
-                    map.owner(map.lane_of(commands::slot_of(writer.key.as_bytes()))).whole;
-                for host in sick.iter_mut().filter(|it| is_move && it.nodes.contains(&former)) {
-                    host.handovers.insert(writer.key.clone(), now + HANDOVER_SPAN);
-                }
             }
         } else if !bytes.is_empty() {
             writer.is_waiting = false;
             // A write that is refused is sent again. One that is saved stands for any that fell due behind it.
             if bytes.starts_with(b"+OK") {
                 writer.due.clear();
-                sick.iter_mut().for_each(|host| _ = host.handovers.remove(&writer.key));
             }
         }
         let is_new = writer.next_write <= now;
@@ -306,9 +241,6 @@ impl World {
                 if !holders.any(|(_, it)| is_own(it.node)) {
                     return;
                 }
-                if self.network.now - host.next_stop > TRIAL_SPAN {
-                    host.tried_at = Some(self.network.now);
-                }
                 (stop, millis(100) - stop)
             }
             Sickness::Delay(_) | Sickness::Loss(_) => return,
@@ -316,10 +248,6 @@ impl World {
         host.next_stop = self.network.now + stop + run;
         self.inject(Fault::Pause(host.nodes.clone(), stop));
     }
-}
-
-fn end_of_trials(sick: &[SickHost]) -> Option<TrueTime> {
-    sick.iter().filter_map(|host| Some(host.tried_at? + TRIAL_SPAN)).max()
 }
 
 fn key_of_every_lane(map: &ClusterMap) -> Vec<String> {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cluster::{ClusterMap, Recording, RecordingLimit};
+use cluster::{ClusterMap, RecordingLimit};
 use controller::AdminRequest;
 use tracing::info;
 
@@ -122,8 +122,7 @@ impl World {
         let m = usize::from(map.code.m);
         let is_sound =
             |(_, it): (_, &cluster::Stripe)| !it.halted && !is_short(it) && it.code == map.code;
-        map.settings.cluster_version >= Recording::VERSION
-            && (map.settings.restore.is_none() && map.settings.reshape.is_none())
+        (map.settings.restore.is_none() && map.settings.reshape.is_none())
             && self.scenario.memory_bytes.is_none()
             && map.stripes_with_ids().all(is_sound)
             && zones.len() == 3

@@ -29,11 +29,7 @@ const PROGRAMS: &[(&str, &str)] = &[
 ];
 
 /// The same for the programs that only other tasks run.
-const OPTIONAL_PROGRAMS: &[(&str, &str)] = &[
-    ("nft", "nftables"),
-    ("aarch64-linux-gnu-g++", "g++-aarch64-linux-gnu"),
-    ("qemu-aarch64", "qemu-user"),
-];
+const OPTIONAL_PROGRAMS: &[(&str, &str)] = &[("nft", "nftables")];
 
 /// Each cargo command that the checks run, and the rustup component that has it.
 const COMPONENTS: &[(&str, &str)] = &[("fmt", "rustfmt"), ("clippy", "clippy")];

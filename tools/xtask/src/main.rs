@@ -1,6 +1,5 @@
 //! The project's development tasks.
 
-mod arm64;
 mod clients;
 mod install;
 mod journal;
@@ -53,11 +52,7 @@ enum Task {
     /// Install and build the programs and the clients that the tests of `ci` need
     Install,
     /// Make a profile-guided build, a Debian package and a tarball, in target/dist
-    Release {
-        /// Make them for 64-bit ARM, with no profile, after testing its coding and formats under emulation
-        #[arg(long)]
-        arm64: bool,
-    },
+    Release,
     /// Measure memory, speed and failover beside Redis and Valkey, and draw the results
     #[command(disable_help_flag = true)]
     Measure {
@@ -122,8 +117,7 @@ fn run(task: Task) -> anyhow::Result<()> {
         Task::Reference => reference(),
         Task::Journal => journal::write_index(),
         Task::Install => install(),
-        Task::Release { arm64: false } => release(),
-        Task::Release { arm64: true } => arm64::release(),
+        Task::Release => release(),
         Task::Measure { words } => measure(&words),
         Task::Odds { words } => run_checker("stripewell-odds", &words),
         Task::Sim { words } => run_checker("stripewell-sim", &words),

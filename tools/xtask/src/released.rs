@@ -6,8 +6,8 @@ use std::process::Command;
 
 use crate::shell::{command, output, run};
 
-const RELEASE: &str = "0.3.0";
-const COMMIT: &str = "71530dfe45809c1d1a21eecea18828697f040ce9";
+const RELEASE: &str = "0.4.0";
+const COMMIT: &str = "b1045864118271e01788b24840f6f5ea4dec272d";
 /// Where the tests look for the program.
 const HOME: &str = "target/released";
 

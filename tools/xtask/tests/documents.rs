@@ -89,7 +89,7 @@ fn every_cited_test_exists() {
             && span.matches('_').count() >= 2
             && !span.starts_with("stripewell_")
     };
-    let (tests, text) = (test_names(), read("docs/testing.md"));
+    let (tests, text) = (test_names(), read("docs/promises.md") + &read("docs/design.md"));
     let cited: Vec<_> = code_spans(&text).filter(is_test_name).collect();
     assert!(cited.len() > 50, "only {} citations were recognized", cited.len());
     let missing: Vec<_> = cited.into_iter().filter(|&name| !tests.contains(name)).collect();
@@ -97,9 +97,9 @@ fn every_cited_test_exists() {
 }
 
 #[test]
-fn every_test_of_an_open_bug_is_listed_with_its_issue_and_no_other() {
+fn the_known_issues_name_every_test_of_an_open_bug_and_no_other() {
     let is_of_bug = |name: &&str| name.starts_with("known_bug_");
-    let (tests, page) = (test_names(), read("docs/testing.md"));
+    let (tests, page) = (test_names(), read("docs/known-issues.md"));
     let tests: BTreeSet<_> = tests.iter().map(String::as_str).filter(is_of_bug).collect();
     assert_eq!(BTreeSet::from_iter(code_spans(&page).filter(is_of_bug)), tests);
 }

@@ -100,11 +100,7 @@ class Sender:
 
     async def transaction(self, queued: Sequence[Queued], watches: Watches) -> list[Any]:
         commands = [Command(args, options, self.scripts) for args, options in queued]
-        keyed = [
-            it
-            for it in commands
-            if it.call.tag is not None and not (it.call.is_wide and it.name.startswith(("EVAL", "FCALL")))
-        ]
+        keyed = [it for it in commands if it.call.tag is not None and not (it.call.is_wide and "EVAL" in it.name)]
         slots = {await self.servers.slot_of(it.args) for it in keyed}
         if watches.slot is not None:
             slots.add(watches.slot)

@@ -31,7 +31,6 @@ BLOCKING = re.compile("bl(pop|move|mpop)|brpop(lpush)?|bz(pop(min|max)|mpop)|xre
 READS = frozenset(
     """
     bitcount bitfield_ro bitpos dump eval_ro evalsha_ro exists expiretime get getbit getrange hexists hexpiretime
-    fcall_ro geodist geohash geopos georadius_ro georadiusbymember_ro geosearch
     hget hgetall hkeys hlen hmget hpexpiretime hpttl hrandfield hscan hstrlen httl hvals lcs lindex llen lpos lrange
     mget object pexpiretime pfcount pttl scard sdiff sinter sintercard sismember smembers smismember sort_ro
     srandmember sscan strlen substr sunion touch ttl type xinfo xlen xpending xrange xread xrevrange zcard zcount
@@ -39,7 +38,7 @@ READS = frozenset(
     zrevrangebylex zrevrangebyscore zrevrank zscan zscore zunion
     """.split()  # noqa: SIM905
 )
-KEY_IS_SECOND = re.compile("object|xinfo|xgroup|bitop|msetex|[lz]mpop|zunion|zinter|zdiff|[sz]intercard")
+KEY_IS_SECOND = re.compile("object|xinfo|xgroup|bitop|[lz]mpop|zunion|zinter|zdiff|[sz]intercard")
 MANY_KEYS = re.compile("mget|mset|del|unlink|exists|touch")
 SCRIPT = re.compile("(eval|evalsha|fcall)(_ro)?")
 

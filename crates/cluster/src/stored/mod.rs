@@ -3,8 +3,8 @@
 //! The caller has already checked the record's checksum. So bytes that cannot be read here are not
 //! damaged: another build wrote them, and nothing may replace them.
 
+pub mod unspoken;
 pub mod version_1;
-pub mod version_2;
 
 use std::sync::Arc;
 
@@ -62,8 +62,8 @@ pub fn decode_map(
     } else {
         decode(bytes, version, versions)
     }?;
-    if version <= version_2::VERSION {
-        version_2::convert_map(&mut map);
+    if version <= unspoken::NEWEST {
+        unspoken::convert_map(&mut map);
     }
     Ok(map)
 }
@@ -80,8 +80,8 @@ pub fn decode_change(
     } else {
         decode(bytes, version, versions)
     }?;
-    if version <= version_2::VERSION {
-        version_2::convert_change(&mut change);
+    if version <= unspoken::NEWEST {
+        unspoken::convert_change(&mut change);
     }
     Ok(change)
 }
@@ -93,8 +93,8 @@ pub fn decode_changes(
     versions: VersionRange,
 ) -> Result<Vec<MapChange>, UnusableMap> {
     let mut changes: Vec<MapChange> = decode(bytes, version, versions)?;
-    if version == version_2::VERSION {
-        changes.iter_mut().for_each(version_2::convert_change);
+    if version <= unspoken::NEWEST {
+        changes.iter_mut().for_each(unspoken::convert_change);
     }
     Ok(changes)
 }
@@ -108,9 +108,9 @@ pub fn decode_vote(
     let (vote_id, mut vote): (u64, Vote) = decode(bytes, version, versions)?;
     // A vote is stored in the oldest version that holds it, whatever the cluster's. So only its contents tell.
     if let Some(change) = vote.accepted_change_mut()
-        && version_2::is_only_for_version_2(change)
+        && unspoken::needs_conversion(change)
     {
-        version_2::convert_change(Arc::make_mut(change));
+        unspoken::convert_change(Arc::make_mut(change));
     }
     Ok((vote_id, vote))
 }

@@ -1,4 +1,4 @@
-//! The map as release 0.1.0 stored it, and its conversion to [version 2](super::version_2).
+//! The map as release 0.1.0 stored it, and its conversion to today's types.
 //!
 //! The layout of these types is frozen. They share the parts that have not changed since with today's map,
 //! and a test compares the whole with `tools/golden/versions/1`. To change a shared part other than by an
@@ -180,7 +180,6 @@ pub(super) fn decode_change(
 impl ClusterMap {
     fn convert(self) -> crate::ClusterMap {
         crate::ClusterMap {
-            libraries: Default::default(),
             cluster: self.cluster,
             history: self.history,
             code: self.code,
@@ -197,7 +196,6 @@ impl MapChange {
     fn convert(self, code: ErasureCode) -> crate::MapChange {
         let members = self.members.into_iter();
         crate::MapChange {
-            libraries: None,
             cluster: self.cluster,
             from: self.from,
             between: self.between,
@@ -231,7 +229,6 @@ impl ClusterSettings {
             least_counted_bytes: Default::default(),
             voters_given_up_at: None,
             restores_cancelled_at: None,
-            adopted: Default::default(),
             ticket_floor_us: 0,
             reshape: None,
             cluster_version: CONVERTED.newest,
@@ -270,7 +267,6 @@ impl RestoreJob {
             was_tried: false,
             doubtful: Default::default(),
             awaited_copies: Default::default(),
-            primary_lane_ends: Vec::new(),
         }
     }
 }

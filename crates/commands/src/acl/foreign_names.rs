@@ -8,8 +8,8 @@ use crate::unsupported::explain_absence;
 /// Besides those whose absence is explained to their callers.
 const COMMANDS: &str = "arcount ardel ardelrange arget argetrange argrep arinfo arinsert \
     arlastitems arlen armget armset arnext arop arring arscan arseek arset clusterscan commandlog delex \
-    digest hotkeys increx trimslots vadd vcard vdim vemb vgetattr vinfo vismember vlinks \
-    vrandmember vrange vrem vsetattr vsim xackdel xcfgset xdelex xidmprecord xnack";
+    digest hotkeys increx msetex trimslots vadd vcard vdim vemb vgetattr vinfo vismember vlinks \
+    vrandmember vrange vrem vsetattr vsim waitaof xackdel xcfgset xdelex xidmprecord xnack";
 
 const SUBCOMMANDS: &[(&str, &str)] = &[
     ("acl", "genpass save"),
@@ -18,7 +18,7 @@ const SUBCOMMANDS: &[(&str, &str)] = &[
         "cluster",
         "addslots addslotsrange bumpepoch cancelslotmigrations count-failure-reports delslots \
          delslotsrange failover flushslot flushslots forget getslotmigrations links meet \
-         migrateslots migration replicate reset saveconfig set-config-epoch setslot \
+         migrateslots migration myshardid replicate reset saveconfig set-config-epoch setslot \
          syncslots",
     ),
     ("command", "getkeysandflags"),

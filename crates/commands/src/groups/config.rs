@@ -109,9 +109,6 @@ fn set(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
         wanted.set(name, value).map_err(|why| failed(name, &why))?;
     }
     if wanted != settings.config {
-        if settings.cluster_version < ClusterConfig::VERSION {
-            return fail(failed(&values[0].0, ClusterConfig::NEEDS_UPGRADE));
-        }
         if !context.host.hold(Hold::Map) {
             return fail(UNCONFIRMED);
         }

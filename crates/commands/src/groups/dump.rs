@@ -158,11 +158,6 @@ fn join_distinct(pieces: Vec<Value>, meter: &RequestMeter) -> CommandResult<Valu
     Ok(value)
 }
 
-/// Whether a `RESTORE` within a transaction takes this value.
-pub fn can_restore_in_transaction(value: &Value) -> bool {
-    (value.raw_bytes() <= MAX_PAYLOAD_BYTES) && (value.member_count() <= MAX_UNSLICED_MEMBERS)
-}
-
 /// Joins the pieces of a value, within the limits.
 fn collect(
     meter: &RequestMeter,

@@ -24,7 +24,6 @@ use super::collections::ranges::common_score;
 use super::hyperloglog::CACHING_PFCOUNT;
 use crate::acl::IMPORT_USER;
 use crate::arg::ArgExt;
-use crate::category::Category;
 use crate::failure::{CommandFailure, CommandResult, NOT_FORMED, SYNTAX, exceed, fail};
 use crate::observers::TxnObservers;
 use crate::request::{CommandFlag, CommandHandler, CommandSpec, CommandTable};
@@ -250,12 +249,6 @@ fn check_specified(
     args: RequestArgs,
 ) -> CommandResult {
     let set = match command.name {
-        // Redis does not say which it keeps of the members that are equally far.
-        _ if command.categories.contains(Category::Geo)
-            && args.iter().any(|it| it.is_keyword("count")) =>
-        {
-            return fail("ERR it stores only some of the members that it finds");
-        }
         "zremrangebylex" => &args[1],
         "zrangestore" if args.skip(5).iter().any(|word| word.is_keyword("bylex")) => &args[2],
         _ => return Ok(()),

@@ -126,10 +126,7 @@ fn write_info(command: &CommandSpec, reply: &mut ReplyWriter) {
     let flags =
         FLAG_NAMES.iter().filter(|(flag, _)| command.has_flag(*flag)).map(|(_, name)| *name);
     let is_movable = command.keys.count_index().is_some()
-        || matches!(
-            command.keys,
-            KeySpec::Streams | KeySpec::OneAndStore | KeySpec::OneAndGeoStore
-        );
+        || matches!(command.keys, KeySpec::Streams | KeySpec::OneAndStore);
     let movable = is_movable.then_some("movablekeys");
     let flags = flags.chain(command.categories.contains(Category::Blocking).then_some("blocking"));
     // redis-py looks for channels in the commands that have this flag.
@@ -155,12 +152,8 @@ fn key_range(command: &CommandSpec) -> [i64; 3] {
     match command.keys {
         KeySpec::None if command.has_flag(CommandFlag::RoutedByCursor) => [1, 1, 1],
         KeySpec::AllButLast => [1, -2, 1],
-        KeySpec::AfterTimeout
-        | KeySpec::Streams
-        | KeySpec::None
-        | KeySpec::Counted(_)
-        | KeySpec::CountedPairs => [0, 0, 0],
-        KeySpec::OneAndStore | KeySpec::OneAndGeoStore | KeySpec::OneAndCounted => [1, 1, 1],
+        KeySpec::AfterTimeout | KeySpec::Streams | KeySpec::None | KeySpec::Counted(_) => [0, 0, 0],
+        KeySpec::OneAndStore | KeySpec::OneAndCounted => [1, 1, 1],
         KeySpec::At(index) => [index.into(), index.into(), 1],
         KeySpec::From(index) => [index.into(), -1, 1],
         KeySpec::Two => [1, 2, 1],
@@ -204,8 +197,7 @@ fn write_key_specs(command: &CommandSpec, reply: &mut ReplyWriter) {
         write_spec(start, "range", &[("lastkey", -1), ("keystep", 1), ("limit", 2)]);
     }
     if let Some(index) = count_index {
-        let step = if command.keys == KeySpec::CountedPairs { 2 } else { 1 };
-        write_spec(index.into(), "keynum", &[("keynumidx", 0), ("firstkey", 1), ("keystep", step)]);
+        write_spec(index.into(), "keynum", &[("keynumidx", 0), ("firstkey", 1), ("keystep", 1)]);
     }
 }
 

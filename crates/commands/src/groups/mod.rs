@@ -15,7 +15,6 @@ mod counters;
 mod diagnosis;
 mod dump;
 mod expiry;
-mod functions;
 mod gateway;
 mod hyperloglog;
 mod import;
@@ -42,14 +41,12 @@ mod strings;
 mod stripewell;
 mod tracking;
 mod transactions;
-mod wait_aof;
 
 use std::sync::LazyLock;
 
 pub use self::scan::searched_slot;
 pub use blocking::run_blocking;
 pub use client::withhold_reply;
-pub use dump::can_restore_in_transaction;
 pub use gateway::{
     begin_gateway_request, charge_gateway_link, handle_outcome_for_gateway, is_gateways_own,
     must_leave_shared_link,
@@ -82,7 +79,6 @@ static GROUPS: &[CommandGroup] = &[
         group: "sorted-set",
         parts: collections::SORTED_SET_COMMANDS,
     },
-    CommandGroup { title: "Geospatial indexes", group: "geo", parts: collections::GEO_COMMANDS },
     CommandGroup { title: "Lists", group: "list", parts: lists::COMMANDS },
     CommandGroup { title: "Streams", group: "stream", parts: streams::COMMANDS },
     CommandGroup { title: "Expiry", group: "generic", parts: &[expiry::COMMANDS] },
@@ -102,11 +98,7 @@ static GROUPS: &[CommandGroup] = &[
         group: "transactions",
         parts: &[transactions::COMMANDS, once::COMMANDS],
     },
-    CommandGroup {
-        title: "Scripts",
-        group: "scripting",
-        parts: &[scripting::COMMANDS, functions::COMMANDS],
-    },
+    CommandGroup { title: "Scripts", group: "scripting", parts: &[scripting::COMMANDS] },
     CommandGroup { title: "Publish and subscribe", group: "pubsub", parts: &[pubsub::COMMANDS] },
     CommandGroup {
         title: "Connections",

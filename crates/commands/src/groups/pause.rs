@@ -65,7 +65,9 @@ pub fn is_held_by_pause(context: &mut RequestContext, command: &CommandSpec) -> 
 }
 
 fn may_write(command: &CommandSpec) -> bool {
-    command.may_write()
-        || command.categories.contains(Category::Write)
+    let runs_script =
+        command.categories.contains(Category::Scripting) && command.name.starts_with("eval");
+    command.has_flag(CommandFlag::Write)
+        || (runs_script && !command.has_flag(CommandFlag::Read))
         || command.name.ends_with("publish")
 }

@@ -1,4 +1,4 @@
-//! `EVAL`, `FCALL` and `SCRIPT`. See `script_cache` and `script_runner` for the work behind them.
+//! `EVAL` and `SCRIPT`. See `script_cache` and `script_runner` for the work behind them.
 
 use resp::RequestArgs;
 
@@ -8,7 +8,7 @@ use crate::failure::{CommandFailure, CommandResult, exceed, fail};
 use crate::gateway_link::SCRIPT_ERROR_PREFIX;
 use crate::request::CommandFlag::{NoMulti, NoScript, Read};
 use crate::request::{CommandSpec, CommandTxn, KeySpec, RequestContext, container, data, node};
-use crate::script_runner::{self, Callee, ScriptCall};
+use crate::script_runner::{self, ScriptCall};
 use crate::script_source::{ScriptAccess, ScriptDigest};
 
 pub const COMMANDS: &[CommandSpec] = &[
@@ -44,22 +44,6 @@ pub const COMMANDS: &[CommandSpec] = &[
         "`EVAL_RO`, by a script's SHA-1.",
     )
     .keys(KeySpec::SCRIPT),
-    data(
-        "fcall",
-        -3,
-        &[NoScript],
-        |txn, args| fcall(txn, args, ScriptAccess::Write),
-        "Runs a function, all or nothing.",
-    )
-    .keys(KeySpec::SCRIPT),
-    data(
-        "fcall_ro",
-        -3,
-        &[NoScript, Read],
-        |txn, args| fcall(txn, args, ScriptAccess::Read),
-        "Runs a function that has the flag `no-writes`.",
-    )
-    .keys(KeySpec::SCRIPT),
     container("script", SUBCOMMANDS, "Manages this node's scripts."),
 ];
 
@@ -84,7 +68,7 @@ fn eval(txn: &mut CommandTxn, args: RequestArgs, access: ScriptAccess) -> Comman
     }
     let call = parse_call(args, access)?;
     let digest = script_runner::load(&args[1], txn)?;
-    run(Callee::Script(digest), call, txn)
+    run(digest, call, txn)
 }
 
 fn evalsha(txn: &mut CommandTxn, args: RequestArgs, access: ScriptAccess) -> CommandResult {
@@ -92,31 +76,16 @@ fn evalsha(txn: &mut CommandTxn, args: RequestArgs, access: ScriptAccess) -> Com
         return txn.commit_fork(&outcome, None);
     }
     let digest = ScriptDigest::parse(&args[1])?;
-    run(Callee::Script(digest), parse_call(args, access)?, txn)
-}
-
-fn fcall(txn: &mut CommandTxn, args: RequestArgs, access: ScriptAccess) -> CommandResult {
-    if let Some(outcome) = txn.fork_outcome() {
-        return txn.commit_fork(&outcome, None);
-    }
-    let index = txn.scripts.borrow().functions.clone();
-    let function = index.find(&args[1])?;
-    args[2].integer().or(fail("ERR Bad number of keys provided"))?;
-    let call = parse_call(args, access)?;
-    if !function.may_run_in_cluster {
-        return fail("ERR Can not run script on cluster, 'no-cluster' flag is set.");
-    }
-    script_runner::load_function(&index, function, txn)?;
-    run(Callee::Function(function, &args[1]), call, txn)
+    run(digest, parse_call(args, access)?, txn)
 }
 
 /// A script can write, and then fail in the very words of a node's refusal. So a gateway is told whose words they are.
-fn run(callee: Callee<'_>, call: ScriptCall<'_>, txn: &mut CommandTxn) -> CommandResult {
-    if !txn.marks_script_errors || !txn.scripts.borrow().has(callee.digest()) {
-        return script_runner::run(callee, call, txn);
+fn run(digest: ScriptDigest, call: ScriptCall<'_>, txn: &mut CommandTxn) -> CommandResult {
+    if !txn.marks_script_errors || !txn.scripts.borrow().has(digest) {
+        return script_runner::run(digest, call, txn);
     }
     let start = txn.reply.mark();
-    match script_runner::run(callee, call, txn) {
+    match script_runner::run(digest, call, txn) {
         Ok(()) => {
             if let [b'-', error @ ..] = txn.reply.written_since(start) {
                 let marked = [b"-", SCRIPT_ERROR_PREFIX.as_bytes(), error].concat();
@@ -171,7 +140,7 @@ fn flush(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     Ok(())
 }
 
-pub fn kill(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
+fn kill(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
     let link = context.shared.observers.long.script_link();
     link.ok_or("NOTBUSY No scripts in execution right now.")?
         .stop("ERR Script killed by user with SCRIPT KILL, and rolled back");

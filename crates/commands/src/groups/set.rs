@@ -8,8 +8,7 @@ use super::strings::get;
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, SYNTAX, WRONG_TYPE, fail};
 use crate::request::CommandFlag::{Fast, Grows, Write, WritesByOption};
-use crate::request::{CommandSpec, CommandTxn, KeySpec, data};
-use crate::typed_keyspace::check_value_length;
+use crate::request::{CommandSpec, CommandTxn, data};
 
 pub const COMMANDS: &[CommandSpec] = &[
     data(
@@ -27,17 +26,6 @@ pub const COMMANDS: &[CommandSpec] = &[
         .overwrites(),
     data("psetex", 4, &[Write, Grows, Fast], psetex, "Sets a string that lasts some milliseconds.")
         .overwrites(),
-    data(
-        "msetex",
-        -4,
-        &[Write, Grows],
-        msetex,
-        "Sets several strings, perhaps on a condition or with an expiry.",
-    )
-    .keys(KeySpec::CountedPairs)
-    .with_difference(
-        "From Valkey 9.1 and Redis 8.4. Its keys must be in one slot, even at a gateway.",
-    ),
     data("getset", 3, &[Write, Grows, Fast], getset, "Sets a string and returns the old one."),
     data(
         "getex",
@@ -143,38 +131,6 @@ fn set(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
         (false, false) => txn.reply.null(),
     }
     if allowed { txn.keys.put_string(key, value, expiry) } else { Ok(()) }
-}
-
-fn msetex(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
-    let count = resp::parse_integer(&args[1]).filter(|count| (1..=i32::MAX.into()).contains(count));
-    let end = 2 + 2 * count.ok_or("ERR invalid numkeys value or out of range")? as usize;
-    if end > args.len() {
-        return fail(SYNTAX);
-    }
-    let (pairs, options) = (args.slice(2..end).pairs(), SetOptions::parse(args.skip(end))?);
-    if options.returns_old
-        || options.lifetime == Some(ExpiryOption::Forever)
-        || matches!(options.condition, Some(SetCondition::Equal(_)))
-    {
-        return fail(SYNTAX);
-    }
-    let deadline = options.deadline(txn.now_ms(), "msetex")?;
-    pairs.clone().try_for_each(|(_, value)| check_value_length(value.len()))?;
-    if let Some(condition) = options.condition {
-        for (key, _) in pairs.clone() {
-            if txn.keys.exists(key)? != (condition == SetCondition::Present) {
-                txn.reply.integer(0);
-                return Ok(());
-            }
-        }
-    }
-    for (key, value) in pairs {
-        let keeps_expiry = options.lifetime == Some(ExpiryOption::Keep);
-        let expiry = if keeps_expiry { txn.keys.expiry(key)?.flatten() } else { deadline };
-        txn.keys.put_string(key, value, expiry)?;
-    }
-    txn.reply.integer(1);
-    Ok(())
 }
 
 fn setnx(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {

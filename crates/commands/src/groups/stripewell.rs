@@ -6,7 +6,6 @@ use status::ClusterStatus;
 use super::gateway::gateway;
 use super::import::import;
 use super::introspection::help;
-use super::wait_aof::stored;
 use crate::failure::{CommandResult, NOT_FORMED};
 use crate::request::CommandFlag::{Fast, NoAuth, NoMulti, Unrestricted};
 use crate::request::{CommandSpec, RequestContext, container, node};
@@ -79,14 +78,6 @@ const SUBCOMMANDS: &[CommandSpec] = &[
         &[Fast, NoMulti, Unrestricted],
         gateway,
         "Lets a gateway learn exactly what has run. It is of no use to other clients.",
-    )
-    .with_difference(OWN_COMMAND_NOTE),
-    node(
-        "stripewell|stored",
-        5,
-        &[Fast, NoMulti, Unrestricted],
-        stored,
-        "Tells a gateway or a node which slots are in the backup. Clients use `WAITAOF`.",
     )
     .with_difference(OWN_COMMAND_NOTE),
     node("stripewell|help", 2, &[], help, "Lists the subcommands.")

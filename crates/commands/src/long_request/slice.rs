@@ -44,7 +44,7 @@ pub fn generation_of(context: &RequestContext, slot: HashSlot) -> Option<u64> {
 
 impl Slice<'_, '_> {
     pub fn hash_seed(&self) -> u64 {
-        self.context.host.map().expect("the request has had a transaction").key_seed()
+        self.context.host.map().expect("the request has had a transaction").seed
     }
 
     /// How many members one step handles.

@@ -124,7 +124,7 @@ pub fn is_called_for(
 fn may_fork(command: &CommandSpec) -> bool {
     let is_script =
         command.categories.contains(Category::Scripting) && command.keys == KeySpec::SCRIPT;
-    is_script || (command.name == "exec") || command.has_flag(CommandFlag::Forks)
+    is_script || (command.name == "exec")
 }
 
 /// Fails a request that has just been stopped as endless, if this copy's client has left. A client that waits gets one

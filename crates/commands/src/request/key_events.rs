@@ -183,13 +183,6 @@ fn events_of(
     let name = match command.name {
         // These do not look the key up, which would reclaim it at once if its time is in the past.
         "set" => return Ok([set, has_word(3, &["ex", "px", "exat", "pxat"]).then_some(EXPIRE)]),
-        "msetex" => {
-            let first_option = 2 + 2 * args[1].integer()? as usize;
-            return Ok([
-                set,
-                has_word(first_option, &["ex", "px", "exat", "pxat"]).then_some(EXPIRE),
-            ]);
-        }
         "setex" | "psetex" => return Ok([set, Some(EXPIRE)]),
         "getex" | "expire" | "pexpire" | "expireat" | "pexpireat" => {
             let persist = (KeyEventFlags::GENERIC, "persist");
@@ -211,8 +204,6 @@ fn events_of(
         "hgetex" | "hpexpire" | "hexpireat" | "hpexpireat" => "hexpire",
         "smove" if is_source() => "srem",
         "smove" => "sadd",
-        "geoadd" => "zadd",
-        "georadius" | "georadiusbymember" => "georadiusstore",
         "zincrby" => "zincr",
         "zadd" if is_zadd_incr(args) => "zincr",
         "zmpop" if has_word(2 + command.keys_in(args).count(), &["min"]) => "zpopmin",

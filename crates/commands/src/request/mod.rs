@@ -18,7 +18,7 @@ mod table;
 pub use context::{ClientPause, CommandTxn, RequestContext, SharedState};
 pub use once::{RequestTicket, leaves_no_receipt};
 pub use rights::{authorize, missing_right};
-pub use session::{BackupWait, ClientSession, MultiQueue, QueueSummary, ReplyMode};
+pub use session::{ClientSession, MultiQueue, QueueSummary, ReplyMode};
 pub use spec::{
     CommandFlag, CommandHandler, CommandSpec, DataFn, KeySpec, container, data, node, same_slot,
 };

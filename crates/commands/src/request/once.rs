@@ -141,7 +141,7 @@ impl RequestContext<'_> {
         }
         let session = &self.shared.sessions[&self.client];
         let ticket_of = |client| LaneTicket {
-            id: ReceiptId::new(session.user_name(), client, ticket.number, map.key_seed()),
+            id: ReceiptId::new(session.user_name(), client, ticket.number, map.seed),
             oldest: ticket.oldest,
             fence: ticket.fence,
         };

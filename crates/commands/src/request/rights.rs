@@ -91,7 +91,7 @@ fn missing_channel(
 
 /// Whether a write needs no right to read a key that it changes. A command that is not listed needs both.
 fn shows_no_old_value(command: &CommandSpec, args: RequestArgs<'_>, key_index: usize) -> bool {
-    const BLIND_WRITES: &str = "append del delifeq geoadd msetex expire expireat hdel hexpire hexpireat hmset \
+    const BLIND_WRITES: &str = "append del delifeq expire expireat hdel hexpire hexpireat hmset \
         hpersist hpexpire hpexpireat hset hsetex hsetnx mset msetnx persist pexpire pexpireat psetex \
         restore restore-asking sadd setex setnx setrange srem unlink zadd zrem zremrangebylex \
         zremrangebyrank zremrangebyscore linsert lpush lpushx lrem lset ltrim rpush rpushx xack xadd \

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use client_guard::Fingerprint;
-use cluster::{ClientHost, HashSlot, MonoTime};
+use cluster::{ClientHost, HashSlot};
 use resp::{OwnedArgs, ParseProgress, RequestArgs, RespVersion};
 
 use super::{CommandFlag, CommandSpec};
@@ -15,7 +15,6 @@ use crate::lost_watches::LossStamp;
 use crate::scan_progress::ScanProgress;
 use crate::sweep_guard::SweepWarnings;
 use crate::topology::{MasterAddresses, split_address};
-use crate::unstored_writes::UnstoredWrites;
 use crate::unusual::Unusual;
 use crate::watch::SessionWatches;
 
@@ -55,10 +54,6 @@ pub struct ClientSession {
     pub last_exec: LossStamp,
     /// The progress of a request over many lanes, while it waits or yields.
     pub scan: Option<Box<ScanProgress>>,
-    pub unstored: UnstoredWrites,
-    /// The slot and the time of the last write that its client may send again, unless one has run in that slot since.
-    pub refused_write: Option<(Option<HashSlot>, MonoTime)>,
-    pub backup_wait: Option<Box<BackupWait>>,
     pub sweep_warnings: SweepWarnings,
     /// Whether the last warning was one after which this client's library does not refresh its map.
     pub has_kept_old_map: bool,
@@ -82,18 +77,6 @@ pub struct ClientSession {
     pub name: String,
     pub library: String,
     pub library_version: String,
-}
-
-/// A `WAITAOF` between its attempts.
-pub struct BackupWait {
-    pub began_at: MonoTime,
-    /// When another node may next be asked.
-    pub asks_at: MonoTime,
-    /// The number of the relayed question that has yet to be answered, or 0.
-    pub number: u64,
-    pub reply: Option<Vec<u8>>,
-    /// Whether the writes have been found stored, so that it waits only for replicas.
-    pub is_stored: bool,
 }
 
 /// What `CLIENT REPLY` has asked for.
@@ -189,23 +172,6 @@ impl ClientSession {
             opened_us: unix_us,
             address: address.to_owned(),
             ..Self::default()
-        }
-    }
-
-    /// Notes, for `WAITAOF`, that a request may have written to `slot`, or with none, to any.
-    #[inline]
-    pub fn record_write(&mut self, slot: Option<HashSlot>, now: impl FnOnce() -> MonoTime) {
-        self.refused_write.take_if(|(refused, _)| *refused == slot);
-        self.unstored.record(slot, now);
-    }
-
-    /// Notes the `reply` to a write that has had no transaction here.
-    #[cold]
-    pub fn record_refusal(&mut self, slot: Option<HashSlot>, reply: &[u8], now: MonoTime) {
-        const RETRIED: [&str; 5] = ["-MOVED", "-ASK", "-TRYAGAIN", "-CLUSTERDOWN", "-LOADING"];
-        if RETRIED.iter().any(|code| reply.starts_with(code.as_bytes())) {
-            self.unstored.record(slot, || now);
-            self.refused_write = Some((slot, now));
         }
     }
 

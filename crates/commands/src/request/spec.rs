@@ -105,8 +105,6 @@ pub enum CommandFlag {
     WritesByOption,
     /// The command only asks about its keys, and so leaves their idle times alone.
     NoTouch,
-    /// If the command is too long for one turn, it runs again on a fork, as a long script does.
-    Forks,
 }
 
 /// Which words are keys.
@@ -133,10 +131,6 @@ pub enum KeySpec {
     Streams,
     /// The first after the name, and the one after `SORT`'s option `STORE`.
     OneAndStore,
-    /// The first after the name, and the one after `GEORADIUS`'s option `STORE` or `STOREDIST`.
-    OneAndGeoStore,
-    /// The word after the name says how many keys follow it, each with a value.
-    CountedPairs,
 }
 
 impl KeySpec {
@@ -147,7 +141,6 @@ impl KeySpec {
     pub fn count_index(self) -> Option<u8> {
         match self {
             Self::Counted(index) => Some(index),
-            Self::CountedPairs => Some(1),
             Self::AfterTimeout | Self::OneAndCounted => Some(2),
             _ => None,
         }
@@ -317,15 +310,9 @@ impl CommandSpec {
             KeySpec::AllButLast => (1, args.len() - 2, 1),
             KeySpec::Streams => stream_keys(args),
             KeySpec::OneAndStore => sort_keys(args),
-            KeySpec::OneAndGeoStore => geo_keys(args),
-            KeySpec::CountedPairs => {
-                let (first, count, _) = counted_at(1);
-                (first, if first + 2 * count <= args.len() { count } else { 0 }, 2)
-            }
         };
         let one = args.get(1).filter(|_| {
-            (self.keys == KeySpec::OneAndCounted && count > 0)
-                || matches!(self.keys, KeySpec::OneAndStore | KeySpec::OneAndGeoStore)
+            (self.keys == KeySpec::OneAndCounted && count > 0) || self.keys == KeySpec::OneAndStore
         });
         one.into_iter().chain(args.skip(first).iter().step_by(step.into()).take(count))
     }
@@ -394,20 +381,6 @@ fn sort_keys(args: RequestArgs<'_>) -> (usize, usize, u8) {
         }
         index +=
             1 + usize::from(is("store") || is("by") || is("get")) + 2 * usize::from(is("limit"));
-    }
-    target
-}
-
-/// The same for the target of `GEORADIUS` or `GEORADIUSBYMEMBER`.
-#[inline(never)]
-fn geo_keys(args: RequestArgs<'_>) -> (usize, usize, u8) {
-    let (mut index, mut target) = (5, (0, 0, 1));
-    while index + 1 < args.len() {
-        let is_store = args[index].is_keyword("store") || args[index].is_keyword("storedist");
-        if is_store {
-            target = (index + 1, 1, 1);
-        }
-        index += 1 + usize::from(is_store);
     }
     target
 }

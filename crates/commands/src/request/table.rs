@@ -43,7 +43,7 @@ impl CommandTable {
         let commands = &*commands.leak();
         let by_name = commands
             .iter()
-            .filter_map(|command| Some((pack_name(command.name.as_bytes())?, command)))
+            .map(|command| (pack_name(command.name.as_bytes()).expect("names are short"), command))
             .collect();
         Self { groups, commands, by_name }
     }
@@ -68,14 +68,7 @@ impl CommandTable {
 
     #[inline]
     pub fn find(&self, name: &[u8]) -> Option<&'static CommandSpec> {
-        let Some(packed) = pack_name(name) else { return self.find_by_long_name(name) };
-        self.by_name.get(&packed).copied()
-    }
-
-    /// A few old commands have names that are too long to pack.
-    #[cold]
-    fn find_by_long_name(&self, name: &[u8]) -> Option<&'static CommandSpec> {
-        self.all().find(|command| name.is_keyword(command.name))
+        self.by_name.get(&pack_name(name)?).copied()
     }
 
     /// The command or subcommand that a request names, if it has the right number of words.

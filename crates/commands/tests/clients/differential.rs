@@ -2,8 +2,6 @@
 //! our transactions keep being aborted, rolled back and offered again.
 
 mod collections;
-mod functions;
-mod geo;
 mod hyperloglog;
 mod long_requests;
 mod pubsub;
@@ -99,10 +97,6 @@ struct DifferentialPair {
 impl DifferentialPair {
     fn new(protocol: u8) -> Self {
         Self::with(RedisServer::start(), protocol)
-    }
-
-    fn with_valkey(protocol: u8) -> Self {
-        Self::with(RedisServer::of(Command::new(redis_server::valkey_program())), protocol)
     }
 
     fn with(mut redis: RedisServer, protocol: u8) -> Self {
@@ -411,7 +405,7 @@ fn commands_have_the_categories_that_redis_gives_them() {
     shared.retain(|name| !is_container(name) && !name.ends_with("|help"));
     // Which commands are `fast` and `slow` is Stripewell's own.
     let categories = "keyspace read write set sortedset hash string bitmap admin dangerous \
-                      connection transaction scripting pubsub list stream blocking geo";
+                      connection transaction scripting pubsub list stream blocking";
     for category in categories.split(' ') {
         let [ours, theirs] = listed(&format!("filterby aclcat {category}")).map(|it| &it & &shared);
         assert_eq!(&ours ^ &theirs, BTreeSet::new(), "@{category}");

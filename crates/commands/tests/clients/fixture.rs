@@ -52,12 +52,6 @@ impl TestClients {
         let mut reply = EARLIER.to_vec();
         loop {
             self.clients.wind_down_scripts();
-            if let Some((change, map)) =
-                self.clients.take_wanted_libraries().zip(self.host.map.as_mut())
-            {
-                map.libraries = map.libraries.changed_by(&change).unwrap().into();
-                self.clients.set_libraries(&map.libraries);
-            }
             match self.clients.step(self.ids[client], request, &mut self.host, &mut reply) {
                 StepResult::Waiting | StepResult::Yielded => {
                     assert_eq!(reply, EARLIER);

@@ -105,11 +105,11 @@ fn the_table_tells_clients_where_keys_are() {
 #[test]
 fn an_absent_command_is_named_with_what_to_do_instead() {
     let mut clients = TestClients::new();
-    let advice = "'MODULE': Stripewell has no modules; keep a Redis beside it for that";
-    assert_contains(clients.ask("MODULE list"), &format!("ERR unknown command {advice}"));
+    let advice = "'FCALL': Stripewell has no functions or modules; use EVAL";
+    assert_contains(clients.ask("FCALL f 0"), &format!("ERR unknown command {advice}"));
     let mut call = |name| clients.send(&["eval", "return redis.call(ARGV[1])", "0", name]);
     assert_contains(
-        call("MODULE"),
+        call("FCALL"),
         &format!("ERR Unknown Redis command called from script: {advice}"),
     );
     assert_contains(call("bf.add"), "called from script: 'bf.add' script");

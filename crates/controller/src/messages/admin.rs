@@ -130,8 +130,6 @@ pub enum AdminRequest {
     ChangeConfig(#[serde(with = "cluster::wire::AddedVariant::<4>")] cluster::ConfigChange),
     /// Changes the fronts of a hot slot.
     ChangeFronts(#[serde(with = "cluster::wire::AddedVariant::<4>")] cluster::FrontsChange),
-    /// Loads or deletes libraries of functions.
-    ChangeLibraries(#[serde(with = "cluster::wire::AddedVariant::<4>")] cluster::LibraryChange),
 }
 
 /// What the command that asks for a restore has seen.
@@ -141,9 +139,6 @@ pub struct RestoreFindings {
     pub began_at: Option<MapVersion>,
     /// The lost lanes that come back as they were before an earlier restore.
     pub uncopied: LaneSet,
-    /// For a standby, the last slot of each of its primary's lanes, in order.
-    #[serde(with = "cluster::wire::AddedField::<4>")]
-    pub primary_lane_ends: Vec<cluster::HashSlot>,
 }
 
 /// How many stripes an operator wants.

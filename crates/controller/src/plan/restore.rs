@@ -2,9 +2,8 @@
 
 use cluster::LaneRestoreState::{Loaded, Replaced};
 use cluster::{
-    ClusterMap, ClusterSettings, FirstCheckpoint, HashSlot, LaneId, LaneRestoreState, LaneSet,
-    MapVersion, MemberState, MonoTime, NodeStats, RestoreJob, RestorePhase, RestoreSource,
-    RestoreStats, SlotRange,
+    ClusterMap, FirstCheckpoint, LaneId, LaneRestoreState, LaneSet, MapVersion, MemberState,
+    MonoTime, NodeStats, RestoreJob, RestorePhase, RestoreSource, RestoreStats, SlotRange,
 };
 use probes::{Rule, follows_rule};
 use status::format;
@@ -20,7 +19,6 @@ pub(crate) fn begin_restore(
     source: &RestoreSource,
     scope: RestoreScope,
 ) -> Result<(), Objection> {
-    check_no_standby(&builder.map)?;
     if scope.is_everything() && follows_rule(Rule::RestoreRunsOnce) {
         check_not_repeated(&builder.map, source)?;
     }
@@ -52,75 +50,6 @@ pub(crate) fn begin_restore(
         _ => begin_loading(builder, (id, source), scope, lanes.iter()),
     }
     Ok(())
-}
-
-/// Objects to a restore into a standby, which would open lanes that only a promotion or a cancel may open.
-pub(crate) fn check_no_standby(map: &ClusterMap) -> Result<(), Objection> {
-    match map.standby() {
-        Some(_) => Err(Objection::Refused(status::STANDBY_ADVICE.to_owned())),
-        None => Ok(()),
-    }
-}
-
-/// Begins the job of a standby, whose primary's lanes end at these slots.
-pub(crate) fn begin_standby(
-    builder: &mut MapBuilder,
-    (id, source): (u64, &RestoreSource),
-    scope: RestoreScope,
-    lane_ends: &[HashSlot],
-) -> Result<(), Objection> {
-    let map = &builder.map;
-    let is_whole = matches!(scope, RestoreScope::Everything | RestoreScope::EverythingIfEmpty);
-    let is_latest = source.until_us.is_none() && !source.is_import;
-    let has_same_lanes = (lane_ends.len() == map.slots.len())
-        && lane_ends.is_sorted_by(|one, next| one < next)
-        && (lane_ends.last() == Some(&HashSlot(HashSlot::COUNT - 1)));
-    let obstacle = match () {
-        // An older map would drop the flag, and so open the lanes.
-        () if map.settings.cluster_version < ClusterSettings::TICKET_VERSION => "cluster version 4",
-        () if !is_whole || !is_latest || (source.cluster == map.cluster) => {
-            "all of another cluster's backup"
-        }
-        () if !has_same_lanes || map.settings.reshape.is_some() => {
-            "as many data lanes as its primary, and no reshape"
-        }
-        () => {
-            begin_restore(builder, id, source, scope)?;
-            let job = builder.map.settings.restore.as_mut().expect("it has just begun");
-            job.primary_lane_ends = lane_ends.to_vec();
-            return Ok(());
-        }
-    };
-    Err(format!("a standby needs {obstacle}").into())
-}
-
-/// Gives a standby's lanes the slots of its primary's, in the version from which they are all to be overwritten. Two
-/// clusters of one shape differ in which lanes have a slot more than the others.
-pub(super) fn adopt_primary_slots(map: &mut ClusterMap, version: MapVersion) {
-    let job = map.settings.restore.as_mut().filter(|job| job.is_loading());
-    let ends = job.map(|job| std::mem::take(&mut job.primary_lane_ends)).unwrap_or_default();
-    if ends.len() == map.slots.len() {
-        let mut first = 0;
-        for (range, last) in map.slots.iter_mut().zip(ends) {
-            (range.first, range.last) = (HashSlot(std::mem::replace(&mut first, last.0 + 1)), last);
-        }
-        map.settings.adopted.slots_at = Some(version);
-    }
-}
-
-/// Makes a standby's job an ordinary restore. It may be one already.
-pub(crate) fn promote_standby(builder: &mut MapBuilder) {
-    let job = builder.map.settings.restore.as_mut();
-    job.and_then(|job| job.source.as_mut()).into_iter().for_each(|source| source.follows = false);
-}
-
-/// Takes the seed of a standby's primary from the owners' reports. Every lane is closed, so no key is hashed meanwhile.
-fn adopt_primary_seed(builder: &mut MapBuilder, input: &PlanInput) {
-    let Some((job, _)) = builder.map.standby() else { return };
-    let reports = input.reports.values().filter_map(|report| report.stats?.restore.as_ref());
-    let seed = reports.filter(|it| it.job == job.id).find_map(|it| it.standby?.seed);
-    let settings = &mut builder.map.settings;
-    settings.adopted.seed = seed.or(settings.adopted.seed);
 }
 
 /// Fails if to restore every lane from `source` may repeat a restore of which the map has a record, and so replace
@@ -205,7 +134,6 @@ pub(crate) fn cancel_restore(builder: &mut MapBuilder, id: u64) -> Result<(), Ob
 
 /// Begins a flush in place of any other, unless it could not finish.
 pub(crate) fn begin_flush(builder: &mut MapBuilder, id: u64) -> Result<(), Objection> {
-    check_no_standby(&builder.map)?;
     // A flush cannot read a lane that is half written.
     if builder.map.settings.restore.as_ref().is_some_and(RestoreJob::is_loading) {
         let reason = "a restore is unfinished: end it with `stripewell restore --cancel` first";
@@ -375,8 +303,7 @@ pub(crate) fn note_given_up(builder: &mut MapBuilder, slots: &[SlotRange]) {
 pub(crate) fn note_failed_restorers(before: &ClusterMap, builder: &mut MapBuilder) {
     let (map, version) = (&builder.map, builder.version());
     let is_reading = |job: &&RestoreJob| job.phase.reads_source() && job.source.is_some();
-    // A standby lasts for months, in which any number of nodes fail.
-    let job = map.settings.restore.as_ref().filter(is_reading).filter(|_| map.standby().is_none());
+    let job = map.settings.restore.as_ref().filter(is_reading);
     let Some(job) = job.filter(|job| job.began != version) else { return };
     let has_failed = |node| map.members.get(&node).is_none_or(|it| it.state != MemberState::Up);
     let is_orphaned = |&lane: &LaneId| {
@@ -408,7 +335,6 @@ pub(super) fn note_new_restorers(before: &ClusterMap, map: &mut ClusterMap) {
 /// A report counts only if it is from the lane's present owner, since any later one begins again by
 /// overwriting the lane. Call this before any lane changes owner in this version.
 pub(crate) fn advance_restore(builder: &mut MapBuilder, input: &PlanInput) {
-    adopt_primary_seed(builder, input);
     let Some(mut job) = builder.map.settings.restore.take() else { return };
     let stats_of = |lane| input.reports.get(&builder.map.holder(lane)?.node)?.stats;
     let stats_on = |lane| stats_of(lane)?.restore.as_ref();

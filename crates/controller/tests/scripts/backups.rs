@@ -32,7 +32,6 @@ fn restore_request(id: u64, replaces: Option<u64>, scope: RestoreScope) -> Admin
         is_import: false,
         announced_us: None,
         damaged_slots: None,
-        follows: false,
     };
     AdminRequest::Restore {
         id,

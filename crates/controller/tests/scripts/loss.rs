@@ -303,7 +303,6 @@ pub fn requests(list: &LossList) -> [AdminRequest; 2] {
         is_import: false,
         announced_us: None,
         damaged_slots: None,
-        follows: false,
         until_us: None,
         skips_damage: false,
     };

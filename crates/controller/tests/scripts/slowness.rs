@@ -28,7 +28,7 @@ impl TestCluster {
 
     /// The same, in every other tick, with prompt answers between.
     fn report_erratic(&mut self, reporters: Range<usize>, node: usize, wait: Duration) {
-        let always = LatePeer::always_late(self.nodes[node].id, wait);
+        let always = crate::rig::always_late(self.nodes[node].id, wait);
         let report = LatePeer { ticks: 0x55_5555_5555, is_erratic: true, ..always };
         self.nodes[reporters].iter_mut().for_each(|it| it.late_peers.push(report));
     }
@@ -433,7 +433,7 @@ fn known_bug_a_host_that_turns_lossy_during_a_rebuild_is_not_named_until_that_en
 fn the_storm_after_a_death_does_not_complete_the_evidence_against_another_host() {
     let mut cluster = TestCluster::of(12);
     cluster.hold_rebuilds(true);
-    let always = LatePeer::always_late(cluster.nodes[3].id, ms(100));
+    let always = crate::rig::always_late(cluster.nodes[3].id, ms(100));
     let in_doubt = LatePeer { ticks: 0b10_1010_1010, is_erratic: true, ..always };
     cluster.nodes[4..7].iter_mut().for_each(|it| it.late_peers.push(in_doubt));
     cluster.run(ms(1000));

@@ -57,7 +57,6 @@ pub fn compile(text: &[u8], host: &mut dyn ScriptHost) -> CompileResult<Compiled
     Ok(CompiledScript {
         functions: compiler.functions.into(),
         constants: compiler.constants.into(),
-        chunk_name: crate::CHUNK_NAME,
     })
 }
 

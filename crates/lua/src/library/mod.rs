@@ -11,7 +11,6 @@ mod math;
 mod msgpack;
 mod pattern;
 mod redis;
-pub mod registration;
 mod search;
 mod string;
 mod table;
@@ -57,8 +56,6 @@ const MODULES: [Module; 8] = [
 impl Library {
     pub(crate) const STRING: TableId = TableId(0);
     const JSON: TableId = TableId(1);
-    /// Valkey also calls it `server`.
-    const REDIS: TableId = TableId(7);
     pub(crate) const STRING_METATABLE: TableId = TableId(MODULES.len());
     pub(crate) const GLOBALS: TableId = TableId(MODULES.len() + 1);
     /// This and the later tables belong to a run.
@@ -80,7 +77,6 @@ impl Default for Library {
             ("ARGV", Self::ARGV.into()),
         ];
         globals.extend((0..).zip(MODULES).map(|(id, (name, ..))| (name, TableId(id).into())));
-        globals.push(("server", Self::REDIS.into()));
         let modules = MODULES.map(|(_, functions, constants)| table(functions, constants()));
         let string_metatable = table(&[], vec![("__index", Self::STRING.into())]);
         let globals = table(base::FUNCTIONS, globals);

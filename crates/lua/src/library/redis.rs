@@ -18,7 +18,6 @@ pub const FUNCTIONS: &[NativeFunction] = &[
     native("acl_check_cmd", acl_check_cmd),
     native("error_reply", error_reply),
     native("status_reply", status_reply),
-    native("register_function", super::registration::register_function),
     native("setresp", setresp),
     native("sha1hex", sha1hex),
     native("log", |_| Ok(())),
@@ -45,8 +44,8 @@ pub fn constants() -> Vec<(&'static str, Value)> {
         ("REPL_REPLICA", 2.0.into()),
         ("REPL_SLAVE", 2.0.into()),
         ("REPL_ALL", 3.0.into()),
-        ("REDIS_VERSION", LuaString::constant(crate::REDIS_VERSION).into()),
-        ("REDIS_VERSION_NUM", f64::from(crate::REDIS_VERSION_NUMBER).into()),
+        ("REDIS_VERSION", LuaString::constant("7.0.15").into()),
+        ("REDIS_VERSION_NUM", f64::from(0x07_00_0f).into()),
     ]
 }
 
@@ -60,9 +59,6 @@ fn with_command<T>(
     call: &mut NativeCall,
     work: impl FnOnce(&mut NativeCall, RequestArgs<'_>) -> VmResult<Result<T, Value>>,
 ) -> VmResult<Result<T, Value>> {
-    if call.vm.registry.is_some() {
-        return call.vm.fail("a library may run commands only in its functions");
-    }
     // One long string may be given many times, so its copies are paid for before they are made.
     // The vector that takes them grows by doubling.
     let words = &call.vm.stack[call.arguments.clone()];

@@ -78,10 +78,7 @@ impl Vm<'_> {
             // Pages that are never used take no memory, and to grow would be one long step.
             pending: Vec::with_capacity(self.heap.table_count() + self.closures.len()),
         };
-        let fixed = [Library::KEYS, Library::ARGV]
-            .into_iter()
-            .chain(self.json_settings)
-            .chain(self.registry);
+        let fixed = [Library::KEYS, Library::ARGV].into_iter().chain(self.json_settings);
         fixed.for_each(|table| marks.add(&table.into()));
         self.heap
             .budget

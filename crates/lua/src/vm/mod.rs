@@ -11,13 +11,12 @@ use std::fmt::Display;
 use resp::RespVersion;
 
 use self::collector::FreePlaces;
-use crate::Invocation;
 use crate::budget::{RunBudget, StopReason, StringBuilder};
 use crate::code::{CompiledScript, Function, Instruction, ResultCount, UpvalueSource};
 use crate::heap::TableHeap;
 use crate::library::{Library, Lrand48, NativeCall, NativeFunction};
-use crate::table::Table;
 use crate::value::{ClosureId, TableId, Value};
+use crate::{CHUNK_NAME, Invocation};
 
 /// As in Lua 5.1.
 const MAX_FRAMES: usize = 20_000;
@@ -51,8 +50,6 @@ pub struct Vm<'a> {
     pub random: Lrand48,
     /// The settings of `cjson`, once the script has changed any.
     pub json_settings: Option<TableId>,
-    /// The functions that have been registered so far, while the body of a library runs.
-    pub registry: Option<TableId>,
     script: &'a CompiledScript,
     frame: CallFrame<'a>,
     /// The frames of the callers. An error leaves them in place until `pcall` or the host has read
@@ -119,15 +116,20 @@ impl<'a> Vm<'a> {
         script: &'a CompiledScript,
         library: &'a Library,
         budget: RunBudget<'a>,
+        invocation: Invocation<'_>,
     ) -> std::result::Result<Self, StopReason> {
-        let heap = TableHeap::new(library, budget)?;
+        let mut heap = TableHeap::new(library, budget)?;
+        for (index, word) in invocation.words.iter().enumerate() {
+            let list = if index < invocation.keys { Library::KEYS } else { Library::ARGV };
+            let (list, budget) = heap.write(list).expect("KEYS and ARGV belong to the run");
+            list.push(budget.string(word)?.into(), budget)?;
+        }
         Ok(Self {
             heap,
             stack: Vec::with_capacity(32),
             protocol: RespVersion::Resp2,
-            random: Lrand48::new(0),
+            random: Lrand48::new(invocation.seed),
             json_settings: None,
-            registry: None,
             script,
             frame: CallFrame::native(0, ResultCount::One),
             callers: Vec::new(),
@@ -138,33 +140,6 @@ impl<'a> Vm<'a> {
             reentries: 0,
             free: FreePlaces::default(),
         })
-    }
-
-    /// Gives the run its words and its seed.
-    #[inline]
-    pub fn invoke(&mut self, invocation: Invocation<'_>) -> std::result::Result<(), StopReason> {
-        self.random = Lrand48::new(invocation.seed);
-        for (index, word) in invocation.words.iter().enumerate() {
-            let list = if index < invocation.keys { Library::KEYS } else { Library::ARGV };
-            let (list, budget) = self.heap.write(list).expect("KEYS and ARGV belong to the run");
-            list.push(budget.string(word)?.into(), budget)?;
-        }
-        Ok(())
-    }
-
-    /// Runs the body of a library, and returns its registry. The body has no input and can run no command, so it
-    /// registers the same functions in every run, on every node.
-    pub fn run_library(&mut self) -> VmResult<TableId> {
-        let registry = self.heap.add_table(Table::default())?;
-        self.registry = Some(registry);
-        self.run_main()?;
-        self.registry = None;
-        for list in [Library::KEYS, Library::ARGV] {
-            if self.heap.advance(list, &mut 0)?.is_some() {
-                return self.fail("the body of a library may not change KEYS or ARGV");
-            }
-        }
-        Ok(registry)
     }
 
     /// Runs the script's body, and returns its first result.
@@ -434,7 +409,7 @@ impl<'a> Vm<'a> {
         budget.spend(64)?;
         let mut text = StringBuilder::new(budget)?;
         if let Some(line) = frame.and_then(CallFrame::line) {
-            text.append(format!("{}:{line}: ", self.script.chunk_name), budget)?;
+            text.append(format!("{CHUNK_NAME}:{line}: "), budget)?;
         }
         text.append(message, budget)?;
         Err(Unwind::Raised(text.finish().into()))

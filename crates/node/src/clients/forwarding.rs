@@ -6,7 +6,6 @@
 //! **A forwarded write does not begin late** [forwarded-writes-expire]. Its stamp is the last time that the front has
 //! heard on the owner's clock, less the time that its client has waited. The owner begins no request of the batch once
 //! the stamp is as old as the least wait that shows a fault. So no write begins that the guards would drop at a hangup.
-//! A connection can also break sooner than that, which [`WriteOrder`](crate::fronts::WriteOrder) sees to.
 
 use std::time::Duration;
 
@@ -17,11 +16,11 @@ use commands::Crowd;
 use probes::{RarePath, Rule, follows_rule, reach};
 use resp::ReplyFramer;
 
+use super::StopPhase;
 use super::conn::ClientConn;
 use super::pipeline::ClientState;
 use super::relayed_reads::RelayOrigin;
-use super::{RequestRunner, StopPhase};
-use crate::fronts::{ForwardedWrites, FrontReport, KeptBatch};
+use crate::fronts::FrontReport;
 use crate::transport::{BatchEnd, ForwardedBatch, RelayMessage};
 use crate::{ConnId, Node};
 
@@ -38,25 +37,12 @@ pub struct RunningBatch {
 }
 
 impl ClientConn {
-    /// How much of its input a connection with no socket may run now. A front's batch ends once it has expired or been
-    /// overtaken. Behind a long request, its first write has claimed its keys, and so is overtaken by none.
+    /// Whether this connection runs a front's batch, and may begin no more of it. Behind a long request, a write has
+    /// claimed its keys, and so is overtaken by none.
     #[cold]
-    pub(super) fn relayed_bytes_to_run(&self, runner: &mut RequestRunner, now: MonoTime) -> usize {
-        let Some(&RelayOrigin::Front { expires_at, writes }) = self.relay_origin.as_deref() else {
-            return usize::MAX;
-        };
-        // Reads that have only queued would go to the back of the same queue, again and again.
-        if writes.is_none() && self.pipeline.wait().is_none() {
-            return usize::MAX;
-        }
-        let order = &mut runner.fronts.write_order;
-        if writes.is_none_or(|it| order.admit_forwarded(it)) && (now < expires_at) {
-            usize::MAX
-        } else if self.pipeline.is_behind_long_request() {
-            runner.engine.first_request_bytes(self.pipeline.client)
-        } else {
-            0
-        }
+    pub(super) fn has_batch_expired(&self, now: MonoTime) -> bool {
+        matches!(self.relay_origin.as_deref(), Some(RelayOrigin::Front { expires_at }) if *expires_at <= now)
+            && !self.pipeline.is_behind_long_request()
     }
 
     /// Whether all of its batch that has run is answered, and the rest may be left.
@@ -133,9 +119,6 @@ impl Node {
             self.handle_crowd(crowd);
         }
         self.answer_batches();
-        if self.clients.runner.fronts.write_order.is_active() {
-            self.run_write_rounds(now);
-        }
         let (reports, changes) = self.clients.runner.fronts.poll_news(is_tick, now);
         changes.into_iter().for_each(|change| self.ask_for(change));
         for FrontReport { owner, slot, load } in reports {
@@ -171,10 +154,7 @@ impl Node {
 
     fn handle_crowd(&mut self, crowd: Crowd) {
         let change = self.clients.runner.fronts.heat.handle_crowd(crowd, self.now.instant);
-        let has_fronts =
-            |map: &&cluster::ClusterMap| map.settings.cluster_version >= FrontsChange::SINCE;
-        if let Some(change) = change.filter(|_| self.membership.map().filter(has_fronts).is_some())
-        {
+        if let Some(change) = change {
             self.ask_for(change);
         }
     }
@@ -194,74 +174,25 @@ impl Node {
     }
 
     pub(super) fn handle_forwarded_batch(&mut self, front: NodeId, batch: ForwardedBatch) {
-        let now = self.now.instant;
-        let Some(stamp) = batch.stamp else {
-            return self.begin_batch(front, batch, now + MIN_PATIENCE, None);
+        let (ForwardedBatch { id, login, requests, has_write, stamp }, now) =
+            (batch, self.now.instant);
+        let is_dated = has_write && follows_rule(Rule::ForwardedWritesExpire);
+        let since = if is_dated { stamp } else { Some(now) };
+        let Some(expires_at) = since.map(|it| it.min(now) + MIN_PATIENCE).filter(|at| now < *at)
+        else {
+            reach(RarePath::ForwardedWriteLate);
+            return self.end_batch(front, id, Vec::new(), BatchEnd::Late);
         };
-        let (order, heard) = (&mut self.clients.runner.fronts.write_order, stamp.heard);
-        let writes = order.handle_arrival((stamp.slot, front), heard.unwrap_or_default(), now);
-        let since = match follows_rule(Rule::ForwardedWritesExpire) {
-            true => heard.map(|it| MonoTime(it.0.saturating_sub(stamp.age_us))),
-            false => Some(now),
-        };
-        let expires_at = since.map_or(now, |it| it.min(now) + MIN_PATIENCE);
-        self.offer_batch(KeptBatch { batch, writes, expires_at });
-    }
-
-    /// A front has said whether the connection of a kept batch is still open.
-    pub(super) fn handle_front_answer(&mut self, front: NodeId, id: u64, is_open: bool) {
-        match self.clients.runner.fronts.write_order.handle_answer(front, id, is_open) {
-            Some(kept) if is_open => self.offer_batch(kept),
-            Some(kept) => self.end_late_batch(kept),
-            None => {}
-        }
-    }
-
-    fn offer_batch(&mut self, kept: KeptBatch) {
-        let order = &mut self.clients.runner.fronts.write_order;
-        if kept.expires_at <= self.now.instant {
-            order.handle_end(kept.writes);
-            self.end_late_batch(kept);
-        } else if let Some(KeptBatch { batch, writes, expires_at }) = order.offer(kept) {
-            self.begin_batch(writes.front, batch, expires_at, Some(writes));
-        }
-    }
-
-    fn end_late_batch(&mut self, kept: KeptBatch) {
-        reach(RarePath::ForwardedWriteLate);
-        self.end_batch(kept.writes.front, kept.batch.id, Vec::new(), BatchEnd::Late);
-    }
-
-    fn run_write_rounds(&mut self, now: MonoTime) {
-        // A node that is about to leave keeps no batch, or its front could not know that it has not run.
-        let is_leaving = self.stop_phase() >= StopPhase::HandingOver;
-        let order = &mut self.clients.runner.fronts.write_order;
-        let expired = order.poll_expired(if is_leaving { now + MIN_PATIENCE } else { now });
-        for (front, id) in order.poll_questions(now) {
-            self.send_relay_message(front, RelayMessage::AskIfOpen(id));
-        }
-        expired.into_iter().for_each(|kept| self.end_late_batch(kept));
-    }
-
-    fn begin_batch(
-        &mut self,
-        front: NodeId,
-        ForwardedBatch { id, login, requests, reply_bytes, .. }: ForwardedBatch,
-        expires_at: MonoTime,
-        writes: Option<ForwardedWrites>,
-    ) {
-        let Some(conn) = self.accept_relay(front, RelayOrigin::Front { expires_at, writes }) else {
+        let Some(conn) = self.accept_relay(front, RelayOrigin::Front { expires_at }) else {
             return self.end_batch(front, id, Vec::new(), BatchEnd::Declined);
         };
         let (clients, mut context, actions) = self.split_borrows();
-        let pipeline =
-            &mut clients.conns.get_mut(&conn).expect("it has just been accepted").pipeline;
-        pipeline.most_reply_bytes = reply_bytes;
-        if !clients.runner.engine.admit_forwarded(pipeline.client, &login) {
+        let client = clients.conns.get(&conn).expect("it has just been accepted").pipeline.client;
+        if !clients.runner.engine.admit_forwarded(client, &login) {
             clients.close(conn, actions);
             return self.end_batch(front, id, Vec::new(), BatchEnd::Declined);
         }
-        clients.running_batches.push(RunningBatch { conn, front, id, has_write: writes.is_some() });
+        clients.running_batches.push(RunningBatch { conn, front, id, has_write });
         clients.handle_bytes(conn, &requests, &mut context, actions);
     }
 
@@ -293,8 +224,8 @@ impl Node {
                 self.send_relay_message(front, RelayMessage::Replies(part));
             }
         }
-        let clock = self.clients.runner.fronts.write_order.read_clock(self.now.instant);
-        let last = crate::transport::BatchReplies { id, replies, end: Some((end, clock)) };
+        let last =
+            crate::transport::BatchReplies { id, replies, end: Some((end, self.now.instant)) };
         self.send_relay_message(front, RelayMessage::Replies(last));
     }
 }

@@ -20,8 +20,6 @@ pub struct Inspection {
     idle: FxHashMap<ClientId, IdleClient>,
     /// The revision of the settings that the controllers have been asked to change, since the last tick.
     asked_revision: Option<u64>,
-    /// The same for the libraries of functions.
-    asked_library_revision: Option<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -117,7 +115,6 @@ impl Node {
         let Some(map) = self.membership.map() else { return };
         self.clients.inspection.timeout_s = map.settings.config.timeout_s;
         self.clients.runner.engine.set_config(&map.settings.config);
-        self.clients.runner.engine.set_libraries(&map.libraries);
     }
 
     /// Call this in each turn, after the requests have run.
@@ -125,7 +122,6 @@ impl Node {
     pub(crate) fn run_inspection(&mut self, is_tick: bool) {
         if is_tick {
             self.clients.inspection.asked_revision = None;
-            self.clients.inspection.asked_library_revision = None;
         }
         if self.clients.runner.engine.has_inspection() {
             self.run_busy_inspection();
@@ -136,13 +132,6 @@ impl Node {
     fn run_busy_inspection(&mut self) {
         let (clients, context, actions) = self.split_borrows();
         clients.serve_inspectors(&context, actions);
-        if let Some(change) = clients.runner.engine.take_wanted_libraries()
-            && (clients.inspection.asked_library_revision.replace(change.revision)
-                != Some(change.revision))
-        {
-            self.controllers.broadcast(&FromNode::ChangeLibraries(change), &mut self.actions);
-        }
-        let clients = &mut self.clients;
         let Some(change) = clients.runner.engine.take_wanted_config() else { return };
         if std::mem::replace(&mut clients.inspection.asked_revision, change.revision)
             != change.revision

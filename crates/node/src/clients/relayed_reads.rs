@@ -6,9 +6,7 @@
 use cluster::{MonoTime, NodeId};
 use commands::RelayedRead;
 
-use super::ClientConns;
 use super::host::next_node_after;
-use crate::fronts::ForwardedWrites;
 use crate::transport::{BatchReplies, PeerMessage, RelayMessage};
 use crate::{ConnId, ConnKind, Node};
 
@@ -21,7 +19,7 @@ pub enum RelayOrigin {
     /// One read, whose reply goes to this node.
     Reader { node: NodeId, id: (u64, u64) },
     /// A front's batch, of which nothing may begin from this time on.
-    Front { expires_at: MonoTime, writes: Option<ForwardedWrites> },
+    Front { expires_at: MonoTime },
 }
 
 impl Node {
@@ -69,10 +67,7 @@ impl Node {
     pub(super) fn send_relay_message(&mut self, to: NodeId, message: RelayMessage) {
         if let Some(map) = self.membership.map() {
             self.transport.link_for_messages(to, map, self.lanes.outbox_mut());
-            if matches!(
-                message,
-                RelayMessage::Forward(_) | RelayMessage::Replies(_) | RelayMessage::AskIfOpen(_)
-            ) {
+            if matches!(message, RelayMessage::Forward(_) | RelayMessage::Replies(_)) {
                 self.transport.insist_on_socket(to);
             }
             self.lanes.outbox_mut().send(to, &PeerMessage::Relay(message));
@@ -102,11 +97,6 @@ impl Node {
                 self.clients.runner.fronts.batches.handle_replies(peer, id, replies, end);
                 self.clients.wake_riders();
             }
-            RelayMessage::AskIfOpen(id) => {
-                let ClientConns { conns, runner, .. } = &mut self.clients;
-                runner.fronts.batches.handle_question(peer, id, |conn| conns.contains_key(&conn));
-            }
-            RelayMessage::IsOpen((id, is_open)) => self.handle_front_answer(peer, id, is_open),
             RelayMessage::Fronting((slot, load)) => {
                 self.clients.runner.fronts.heat.handle_report((slot, peer), load, self.now.instant)
             }

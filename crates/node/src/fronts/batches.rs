@@ -9,13 +9,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use client_guard::{Fingerprint, MIN_PATIENCE};
-use cluster::{HashSlot, MonoTime, NodeId};
+use cluster::{MonoTime, NodeId};
 use commands::ForwardedLogin;
 use probes::{RarePath, Rule, follows_rule, reach};
 use rustc_hash::FxHashMap;
 
 use crate::ConnId;
-use crate::transport::{BatchEnd, RelayMessage, WriteStamp};
+use crate::transport::{BatchEnd, RelayMessage};
 
 /// A read waits this long for an equal one that is under way, so that a slow owner is asked less often.
 const MAX_WAIT_FOR_FLIGHT: Duration = Duration::from_millis(10);
@@ -27,11 +27,8 @@ pub struct NewBatch<'a> {
     pub owner: NodeId,
     pub login: ForwardedLogin,
     pub requests: &'a [u8],
-    pub slot: HashSlot,
     pub has_write: bool,
     pub is_shareable: bool,
-    /// See [`ForwardedBatch::reply_bytes`](crate::transport::ForwardedBatch::reply_bytes).
-    pub reply_bytes: u32,
     /// How long its client has waited for it so far.
     pub age: Duration,
 }
@@ -56,9 +53,9 @@ struct Batch {
     owner: NodeId,
     login: ForwardedLogin,
     requests: Vec<u8>,
-    reply_bytes: u32,
-    /// Set if it writes.
-    stamp: Option<WriteStamp>,
+    /// If it writes, a time on the owner's clock by which its client had yet to begin its wait.
+    stamp: Option<MonoTime>,
+    has_write: bool,
     /// Set if others may share it.
     share_key: Option<Fingerprint>,
     sent_at: Option<MonoTime>,
@@ -71,8 +68,6 @@ struct Batch {
 pub struct Batches {
     batches: BTreeMap<BatchId, Batch>,
     unsent: Vec<BatchId>,
-    /// The answers to owners' questions, which leave with the next batches.
-    unsent_answers: Vec<(NodeId, RelayMessage)>,
     /// The batches of reads that others may join, and the last of each kind to have left.
     boarding: FxHashMap<Fingerprint, BatchId>,
     flying: FxHashMap<Fingerprint, BatchId>,
@@ -87,18 +82,12 @@ pub struct Batches {
 impl Batches {
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.batches.is_empty() && self.ended.is_empty() && self.unsent_answers.is_empty()
-    }
-
-    /// How many batches have yet to be answered.
-    pub fn count(&self) -> usize {
-        self.batches.len()
+        self.batches.is_empty() && self.ended.is_empty()
     }
 
     /// Takes a connection's requests, and returns the batch that will answer them.
     pub fn board(&mut self, conn: ConnId, new: NewBatch<'_>) -> BatchId {
-        let NewBatch { owner, login, requests, slot, has_write, is_shareable, reply_bytes, age } =
-            new;
+        let NewBatch { owner, login, requests, has_write, is_shareable, age } = new;
         let parts = [requests, login.user.as_bytes(), &[login.is_resp3.into()]];
         let share_key = is_shareable.then(|| Fingerprint::of(parts));
         let flying =
@@ -117,12 +106,12 @@ impl Batches {
             owner,
             login,
             requests: requests.to_vec(),
-            reply_bytes,
-            stamp: has_write.then(|| WriteStamp {
-                slot,
-                heard: self.owner_clocks.get(&owner).copied(),
-                age_us: age.as_micros() as u64,
-            }),
+            stamp: self
+                .owner_clocks
+                .get(&owner)
+                .filter(|_| has_write)
+                .map(|it| MonoTime(it.0.saturating_sub(age.as_micros() as u64))),
+            has_write,
             share_key,
             sent_at: None,
             riders: vec![conn],
@@ -142,8 +131,7 @@ impl Batches {
 
     pub fn deadline(&self) -> Option<MonoTime> {
         let ready_at = self.unsent.iter().map(|&id| self.held_until(id).unwrap_or_default());
-        let answers_at = (!self.unsent_answers.is_empty()).then_some(MonoTime(0));
-        ready_at.chain(answers_at).min().map(|at| at.max(self.next_send_at))
+        ready_at.min().map(|at| at.max(self.next_send_at))
     }
 
     /// Gives `send` the batches that are due, unless some have left within the last `interval`.
@@ -155,10 +143,6 @@ impl Batches {
     ) {
         if now < self.next_send_at {
             return;
-        }
-        for (owner, answer) in self.unsent_answers.drain(..) {
-            send(owner, answer);
-            self.next_send_at = now + interval;
         }
         for id in std::mem::take(&mut self.unsent) {
             if self.held_until(id).is_some_and(|until| now < until) {
@@ -175,19 +159,12 @@ impl Batches {
                 id: id.0,
                 login: batch.login.clone(),
                 requests: batch.requests.clone(),
-                reply_bytes: batch.reply_bytes,
+                has_write: batch.has_write,
                 stamp: batch.stamp,
             };
             send(batch.owner, RelayMessage::Forward(forwarded));
             self.next_send_at = now + interval;
         }
-    }
-
-    /// An owner asks whether the connection of a batch with writes `is_open`.
-    pub fn handle_question(&mut self, owner: NodeId, id: u64, is_open: impl Fn(ConnId) -> bool) {
-        let batch = self.batches.get(&BatchId(id)).filter(|it| it.owner == owner);
-        let is_open = batch.is_some_and(|it| it.riders.iter().copied().all(is_open));
-        self.unsent_answers.push((owner, RelayMessage::IsOpen((id, is_open))));
     }
 
     /// Takes some of a batch's replies. The last come with its `end`, and with the time on the owner's clock.
@@ -224,7 +201,7 @@ impl Batches {
         self.owner_clocks.retain(|&owner, _| !has_failed(owner));
         let stranded = self.batches.iter().filter(|(_, batch)| has_failed(batch.owner));
         let outcomes = Vec::from_iter(stranded.filter_map(|(&id, batch)| {
-            match batch.sent_at.filter(|_| batch.stamp.is_some()).map(|at| now - at) {
+            match batch.sent_at.filter(|_| batch.has_write).map(|at| now - at) {
                 None => Some((id, BatchOutcome::Unrun(BatchEnd::Stopped))),
                 Some(age) if (age < MIN_PATIENCE) || may_still_answer(batch.owner, age) => None,
                 Some(_) => Some((id, BatchOutcome::Lost)),
@@ -238,7 +215,6 @@ impl Batches {
 
     /// This node's streams have ended, so no batch will be answered.
     pub fn lose_all(&mut self) {
-        self.unsent_answers.clear();
         self.give_up(|_| true, |_, _| false, MonoTime(u64::MAX));
     }
 

@@ -7,8 +7,7 @@
 //! ```
 //!
 //! A front keeps no value, and every request runs at the owner. So nothing here decides an answer, but for two rules:
-//! a read shares only a batch that has yet to leave ([`batches`]), and a write is sent once, and does not begin late
-//! ([`write_order`]).
+//! a read shares only a batch that has yet to leave ([`batches`]), and a write is sent once, and does not begin late.
 //!
 //! - This module knows which slots have fronts, and so where a client should be.
 //! - [`heat`] is the owner's view of the need, by which it asks the controllers for fronts.
@@ -20,7 +19,6 @@
 mod batches;
 mod direct;
 mod heat;
-mod write_order;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -35,7 +33,6 @@ use rustc_hash::FxHashSet;
 pub use self::batches::{BatchAnswer, BatchId, BatchOutcome, Batches, NewBatch};
 use self::direct::DirectClients;
 pub use self::heat::{Heat, SlotLoad};
-pub use self::write_order::{ForwardedWrites, KeptBatch, WriteOrder};
 
 /// A former front forwards for this long, since a client may refresh its map only now and then.
 const LINGER: Duration = Duration::from_secs(90);
@@ -53,7 +50,6 @@ pub struct Fronts {
     slots: BTreeMap<HashSlot, SlotState>,
     pub heat: Heat,
     pub batches: Batches,
-    pub write_order: WriteOrder,
     /// The clients that have been sent from this front to another since the last tick.
     passed_on: FxHashSet<ClientHost>,
     /// Whether there is something to tell before the next tick.
@@ -98,7 +94,7 @@ impl Fronts {
     /// Whether a turn has anything to do.
     #[inline]
     pub fn has_work(&self) -> bool {
-        self.has_news || !self.batches.is_empty() || self.write_order.is_active()
+        self.has_news || !self.batches.is_empty()
     }
 
     pub fn handle_map(&mut self, map: &ClusterMap, local: NodeId, now: MonoTime) {
@@ -145,7 +141,6 @@ impl Fronts {
     pub fn reset(&mut self) {
         self.slots.clear();
         self.batches.lose_all();
-        self.write_order = WriteOrder::default();
     }
 
     /// Returns the slots that this node no longer forwards.

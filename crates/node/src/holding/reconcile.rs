@@ -346,10 +346,7 @@ impl<'a> StripeView<'a> {
         let mut ranges = self.stripe.future_slots().iter().chain(&self.map.slots);
         let slots = ranges.find(|range| range.lane == lane);
         let no_slots = std::ops::RangeInclusive::new(1, 0);
-        Superblock::new(
-            slots.map_or(no_slots, |range| range.first.0..=range.last.0),
-            self.map.key_seed(),
-        )
+        Superblock::new(slots.map_or(no_slots, |range| range.first.0..=range.last.0), self.map.seed)
     }
 
     fn config(self) -> StripeConfig {

@@ -146,15 +146,6 @@ impl Jobs {
         self.backup.as_mut()?.handle_time(report, table, table.clocks)
     }
 
-    /// How far the backup of a lane is behind, if a restore would take it from this node.
-    pub fn backup_lag(
-        &self,
-        data: &crate::lanes::data::DataLane,
-        now: MonoTime,
-    ) -> Option<std::time::Duration> {
-        self.backup.as_ref().filter(|it| it.is_shared()).and(data.backup().lag(now))
-    }
-
     /// Whether the backup has news for the controllers that has not been taken yet.
     pub fn take_backup_news(&mut self, table: &mut JobTable<'_>) -> bool {
         self.backup.as_ref().is_some_and(|backup| backup.take_news(table, table.clocks.instant))

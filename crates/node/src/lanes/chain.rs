@@ -207,13 +207,9 @@ impl LaneBackup {
         }
     }
 
-    /// Every write that was acknowledged this long ago would be restored.
-    pub fn lag(&self, now: MonoTime) -> Option<std::time::Duration> {
-        Some(now - self.restorable.filter(|_| self.standing == RankStanding::Highest)?.instant)
-    }
-
     pub fn stats(&self, lane: LaneId, now: MonoTime) -> Option<LaneBackupStats> {
-        let lag_ms = self.lag(now)?.as_millis() as u64;
+        let restorable = self.restorable.filter(|_| self.standing == RankStanding::Highest)?;
+        let lag_ms = (now - restorable.instant).as_millis() as u64;
         Some(LaneBackupStats { lane, lag_ms, round: self.finished_round })
     }
 }

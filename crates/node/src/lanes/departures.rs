@@ -13,7 +13,7 @@ use super::table::LaneTable;
 use super::txn::{GateState, ReplyGate};
 
 /// The first cluster version in which every node answers an inquiry.
-const INQUIRIES_SINCE: ProtocolVersion = ProtocolVersion(4);
+const INQUIRIES_SINCE: ProtocolVersion = ProtocolVersion(5);
 
 /// The last generation of a lane that was moved, given back, or retired by a reshape.
 pub(super) struct Departure {

@@ -155,30 +155,8 @@ pub enum RestoreStep {
     /// The driver is building the lane's bytes, for the request with this id.
     Building(u64),
     Writing(LaneWrite),
-    /// The lane is a standby's, and takes its primary's changes.
-    Following(Box<FollowedLane>),
     /// The lane waits for the controllers, with the slots that have been left empty.
     Reported(LaneRestoreState, Vec<SlotSpan>),
-}
-
-impl RestoreStep {
-    pub const QUEUED: Self = Self::Queued { ready_at: MonoTime(0), error: None };
-}
-
-pub struct FollowedLane {
-    /// Where the lane is once it has taken its `changes`.
-    pub cursor: backup::ChainCursor,
-    pub changes: std::collections::VecDeque<stripe::LaneChange>,
-    /// The moment that its saved writes reach.
-    pub saved_moment_us: Option<u64>,
-    /// When its cursor last got a later moment.
-    pub advanced_at: MonoTime,
-    /// Whether the cursor is at the end of what the backup had after the promotion.
-    pub is_last: bool,
-    /// The lane's generation when it was written.
-    pub generation: u64,
-    pub refused_since: Option<MonoTime>,
-    pub error: Option<String>,
 }
 
 pub struct LaneWrite {

@@ -3,7 +3,7 @@
 //! A node that wants pages dials their source, with the usual handshake and a preamble that says what the
 //! connection is for. Each end then gives it to a thread of its driver, and the source says so on the link.
 //! Pages flow only from the source. Nothing is resent: when a connection ends, so do the gathers that use it,
-//! and their lanes ask on the links instead. The same goes for a peer that is on a detour, or speaks version 3.
+//! and their lanes ask on the links instead. The same goes for a peer that is on a detour.
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -1,6 +1,6 @@
 //! The messages that pass between two nodes through a third. See `detour`.
 
-use cluster::{MonoTime, NodeId, ProtocolVersion};
+use cluster::{MonoTime, NodeId};
 use serde::{Deserialize, Serialize};
 
 /// The relay gets this from the node `from`, and sends the same to the node `to`.
@@ -10,10 +10,6 @@ pub struct DetourMessage<'a> {
     pub to: NodeId,
     #[serde(borrow)]
     pub signal: DetourSignal<'a>,
-}
-
-impl DetourMessage<'_> {
-    pub const SINCE: ProtocolVersion = ProtocolVersion(4);
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

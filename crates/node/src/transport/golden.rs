@@ -12,10 +12,7 @@ fn golden_peer_messages() {
 
 #[test]
 fn golden_petition() {
-    golden::check_text("petition", |protocol| match protocol >= Successor::SINCE {
-        true => golden::describe::<Successor>(protocol),
-        false => "This version has none.\n".to_owned(),
-    });
+    golden::check_type::<Successor>("petition");
 }
 
 #[test]

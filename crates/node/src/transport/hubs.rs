@@ -16,7 +16,6 @@ use cluster::timeouts::ACK_TIMEOUT;
 use cluster::{ClusterMap, Member, MemberState, MonoTime, NodeId, PodId};
 use probes::{RarePath, reach};
 
-use super::detour_message::DetourMessage;
 use super::{Outbox, Transport};
 use crate::CloseReason;
 use crate::io::ActionQueue;
@@ -39,7 +38,6 @@ pub struct Hubs(BTreeMap<PodId, Hub>);
 pub fn are_far_apart(one: NodeId, other: NodeId, map: &ClusterMap) -> bool {
     let pod_of = |node| map.members.get(&node).map(|member| member.pod);
     (map.members.len() as u64 > probes::bound(MAX_MEMBERS_WITHOUT_HUBS))
-        && (map.settings.cluster_version >= DetourMessage::SINCE)
         && probes::has_relays()
         && pod_of(one).zip(pod_of(other)).is_some_and(|(one, other)| one != other)
 }

@@ -24,7 +24,7 @@ use cluster::timeouts::{ACK_TIMEOUT, MIN_OVERDUE_WAIT, RELAY_SEARCH_DELAY};
 use cluster::{ClusterMap, MemberState, MonoTime, NodeId, PodId};
 use probes::{Rule, follows_rule};
 
-use super::detour_message::{DetourMessage, DetourSignal};
+use super::detour_message::DetourSignal;
 use super::{Outbox, Transport};
 use crate::io::ActionQueue;
 
@@ -62,7 +62,6 @@ impl Transport {
     pub(super) fn has_direct_path(&self, peer: NodeId, outbox: &Outbox) -> bool {
         let is_silent = |since| self.now - since >= patience(peer, outbox);
         self.links.get(&peer).is_some_and(|link| link.conn.is_some() && !link.is_on_detour())
-            && outbox.protocol(peer) >= DetourMessage::SINCE
             && !outbox.queue(peer).stream.waiting_since().is_some_and(is_silent)
     }
 
@@ -182,7 +181,6 @@ impl Transport {
 
     fn may_connect_in_pod(&self, node: NodeId, map: &ClusterMap) -> bool {
         let member = map.members.get(&node).filter(|it| it.state == MemberState::Up);
-        let member = member.filter(|it| it.profile.versions.newest >= DetourMessage::SINCE);
         member.is_some_and(|it| it.pod == map.members[&self.local].pod)
             && node != self.local
             && self.links.get(&node).is_none_or(|link| link.is_idle(self.now))
@@ -193,10 +191,10 @@ impl Transport {
         search.expect("the link is silent")
     }
 
-    /// A link has none if it has yet to be dialled, or if its peer knows no detours.
+    /// A link has none if it has yet to be dialled.
     fn round_due_at(&self, peer: NodeId, outbox: &Outbox) -> Option<MonoTime> {
         let may_search = follows_rule(Rule::TakeDetour) && probes::has_relays();
-        if outbox.protocol(peer) < DetourMessage::SINCE || !may_search {
+        if !may_search {
             return None;
         }
         let link = &self.links[&peer];

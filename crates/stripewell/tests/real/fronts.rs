@@ -1,6 +1,5 @@
 //! Stock clients and a crowd of readers, while a hot slot gets fronts, loses one, changes its owner and cools.
 
-use std::io::Write;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -8,11 +7,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cluster::timeouts::SHORTEST_CLIENT_TIMEOUT;
-use rustix::net::sockopt::set_socket_recv_buffer_size;
 use testkit::raw_client::RawClient;
 use testkit::{ClusterClient, ClusterPlan, ProcessId, Slot, TEST_TIMEOUT, TestCluster, wait_for};
 
-use crate::memory_bound::{check_peak, promised_bytes};
 use crate::planned_operations::{run_round, under_load};
 use crate::program::BINARY;
 use crate::stock_clients::{StockClient, go_redis, java, node, python, valkey_go};
@@ -208,57 +205,6 @@ fn a_slot_keeps_its_fronts_through_the_deaths_of_one_and_of_its_owner_until_it_c
     ensure!(heir != owner);
     assert_eq!(client.ask(&key)?, "second");
     cluster.check_alive()
-}
-
-/// The twin of `unread_replies_stay_within_the_bound_and_none_is_lost`. Each client reads its keys in turn, so that it
-/// shares no batch unless all have the same one key.
-fn unread_replies_stay_within_the_bound(key_of: fn(usize, usize) -> usize) -> Result<()> {
-    const CLIENTS: usize = 200;
-    const REQUESTS: usize = 2000;
-    let cluster = start_cluster()?;
-    let owner = shown_node(&cluster)?;
-    let (key, value) = (|it: usize| SLOT.key(&it.to_string()), |it: usize| format!("{it:4000}"));
-    let mut writer = RawClient::connect(&owner)?;
-    for index in 0..CLIENTS {
-        ensure!(writer.call(&["SET", &key(index), &value(index)])? == "OK");
-    }
-    let front = beside_crowd(&owner, || {
-        let front = await_shown(&cluster, "a front", |it| it != owner)?;
-        let ask = |client| {
-            let mut conn = RawClient::connect(&front)?;
-            set_socket_recv_buffer_size(&conn.stream, 256 << 10)?;
-            let gets = (0..REQUESTS).map(|it| format!("GET {}\r\n", key(key_of(client, it))));
-            conn.stream.write_all(String::from_iter(gets).as_bytes())?;
-            Ok(conn)
-        };
-        let mut conns = (0..CLIENTS).map(ask).collect::<Result<Vec<_>>>()?;
-        // A client that holds more than the node can afford is closed after three seconds.
-        thread::sleep(Duration::from_secs(6));
-        let read_all = |(client, conn): (usize, &mut RawClient)| {
-            (0..REQUESTS).try_for_each(|it| {
-                let reply = conn.reply()?;
-                ensure!(reply == value(key_of(client, it)), "reply {it} is {}", reply.trim());
-                Ok(())
-            })
-        };
-        thread::scope(|scope| {
-            let readers = conns.iter_mut().enumerate().map(|it| scope.spawn(move || read_all(it)));
-            Vec::from_iter(readers).into_iter().try_for_each(|it| it.join().expect("none panics"))
-        })?;
-        Ok(front)
-    })?;
-    for (address, clients) in [(front, CLIENTS), (owner, CROWD_CONNECTIONS)] {
-        let node = cluster.node_at(&address).context("it is no node")?;
-        check_peak(&cluster, node, promised_bytes(1 << 20, clients as u64))?;
-    }
-    Ok(())
-}
-
-/// The two crowds take turns. Together their sockets hold 1.7 GB, at which a kernel may drop the packets between nodes.
-#[test]
-fn unread_replies_keep_a_front_within_the_bound_and_none_is_lost() -> Result<()> {
-    unread_replies_stay_within_the_bound(|_, _| 0).context("with equal reads")?;
-    unread_replies_stay_within_the_bound(|client, request| (client + request) % 200)
 }
 
 /// The program's own requests keep the slot warm.

@@ -67,7 +67,6 @@ mod state_dir_faults;
 mod state_dirs;
 mod stock_clients;
 mod stock_tools;
-mod stored_writes;
 mod surges;
 mod tickets;
 mod tls;

@@ -3,8 +3,6 @@
 mod cancels;
 mod flushes;
 mod losses;
-mod matches;
-mod standbys;
 mod trials;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -612,7 +610,6 @@ fn no_flaw_in_any_one_object_goes_unnoticed_and_changes_a_key() {
             is_import: false,
             announced_us: None,
             damaged_slots: None,
-            follows: false,
         };
         let mut keys = Vec::new();
         let visit = &mut |KeyPiece { key, value, .. }: KeyPiece<'_>| {

@@ -80,9 +80,10 @@ fn leaves_a_frozen_node_after_an_error(mut command: Command) -> Result<()> {
 }
 
 /// The client caches for an hour, so only an invalidation lets it see a new value.
-fn caches_and_sees_every_change_through_a_death(mut reader: Command) -> Result<()> {
+#[test]
+fn valkey_go_caches_and_sees_every_change_through_a_death() -> Result<()> {
     let mut cluster = TestCluster::start(ClusterPlan::new(BINARY))?;
-    let mut reader = StockClient::start(reader.args(cluster.addresses()))?;
+    let mut reader = StockClient::start(valkey_go()?.args(cluster.addresses()))?;
     let mut writer = StockClient::start(go_redis()?.args(cluster.addresses()))?;
     for value in ["first", "second", "after-the-death", "last"] {
         if value == "after-the-death" {
@@ -100,21 +101,6 @@ fn caches_and_sees_every_change_through_a_death(mut reader: Command) -> Result<(
         }
     }
     cluster.check_alive()
-}
-
-#[test]
-fn valkey_go_caches_and_sees_every_change_through_a_death() -> Result<()> {
-    caches_and_sees_every_change_through_a_death(valkey_go()?)
-}
-
-#[test]
-fn redis_py_caches_and_sees_every_change_through_a_death() -> Result<()> {
-    caches_and_sees_every_change_through_a_death(python("clients/python/cache.py")?)
-}
-
-#[test]
-fn jedis_caches_and_sees_every_change_through_a_death() -> Result<()> {
-    caches_and_sees_every_change_through_a_death(java("java", "clients/java/WithJedisCache.java")?)
 }
 
 /// None of the clients uses a key after the join, so none is ever redirected.

@@ -15,7 +15,7 @@ const VERSIONS: &str = "STRIPEWELL_PRETEND_VERSIONS";
 
 #[test]
 fn a_cluster_is_upgraded_twice_under_load_and_then_turns_its_first_release_away() {
-    let env = vec![(VERSIONS.to_owned(), "3-3".to_owned())];
+    let env = vec![(VERSIONS.to_owned(), "4-4".to_owned())];
     let plan = ClusterPlan {
         nodes: 7,
         store: StoreKind::Etcd { controllers: 2 },
@@ -23,9 +23,9 @@ fn a_cluster_is_upgraded_twice_under_load_and_then_turns_its_first_release_away(
         ..ClusterPlan::new(BINARY)
     };
     under_load(plan, |cluster, load| {
-        roll_out("3-4", cluster, load)?;
-        cluster.run(&["set", "cluster-version", "4"])?;
         roll_out("4-5", cluster, load)?;
+        cluster.run(&["set", "cluster-version", "5"])?;
+        roll_out("5-6", cluster, load)?;
         for controller in [0, 1].map(ProcessId::Controller) {
             let log = cluster.supervised(controller).process().log();
             ensure!(!log.contains("rebuilding"), "protection dropped:\n{log}");
@@ -33,9 +33,9 @@ fn a_cluster_is_upgraded_twice_under_load_and_then_turns_its_first_release_away(
 
         let controller = cluster.supervised(ProcessId::Controller(0));
         let mut old = cluster.operator().command(&["node", "--listen", "0", "--controller"]);
-        old.arg(controller.advertised().to_string()).env(VERSIONS, "3-3");
-        expect_failure(old, "protocol versions 4 to 5 and this end 3 to 3: upgrade the older")?;
-        wait_to_print(controller.process(), "protocol versions 3 to 3").map(drop)
+        old.arg(controller.advertised().to_string()).env(VERSIONS, "4-4");
+        expect_failure(old, "protocol versions 5 to 6 and this end 4 to 4: upgrade the older")?;
+        wait_to_print(controller.process(), "protocol versions 4 to 4").map(drop)
     });
 }
 

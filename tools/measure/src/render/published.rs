@@ -33,18 +33,8 @@ const fn row(label: &'static str, experiment: &'static str, figure: Figure) -> R
     Row { label, experiment, figure, case: "", unmeasured: "" }
 }
 
-impl Row {
-    const fn of(self, case: &'static str) -> Self {
-        Self { case, ..self }
-    }
-}
-
 const fn goodput(label: &'static str, case: &'static str) -> Row {
-    row(label, "crowd", GoodAnswersPerSecond).of(case)
-}
-
-const fn command(label: &'static str, family: &'static str, case: &'static str) -> Row {
-    row(label, family, PipelinedPerCpuSecond).of(case)
+    Row { case, ..row(label, "crowd", GoodAnswersPerSecond) }
 }
 
 const BENCHMARKS: &str = "docs/benchmarks.md";
@@ -84,6 +74,19 @@ const TABLES: &[Table] = &[
         rows: &[
             row("loaded", "loaded", MemoryRatio),
             row("after every key is rewritten five times", "churn", MemoryRatio),
+            row("20 s after half is deleted", "delete", MemoryRatio),
+            row("loaded, at 6+2", "wide", MemoryRatio),
+            row("values of 100 B that expire, at 6+2", "small", MemoryRatio),
+        ],
+    },
+    Table {
+        page: BENCHMARKS,
+        suite: "peaks",
+        columns: &[(Stripewell, "the highest peak")],
+        rows: &[
+            row("4+2, 8 nodes, 2 GB", "4+2", PeakMemoryRatio),
+            row("6+2, 10 nodes, 12 GB", "6+2", PeakMemoryRatio),
+            row("10+2, 14 nodes, 4 GB", "10+2", PeakMemoryRatio),
         ],
     },
     Table {
@@ -94,6 +97,7 @@ const TABLES: &[Table] = &[
             row("JSON inventories and sessions, with random ids", "json-fast", MemoryRatio),
             row("those, MessagePack, protobuf and tokens", "mixed-fast", MemoryRatio),
             row("real records of three games", "real-fast", MemoryRatio),
+            row("the same, with `tight`", "real-tight", MemoryRatio),
         ],
     },
     Table {
@@ -101,90 +105,54 @@ const TABLES: &[Table] = &[
         suite: "plain-cache",
         columns: &[
             (Stripewell, "Stripewell"),
-            (Valkey, "Valkey"),
-            (ValkeyReplicated, "with two replicas"),
+            (Baseline, "0.1.0"),
+            (Valkey, "Valkey, no replicas"),
         ],
         rows: &[
             row(
                 "requests per CPU second, 3,900 connections a node",
-                "plain",
+                "crowd",
                 OperationsPerCpuSecond,
-            )
-            .of("a crowd"),
-            row("the same with TLS", "tls", OperationsPerCpuSecond).of("a crowd, TLS"),
-            row("requests per CPU second, pipelined 16 deep", "plain", OperationsPerCpuSecond)
-                .of("16 deep"),
-            row("the same with TLS", "tls", OperationsPerCpuSecond).of("16 deep, TLS"),
-            row("median read", "plain", ReadP50Us),
-            row("read p99", "plain", ReadP99Us),
-            row("median write", "plain", WriteP50Us),
-            row("write p99", "plain", WriteP99Us),
-            row("requests a second at the peak", "threads", OperationsPerSecond).of("the peak"),
-            row("the same with TLS", "threads-tls", OperationsPerSecond).of("the peak, TLS"),
-            row("reads of one key a second", "threads", OperationsPerSecond).of("reads of one key"),
-        ],
-    },
-    Table {
-        page: BENCHMARKS,
-        suite: "commands",
-        columns: &[(Stripewell, "Stripewell"), (Valkey, "Valkey")],
-        rows: &[
-            command("`GET` of 200 B", "strings", "200 B: `GET @`"),
-            command("`SET` of 200 B", "strings", "200 B: `SET @ *200`"),
-            command("`HGETALL` of an inventory", "inventories", "an inventory: `HGETALL @`"),
-            command("`HINCRBY` of its gold", "inventories", "an inventory: `HINCRBY @ gold 3`"),
-            command("`HSET` of an item", "inventories", "an inventory: `HSET @ slot:#18 ITEM`"),
-            command(
-                "a purchase, as a script of three calls",
-                "inventories",
-                "an inventory: `EVALSHA SCRIPT 1 @ 2`",
             ),
-            command(
-                "`ZRANGE` of the top ten of 50",
-                "boards",
-                "50 scores: `ZRANGE @ 0 9 REV WITHSCORES`",
-            ),
-            command("`ZINCRBY`", "boards", "50 scores: `ZINCRBY @ 5 player:#50`"),
-            command(
-                "`RPUSH` and `LPOP`, 20 elements",
-                "lists",
-                "20 elements: `RPUSH @ *40; LPOP @`",
-            ),
-            command("`PFCOUNT`", "sketches", "10,000 visitors: `PFCOUNT @`"),
-            command("`GET` of 100 KB", "long-strings", "100 KB: `GET @`"),
-            command("`SET` of 100 KB", "long-strings", "100 KB: `SET @ *100000`"),
-        ],
-    },
-    Table {
-        page: BENCHMARKS,
-        suite: "recovery",
-        columns: &[(Stripewell, "Stripewell")],
-        rows: &[
-            row("one node dies: longest wait", "real", OutageSeconds),
-            row("protected again after", "real", ProtectionSeconds),
-            row("median read meanwhile, over calm", "real", RebuildReadP50OverCalm),
-            row("read p99 meanwhile, over calm", "real", RebuildReadP99OverCalm),
-            row("read p99 in calm", "real", CalmReadP99Us),
-            row("the busiest source sends", "real", BusiestSourceMbPerS),
-            row("CPU for each GiB rebuilt", "real", CpuSecondsPerGib),
-            row("two die at once: longest wait", "two", OutageSeconds),
-            row("protected again after", "two", ProtectionSeconds),
-            row("read p99 meanwhile, over calm", "two", RebuildReadP99OverCalm),
+            row("the same with TLS", "crowd-tls", OperationsPerCpuSecond),
+            row("requests per CPU second, pipelined 16 deep", "pipelined", OperationsPerCpuSecond),
+            row("the same with TLS", "pipelined-tls", OperationsPerCpuSecond),
+            row("requests a second at the peak", "peak", OperationsPerSecond),
+            row("the same with TLS", "peak-tls", OperationsPerSecond),
+            row("reads of one key a second", "hot-key", OperationsPerSecond),
         ],
     },
     Table {
         page: BENCHMARKS,
         suite: "overload",
-        columns: &[(Stripewell, "Stripewell"), (ValkeyReplicated, "Valkey, two replicas")],
+        columns: &[
+            (Stripewell, "Stripewell"),
+            (Baseline, "0.1.0"),
+            (ValkeyReplicated, "Valkey, two replicas"),
+        ],
         rows: &[
             goodput("offered 100k a second", "crowd, offered 100k"),
             goodput("150k", "crowd, offered 150k"),
             goodput("200k", "crowd, offered 200k"),
             goodput("300k", "crowd, offered 300k"),
             goodput("400k", "crowd, offered 400k"),
-            row("300k, over only 6 connections a node", "few", GoodAnswersPerSecond)
-                .of("few, offered 300k"),
-            row("400k, over those", "few", GoodAnswersPerSecond).of("few, offered 400k"),
+        ],
+    },
+    Table {
+        page: BENCHMARKS,
+        suite: "kestrel",
+        columns: &[
+            (Stripewell, "Stripewell"),
+            (Redis, "Redis"),
+            (Valkey, "Valkey"),
+            (ValkeyReplicated, "Valkey, two replicas"),
+        ],
+        rows: &[
+            row("requests per CPU second", "pod", OperationsPerCpuSecond),
+            row("the same, pipelined 16 deep", "pod", PipelinedPerCpuSecond),
+            row("read p99", "pod", ReadP99Us),
+            row("write p99", "pod", WriteP99Us),
+            row("memory over raw data", "pod", MemoryRatio),
         ],
     },
 ];

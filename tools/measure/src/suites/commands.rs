@@ -3,7 +3,7 @@
 use std::thread;
 
 use anyhow::Context;
-use testkit::command_load::{CommandLoad, KeySet, UNREACHED_READ_RATE, keys};
+use testkit::command_load::{CommandLoad, KeySet, keys};
 
 use crate::environment::Trial;
 use crate::experiment::Contender::{self, Baseline, ProfileGuided, Stripewell, Valkey};
@@ -13,12 +13,7 @@ use crate::results::RunResult;
 use crate::servers::{ClusterShape, RunningCluster};
 
 const CONTENDERS: &[Contender] = &[Stripewell, ProfileGuided, Baseline, Valkey];
-const SHAPE: ClusterShape = ClusterShape {
-    nodes: 5,
-    code: "3+2",
-    hot_key_reads: Some(UNREACHED_READ_RATE),
-    ..ClusterShape::DEPLOYED
-};
+const SHAPE: ClusterShape = ClusterShape { nodes: 5, code: "3+2", ..ClusterShape::DEPLOYED };
 const CONNECTIONS: usize = 32;
 const DEPTH: usize = 16;
 

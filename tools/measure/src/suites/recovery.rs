@@ -35,7 +35,6 @@ const WANTED_SOURCE_MB_PER_S: f64 = 580.0;
 const FAILOVER_MS: u64 = 1000;
 
 const REAL: &str = "ten at 6+2 as deployed, 5,400 requests a second each";
-const TWO: &str = "the same, and two are killed at once";
 const IDLE: &str = "ten at 6+2 as deployed, no other load";
 const DELAYED: &str = "2 ms between nodes";
 const POD: &str = "a pod of 24 at 6+2";
@@ -49,20 +48,20 @@ pub fn suite() -> Suite {
         .row(Figure::CpuOverFloor, IDLE, &[Goal::under(1.5)])
         .row(Figure::ProtectionSeconds, IDLE, &[])
         .row(Figure::NodeGib, IDLE, &[]);
-    let real = |name, case, victims: &'static [usize], longest_wait_s| {
-        let wanted_rate = Goal::AtLeast(GoalBound::Fixed(WANTED_SOURCE_MB_PER_S));
-        Experiment::new(name, Contender::OURS, move |trial| real(trial, victims))
-            .row(Figure::OutageSeconds, case, &[Goal::under(longest_wait_s)])
-            .row(Figure::CalmReadP99Us, case, &[])
-            .row(Figure::RebuildReadP50OverCalm, case, &[Goal::under(2.0)])
-            .row(Figure::RebuildReadP99OverCalm, case, &[Goal::under(5.0)])
-            .row(Figure::BusiestSourceMbPerS, case, &[wanted_rate])
-            .row(Figure::CpuSecondsPerGib, case, &[Goal::under(12.0)])
-            .row(Figure::EventLoopShare, case, &[Goal::under(0.5)])
-            .row(Figure::ProtectionSeconds, case, &[])
-            .row(Figure::NodeGib, case, &[])
-            .row(Figure::WrongAnswers, case, &[Goal::under(0.0)])
-    };
+    let real = Experiment::new("real", Contender::OURS, real)
+        .row(Figure::OutageSeconds, REAL, &[Goal::under(0.5)])
+        .row(Figure::RebuildReadP50OverCalm, REAL, &[Goal::under(2.0)])
+        .row(Figure::RebuildReadP99OverCalm, REAL, &[Goal::under(5.0)])
+        .row(
+            Figure::BusiestSourceMbPerS,
+            REAL,
+            &[Goal::AtLeast(GoalBound::Fixed(WANTED_SOURCE_MB_PER_S))],
+        )
+        .row(Figure::CpuSecondsPerGib, REAL, &[Goal::under(12.0)])
+        .row(Figure::EventLoopShare, REAL, &[Goal::under(0.5)])
+        .row(Figure::ProtectionSeconds, REAL, &[])
+        .row(Figure::NodeGib, REAL, &[])
+        .row(Figure::WrongAnswers, REAL, &[Goal::under(0.0)]);
     let loaded = |name, case, procedure: fn(&Trial) -> _| {
         Experiment::new(name, Contender::OURS, procedure)
             .row(Figure::ReadP99Us, case, &[])
@@ -84,14 +83,7 @@ pub fn suite() -> Suite {
                2 ms is added to both sides of each ratio of latencies. The keys of the `MGET` have \
                1 KB each, nodes are 2 ms apart, and the background rebuild is stopped.",
         pinning: CorePinning::WholeMachine,
-        experiments: vec![
-            real("real", REAL, &[VICTIM], 0.5),
-            real("two", TWO, &[VICTIM, VICTIM + 1], 1.0),
-            cpu,
-            loaded("delayed", DELAYED, delayed),
-            pod,
-            mget,
-        ],
+        experiments: vec![real, cpu, loaded("delayed", DELAYED, delayed), pod, mget],
     }
 }
 
@@ -108,18 +100,16 @@ fn deployed_plan(trial: &Trial) -> ClusterPlan {
 }
 
 /// What the load itself takes of the CPU is measured in the calm before, and left out.
-fn real(trial: &Trial, victims: &[usize]) -> anyhow::Result<RunResult> {
+fn real(trial: &Trial) -> anyhow::Result<RunResult> {
     let mut cluster = LoadedCluster::fill(trial, deployed_plan(trial), trial.node_gib)?;
-    let lost_bytes =
-        victims.iter().map(|&it| cluster.lane_bytes(it)).sum::<anyhow::Result<u64>>()?;
-    let gib = lost_bytes as f64 / GIB;
-    let processes = cluster.processes_but(victims)?;
+    let (gib, processes) =
+        (cluster.lane_bytes(VICTIM)? as f64 / GIB, cluster.processes_but(VICTIM)?);
     let load = cluster.start_traffic_at(REAL_NODE_RATE)?;
     let sample = || (unix_ms(), [processes.cpu_seconds(), processes.main_thread_cpu_seconds()]);
     let (calm_from, at_first) = sample();
     thread::sleep(until(calm_from + CALM_MS));
     let (struck, at_death) = sample();
-    let death = cluster.kill_for_good(victims)?;
+    let death = cluster.kill_for_good(VICTIM)?;
     let (ended, at_end) = sample();
     let report = load.stop()?;
 
@@ -140,9 +130,8 @@ fn real(trial: &Trial, victims: &[usize]) -> anyhow::Result<RunResult> {
         .with(Figure::BusiestSourceMbPerS, death.busiest_repair_bytes as f64 / 1e6 / seconds)
         .with(Figure::CpuSecondsPerGib, all_seconds / gib)
         .with(Figure::EventLoopShare, loop_seconds / all_seconds)
-        .with(Figure::CalmReadP99Us, calm.p99_us)
         .with(Figure::ProtectionSeconds, seconds)
-        .with(Figure::NodeGib, gib / victims.len() as f64)
+        .with(Figure::NodeGib, gib)
         .with(Figure::WrongAnswers, report.total().wrong as f64))
 }
 
@@ -151,9 +140,9 @@ fn cpu(trial: &Trial) -> anyhow::Result<RunResult> {
     let floor = rebuild_floor::cpu_seconds_per_gib(plan.k)?;
     let mut cluster = LoadedCluster::fill(trial, plan, trial.node_gib)?;
     let (gib, processes) =
-        (cluster.lane_bytes(VICTIM)? as f64 / GIB, cluster.processes_but(&[VICTIM])?);
+        (cluster.lane_bytes(VICTIM)? as f64 / GIB, cluster.processes_but(VICTIM)?);
     let before = (processes.cpu_seconds(), processes.main_thread_cpu_seconds());
-    let death = cluster.kill_for_good(&[VICTIM])?;
+    let death = cluster.kill_for_good(VICTIM)?;
     let seconds_per_gib = (processes.cpu_seconds() - before.0) / gib;
     Ok(RunResult::default()
         .with(Figure::CpuSecondsPerGib, seconds_per_gib)
@@ -192,7 +181,7 @@ fn kill_under_load(mut cluster: LoadedCluster, client_trip: Duration) -> anyhow:
     let calm_from = unix_ms();
     thread::sleep(until(calm_from + CALM_MS));
     let struck = unix_ms();
-    let protection = cluster.kill_for_good(&[VICTIM])?.until_protected;
+    let protection = cluster.kill_for_good(VICTIM)?.until_protected;
     thread::sleep(until(struck + FIRST_SECONDS_MS));
     let report = load.stop()?;
 

@@ -76,7 +76,7 @@ fn events(trial: &Trial) -> anyhow::Result<RunResult> {
     let restart = cluster.kill_and_restart(&[2])?;
     let rolling = cluster.restart_in_turn()?;
     let restart_all = cluster.kill_and_restart(&Vec::from_iter(0..NODES))?;
-    let death = cluster.kill_for_good(&[3])?;
+    let death = cluster.kill_for_good(3)?;
     let traffic = load.stop()?;
 
     let percent_of_rebuild = |bytes: u64| 100.0 * bytes as f64 / death.repair_bytes as f64;

@@ -108,10 +108,10 @@ impl<'a> LoadedCluster<'a> {
         })
     }
 
-    pub fn kill_for_good(&mut self, nodes: &[usize]) -> anyhow::Result<Event> {
+    pub fn kill_for_good(&mut self, node: usize) -> anyhow::Result<Event> {
         self.observe("death", |it, before| {
-            let (dead, killed) = (it.ids(before, nodes), Instant::now());
-            it.cluster.kill_at_once(&Vec::from_iter(nodes.iter().copied().map(ProcessId::Node)));
+            let (dead, killed) = (it.ids(before, &[node]), Instant::now());
+            it.cluster.kill(ProcessId::Node(node));
             it.await_status("protection", |status| is_protected_without(status, &dead))?;
             Ok(Event { until_protected: killed.elapsed(), ..Event::default() })
         })
@@ -121,8 +121,8 @@ impl<'a> LoadedCluster<'a> {
         ProcessGroup::of(&Vec::from_iter(self.cluster.nodes().map(|node| self.pid(node))))
     }
 
-    pub fn processes_but(&self, victims: &[usize]) -> anyhow::Result<ProcessGroup> {
-        let others = self.cluster.nodes().filter(|node| !victims.contains(node));
+    pub fn processes_but(&self, victim: usize) -> anyhow::Result<ProcessGroup> {
+        let others = self.cluster.nodes().filter(|&node| node != victim);
         ProcessGroup::of(&Vec::from_iter(others.map(|node| self.pid(node))))
     }
 

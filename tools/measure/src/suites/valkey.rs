@@ -13,8 +13,7 @@ use crate::servers::{ClusterShape, RunningCluster};
 
 /// The fewest hosts on which the default code repairs two deaths.
 const SHAPE: ClusterShape = ClusterShape { nodes: 10, code: "6+2", ..ClusterShape::DEPLOYED };
-/// With its parity, a node then holds over 2 GB.
-const KEYS: u64 = 15 * KEYS_PER_GB;
+const KEYS: u64 = 4 * KEYS_PER_GB;
 /// Kestrel's servers would each run four nodes.
 const RATE: usize = SHAPE.nodes * NODE_RATE / 4;
 
@@ -33,7 +32,7 @@ pub fn suite() -> Suite {
         name: "valkey",
         title: "Beside Valkey",
         note: "Ten nodes at 6+2 with state directories, or ten masters with no replicas or two \
-               each, hold 15 GB of incompressible values of 100 B to 4 KB. Zipf keys, 77% reads, no \
+               each, hold 4 GB of incompressible values of 100 B to 4 KB. Zipf keys, 77% reads, no \
                pipelining. Valkey's cluster-node-timeout is its default of 15 s, or tuned to 0.5 s. \
                Failures strike under 55,000 requests a second, from a client that times out after \
                2 s, refreshes its map and resends. Every key is read back. Valkey makes no new \

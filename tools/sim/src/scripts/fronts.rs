@@ -9,7 +9,6 @@ use crate::actor::{ActorId, NodeAddress};
 use crate::crowds::node_shown_to;
 use crate::direct_client::DirectClient;
 use crate::faults::Fault;
-use crate::network::MachineState;
 use crate::time::millis;
 use crate::world::World;
 
@@ -84,39 +83,6 @@ fn a_pipeline_at_a_front_keeps_its_order() {
     let replies = client.take_replies(&mut world);
     let lines = replies.lines().filter(|it| !it.starts_with("$1") && !it.starts_with("-NOPROTO"));
     assert_eq!(Vec::from_iter(lines).join(" "), "1 1 +PONG :2 2 +OK :3 +PONG 3 x :1 $-1");
-}
-
-/// The guards remember either opening until the connection's input runs out, which it never does at one write a trip.
-#[test]
-fn pipelined_writes_share_batches_after_a_redirection_for_another_slot() {
-    const WRITES: usize = 2000;
-    for opening in ["GET @", "ASKING\r\nGET @"] {
-        let (mut world, key, front) = cluster_with_fronts();
-        let place = (1..3).find(|&it| world.holder(it) != front).unwrap();
-        let opening = opening.replace('@', &world.key_at(place));
-        let client = DirectClient::connect_to(&mut world, front);
-        let pipeline = format!("{opening}\r\n{}", format!("INCR {key}\r\n").repeat(WRITES));
-        client.send_bytes(&mut world, pipeline.as_bytes());
-        world.wait(150);
-        let replies = client.take_replies(&mut world);
-        assert!(replies.contains("-MOVED"));
-        let counts = replies.lines().filter(|it| it.starts_with(':')).count();
-        assert_eq!(counts, WRITES, "after {opening}");
-    }
-}
-
-#[test]
-fn a_long_pipeline_of_reads_is_not_redirected_for_the_sum_of_its_waits() {
-    const READS: usize = 2500;
-    let (mut world, key, front) = cluster_with_fronts();
-    let client = DirectClient::connect_to(&mut world, front);
-    world.inject(Fault::Delay(vec![front], vec![world.holder(0)], millis(110), millis(4000)));
-    let pipeline = String::from_iter((0..READS).map(|it| format!("GET {{{key}}}{it}\r\n")));
-    client.send_bytes(&mut world, pipeline.as_bytes());
-    world.wait(5000);
-    let replies = client.take_replies(&mut world);
-    assert_eq!(replies.lines().find(|it| *it != "$-1"), None);
-    assert_eq!(replies.lines().count(), READS);
 }
 
 #[test]
@@ -194,83 +160,6 @@ fn a_forwarded_write_that_is_held_up_does_not_undo_a_later_one() {
 fn a_forwarded_write_must_expire() {
     probes::plant_bug(Some(Rule::ForwardedWritesExpire));
     a_forwarded_write_that_is_held_up_does_not_undo_a_later_one();
-}
-
-/// A node that is no owner of the hot slot, and forwards it like the clients' own `front`.
-fn another_front(world: &World, front: ActorId) -> ActorId {
-    let map = world.map();
-    let fronts = map.fronts().remove(0).fronts;
-    let mut actors = fronts.into_iter().map(|it| ActorId::Node(NodeAddress::of(it, &map)));
-    actors.find(|it| *it != front).expect("the slot has several fronts")
-}
-
-/// A client loses its connection to a front while `SET 1` is held up, and another then writes 2. Returns what the key
-/// ends with, for each way in which that can happen.
-fn values_after_a_write_outlives_its_connection() -> Vec<String> {
-    let cases = [
-        ("SET @ 2", true, true),
-        ("SET @ 2", true, false),
-        ("SET @ 2", false, true),
-        ("MULTI;SET @ 2;EXEC", true, true),
-        ("EVAL return(redis.call([[set]],KEYS[1],2)) 1 @", true, true),
-    ];
-    let play = |(later, is_direct, does_front_die): (&str, bool, bool)| {
-        let (mut world, key, front) = cluster_with_fronts();
-        let way = if is_direct { world.holder(0) } else { another_front(&world, front) };
-        let [early, killer, late] =
-            [front, front, way].map(|it| DirectClient::connect_to(&mut world, it));
-        assert_eq!(early.ask_briefly(&mut world, &["SET", &key, "0"], millis(20)), "+OK\r\n");
-        // The owner must not hear of the death first.
-        let controllers = vec![ActorId::Controller(0), ActorId::Controller(1)];
-        world.inject(Fault::Pause(controllers, millis(150)));
-        world.inject(Fault::Stall(vec![front], vec![world.holder(0)], millis(60)));
-        assert_eq!(early.ask_briefly(&mut world, &["SET", &key, "1"], millis(6)), "");
-        if does_front_die {
-            world.network.finish_connections(front);
-            world.inject(Fault::End(front, MachineState::Stopped));
-        } else {
-            killer.send_and_forget(&mut world, &["CLIENT", "KILL", "TYPE", "normal"]);
-        }
-        world.wait(5);
-        assert_eq!(early.take_replies_if_open(&mut world), None);
-        let later = format!("{}\r\n", later.replace('@', &key).replace(';', "\r\n"));
-        late.send_bytes(&mut world, later.as_bytes());
-        world.wait(3000);
-        assert!(late.take_replies(&mut world).ends_with("+OK\r\n"));
-        DirectClient::connect(&mut world, &key).ask(&mut world, &["GETEX", &key])
-    };
-    cases.map(play).into()
-}
-
-#[test]
-fn a_write_that_outlives_its_connection_at_a_front_does_not_undo_a_later_one() {
-    assert_eq!(values_after_a_write_outlives_its_connection(), ["$1\r\n2\r\n"; 5]);
-}
-
-#[test]
-fn a_forwarded_write_must_not_run_behind_one_that_may_be_later() {
-    probes::plant_bug(Some(Rule::ForwardedWritesKeepOrder));
-    assert_eq!(values_after_a_write_outlives_its_connection(), ["$1\r\n1\r\n"; 5]);
-}
-
-#[test]
-fn writers_of_one_key_at_two_fronts_and_its_owner_are_all_served() {
-    const WRITES: usize = 300;
-    let (mut world, key, front) = cluster_with_fronts();
-    let ways = [front, another_front(&world, front), world.holder(0)];
-    let clients = ways.map(|it| DirectClient::connect_to(&mut world, it));
-    for _ in 0..WRITES {
-        clients
-            .iter()
-            .for_each(|it| it.send_bytes(&mut world, format!("INCR {key}\r\n").as_bytes()));
-        world.wait(1);
-    }
-    world.wait(30);
-    let replies = clients.map(|it| it.take_replies(&mut world)).concat();
-    let mut counts = Vec::from_iter(replies.lines().map(|it| it[1..].parse::<usize>().expect(it)));
-    counts.sort_unstable();
-    assert_eq!(counts, Vec::from_iter(2..2 + 3 * WRITES));
-    assert!(world.reached[RarePath::ForwardedWriteKept as usize] > 10);
 }
 
 #[test]

@@ -22,7 +22,6 @@ mod fewest_holders;
 mod forgetful_store;
 mod fronts;
 mod full_queue;
-mod functions;
 mod halts;
 mod handovers;
 mod held_watches;

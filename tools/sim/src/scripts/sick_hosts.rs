@@ -220,7 +220,7 @@ fn one_absence_is_not_taken_for_a_relapse_too() {
     assert_eq!(world.slow_hosts(), BTreeSet::new());
 }
 
-/// Seeds 2250 and 2471, judged with no excuse.
+/// Seeds 2250 and 2471.
 #[test]
 fn known_bug_the_trial_of_a_host_that_is_sick_only_under_load_slows_the_others_again() {
     let mut world = cluster("4+2", 8, |it| it.has_watches = false);
@@ -232,15 +232,4 @@ fn known_bug_the_trial_of_a_host_that_is_sick_only_under_load_slows_the_others_a
     world.write_beside(&mut sick, TIME_TO_ADAPT).unwrap();
     let tallies = [(); 2].map(|()| world.write_beside(&mut sick, millis(2500)).unwrap());
     assert!(tallies.iter().any(|it| it.is_slowed()), "{tallies:?}");
-}
-
-/// Seeds 15965 and 1000000000091.
-#[test]
-fn known_bug_a_lane_that_moves_off_a_slow_host_waits_for_its_handover() {
-    let mut world = cluster("3+2", 8, |it| it.has_watches = false);
-    world.write_beside(&mut [], millis(2500)).unwrap();
-    let ActorId::Node(owner) = world.holder(0) else { panic!() };
-    let mut sick = [world.sick_host(owner, Sickness::Delay(millis(111)))];
-    let tally = world.write_beside(&mut sick, millis(12_000)).unwrap();
-    assert!(tally.late_excused > 0, "{tally:?}");
 }

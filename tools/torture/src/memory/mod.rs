@@ -12,7 +12,7 @@ mod reported;
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use procfs::process::Process;
@@ -23,8 +23,6 @@ use crate::RunRecord;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 const SAMPLES_PER_SCRAPE: u32 = 4;
-/// The time that a restarted node has to hear a map, and to free the lanes that are no longer its own.
-const REOPENING_TIME: Duration = Duration::from_secs(5);
 const MIB: f64 = (1 << 20) as f64;
 
 /// What a node's bound depends on.
@@ -112,15 +110,13 @@ impl NodeProcess {
     /// Watches until the process or the run ends. Returns the most of its reported bound that the node took.
     fn watch(self, outside: &OutsideBound, record: &RunRecord, is_over: &AtomicBool) -> f64 {
         let mut reported = ReportedBound::default();
-        let found_at = Instant::now();
         let require = |within: Result<()>| {
             record.require(|| within.with_context(|| format!("memory: {}", self.address)))
         };
         while !is_over.load(Ordering::Relaxed) {
             for _ in 0..SAMPLES_PER_SCRAPE {
                 let Some(bytes) = self.resident_bytes() else { return reported.nearest() };
-                let is_reopening = self.state_dir.is_some() && found_at.elapsed() < REOPENING_TIME;
-                require(outside.check(&self.address, bytes as f64, is_reopening));
+                require(outside.check(&self.address, bytes as f64));
                 reported.handle_sample(bytes as f64);
                 thread::sleep(SAMPLE_INTERVAL);
             }

@@ -44,8 +44,6 @@ struct WatchState {
     this_episode: LanesByAddress,
     /// These still count, since a node keeps a lane until the place is whole elsewhere.
     last_episode: LanesByAddress,
-    /// What counted at each address's last sample. A state directory keeps that for as long as its node is down.
-    last_sampled: LanesByAddress,
     nearest: f64,
 }
 
@@ -94,19 +92,14 @@ impl OutsideBound {
         }
     }
 
-    /// Checks a sample that has just been taken of the node at this client address. A node that has just been
-    /// started on a state directory may keep the lanes there, since only a map can tell it that they are stale.
-    pub fn check(&self, address: &str, resident_bytes: f64, is_reopening: bool) -> Result<()> {
+    /// Checks a sample that has just been taken of the node at this client address.
+    pub fn check(&self, address: &str, resident_bytes: f64) -> Result<()> {
         let mut state = self.state.lock().unwrap();
         // A controller logs a map before it sends it, so the logs now have every lane that was in the sample.
         state.read_logs()?;
         let episodes = [&state.last_episode, &state.this_episode];
-        let mut lanes: BTreeSet<Lane> =
+        let lanes: BTreeSet<Lane> =
             episodes.iter().filter_map(|it| it.get(address)).flatten().copied().collect();
-        if is_reopening {
-            lanes.extend(state.last_sampled.get(address).into_iter().flatten());
-        }
-        state.last_sampled.insert(address.to_owned(), lanes.clone());
         let bound_bytes = self.holdings(&lanes).promised_bytes(self.coded_ratio());
         state.nearest = state.nearest.max(resident_bytes / bound_bytes);
         ensure!(

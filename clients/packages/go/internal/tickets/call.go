@@ -20,7 +20,6 @@ var (
 	// These leave no receipt, so a repeat reads again.
 	reads = strings.Fields(`
 		bitcount bitfield_ro bitpos dump eval_ro evalsha_ro exists expiretime get getbit getrange hexists
-		fcall_ro geodist geohash geopos georadius_ro georadiusbymember_ro geosearch
 		hexpiretime hget hgetall hkeys hlen hmget hpexpiretime hpttl hrandfield hscan hstrlen httl hvals lcs lindex
 		llen lpos lrange mget object pexpiretime pfcount pttl scard sdiff sinter sintercard sismember smembers
 		smismember sort_ro srandmember sscan strlen substr sunion touch ttl type xinfo xlen xpending xrange xread
@@ -31,7 +30,7 @@ var (
 	keyless = regexp.MustCompile(`^(acl|auth|client|cluster|clusterscan|command|config|debug|echo|flushall|flushdb|` +
 		`function|hello|info|keys|latency|memory|once|ping|s?publish|pubsub|scan|script|select|slowlog|wait|.*subscribe)$`)
 	blocking    = regexp.MustCompile(`^(bl(pop|move|mpop)|brpop(lpush)?|bz(pop(min|max)|mpop)|xread(group)?)$`)
-	keyIsSecond = regexp.MustCompile(`^(object|xinfo|xgroup|bitop|msetex|[lz]mpop|zunion|zinter|zdiff|[sz]intercard)$`)
+	keyIsSecond = regexp.MustCompile(`^(object|xinfo|xgroup|bitop|[lz]mpop|zunion|zinter|zdiff|[sz]intercard)$`)
 	manyKeys    = regexp.MustCompile(`^(mget|mset|del|unlink|exists|touch)$`)
 	script      = regexp.MustCompile(`^(eval|evalsha|fcall)(_ro)?$`)
 

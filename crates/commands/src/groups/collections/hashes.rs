@@ -35,7 +35,7 @@ pub const COMMANDS: &[CommandSpec] = &[
     data("hrandfield", -2, &[Read], |txn, args| random_members(txn, args, Hash),
         "Returns random fields."),
     data("hscan", -3, &[Read], |txn, args| scan(txn, args, Hash),
-        "Goes over the fields, a few at a time, perhaps with `NOVALUES`.").with_difference(SCAN_NOTE),
+        "Goes over the fields, a few at a time.").with_difference(SCAN_NOTE),
 ];
 
 fn hset(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {

@@ -4,7 +4,6 @@
 
 mod combinations;
 mod field_expiry;
-mod geo;
 mod hashes;
 mod multi_pop;
 pub(super) mod ranges;
@@ -18,7 +17,6 @@ use resp::{ReplyWriter, RequestArgs, RespVersion};
 pub use self::multi_pop::MultiPop;
 use self::samples::random_members;
 use super::scan::{MAX_SCAN_BYTES, ScanOptions, parse_cursor};
-use crate::arg::ArgExt;
 use crate::failure::{CommandResult, SYNTAX, fail};
 use crate::long_plan::{
     LongPlan, MemberOutput, READ_MEMBER_NS, ReplyShape, Source, StoreAnswer, StoreTarget,
@@ -31,7 +29,6 @@ use crate::scratch_bytes::ScratchBytes;
 use crate::typed_keyspace::Collection;
 
 pub const HASH_COMMANDS: &[&[CommandSpec]] = &[hashes::COMMANDS, field_expiry::COMMANDS];
-pub const GEO_COMMANDS: &[&[CommandSpec]] = &[geo::COMMANDS];
 pub const SET_COMMANDS: &[&[CommandSpec]] = &[sets::COMMANDS, combinations::SET_COMMANDS];
 pub const SORTED_SET_COMMANDS: &[&[CommandSpec]] =
     &[sorted_sets::COMMANDS, ranges::COMMANDS, combinations::SORTED_SET_COMMANDS];
@@ -204,15 +201,7 @@ fn scan(txn: &mut CommandTxn, args: RequestArgs, kind: ValueKind) -> CommandResu
     let collection = damaged.is_none().then(|| txn.keys.collection(&args[1], kind)).transpose()?;
     // Redis does not look at the options when the key is missing.
     let is_missing = collection.as_ref().is_some_and(|it| it.is_empty());
-    let (mut options, mut with_values) = (ScanOptions::DEFAULT, kind != ValueKind::Set);
-    let mut words = args.skip(if is_missing { args.len() } else { 3 }).iter();
-    while let Some(name) = words.next() {
-        if (kind == ValueKind::Hash) && name.is_keyword("novalues") {
-            with_values = false;
-        } else {
-            options.set(name, words.next().ok_or(SYNTAX)?)?;
-        }
-    }
+    let options = ScanOptions::parse(args.skip(if is_missing { args.len() } else { 3 }))?;
     if options.kind.is_some() {
         return fail(SYNTAX);
     }
@@ -222,13 +211,13 @@ fn scan(txn: &mut CommandTxn, args: RequestArgs, kind: ValueKind) -> CommandResu
         if options.pattern.matches(member.name, txn.meter)? {
             writer.bulk(member.name);
             match kind {
-                ValueKind::Hash if with_values => writer.bulk(member.value),
+                ValueKind::Hash => writer.bulk(member.value),
                 ValueKind::SortedSet => {
                     with_score_text(member.score, txn.meter, |it| writer.bulk(it))?
                 }
                 _ => {}
             }
-            count += if with_values { 2 } else { 1 };
+            count += if kind == ValueKind::Set { 1 } else { 2 };
         }
         Ok(())
     };

@@ -58,12 +58,12 @@ pub const COMMANDS: &[CommandSpec] = &[
 
 /// The options NX, XX, GT, LT, CH and INCR of `ZADD`, in that order.
 #[derive(Default)]
-pub struct AddOptions {
-    pub if_missing: bool,
-    pub if_present: bool,
+struct AddOptions {
+    if_missing: bool,
+    if_present: bool,
     if_greater: bool,
     if_less: bool,
-    pub counts_changes: bool,
+    counts_changes: bool,
     increments: bool,
 }
 
@@ -114,19 +114,8 @@ fn add(txn: &mut CommandTxn, args: RequestArgs, increments: bool) -> CommandResu
     let (options, pairs) = AddOptions::parse(args.skip(2), increments)?;
     let parse = |(score, name)| Ok((name, parse_score(score, txn.meter)?.ok_or(NOT_FLOAT)?));
     let items = pairs.pairs().map(parse).collect::<CommandResult<Vec<_>>>()?;
-    add_members(txn, &args[1], &options, items)
-}
-
-/// Gives each named member its score, as far as the `options` allow, and replies as `ZADD` does.
-#[inline]
-pub fn add_members(
-    txn: &mut CommandTxn,
-    key: &[u8],
-    options: &AddOptions,
-    items: Vec<(&[u8], f64)>,
-) -> CommandResult {
     let (mut counted, mut new) = (0, None);
-    txn.keys.update_members(key, SortedSet, items.into_iter(), |old, given| {
+    txn.keys.update_members(&args[1], SortedSet, items.into_iter(), |old, given| {
         let old = old.map(|member| member.score);
         new = options.new_score(old, given)?;
         let changed = new.filter(|_| new != old);

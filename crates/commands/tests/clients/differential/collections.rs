@@ -1,6 +1,10 @@
 //! Large collections against Redis, and the expiry of fields against Valkey.
 
-use super::{DifferentialPair, ROUNDS, parse};
+use std::process::Command;
+
+use testkit::redis_server;
+
+use super::{DifferentialPair, ROUNDS, RedisServer, parse};
 use crate::requests::{
     BULK_TEMPLATES, NAME_RANGE_TEMPLATES, UNORDERED_TEMPLATES, VALKEY_TEMPLATES, Words,
 };
@@ -62,7 +66,8 @@ fn replies_match_redis_for_large_collections() {
 #[test]
 fn the_expiry_of_fields_matches_valkey() {
     for (protocol, names) in [(2, 6), (3, 6), (2, 200), (2, 400)] {
-        let mut pair = DifferentialPair::with_valkey(protocol);
+        let valkey = RedisServer::of(Command::new(redis_server::valkey_program()));
+        let mut pair = DifferentialPair::with(valkey, protocol);
         pair.requests.1 = names;
         for _ in 0..ROUNDS / 3 {
             match pair.requests.0.u8(..100) {
@@ -77,31 +82,5 @@ fn the_expiry_of_fields_matches_valkey() {
             }
         }
         pair.ours.check_lanes();
-    }
-}
-
-#[test]
-fn msetex_matches_valkey() {
-    let mut pair = DifferentialPair::with_valkey(2);
-    for _ in 0..ROUNDS / 6 {
-        // Valkey 9.1 does not check that all the keys are in one slot, so here they always are.
-        let shape = pair.requests.pick(&[
-            "msetex 1 $k $v [nx|xx|keepttl]",
-            "msetex 2 {a}0|{a}1|{a}2 $v {a}2|{a}3 $v [nx|xx] exat|pxat|ex $t",
-            "msetex 0|-1|x|1|2|9 {a}0 {a}1 {a}2 {a}3 [get|persist|keepttl]",
-            "del|get $k",
-            "sadd $k 1",
-        ]);
-        pair.compare_shape(shape);
-        pair.compare_expiry();
-    }
-}
-
-#[test]
-fn a_scan_with_no_values_matches_valkey() {
-    let mut pair = DifferentialPair::with_valkey(2);
-    pair.compare_shape("hset {a}0 f1 x f2 y novalues z");
-    for _ in 0..100 {
-        pair.compare_shape("hscan {a}0|{a}1 0 [novalues] [match f1|novalues] [novalues|count]");
     }
 }

@@ -54,8 +54,7 @@ impl PlacePlanner<'_> {
         stand_in: Option<NodeId>,
     ) -> Option<[NodeId; 2]> {
         let (settings, stripe) = (&self.builder.map.settings, self.stripe(lane.stripe));
-        let is_wanted = settings.cluster_version >= Recording::VERSION
-            && settings.recording_limit != RecordingLimit::Nothing
+        let is_wanted = settings.recording_limit != RecordingLimit::Nothing
             && !settings.rebuilds_lost_racks
             && stripe.has_slots()
             && stripe.layers_of(lane.place).count() < MAX_LAYERS;

@@ -193,10 +193,14 @@ impl FakeNode {
             copies: self.copies.clone(),
             suspects: self.awaited.iter().filter_map(suspect).collect(),
             latency: LatencyReport {
-                slow_peers: self.slow_peers.clone(),
+                slow_peers: Vec::new(),
                 longest_wait,
                 dropouts: Vec::new(),
-                late_peers: self.late_peers.clone(),
+                late_peers: if self.late_peers.is_empty() {
+                    Vec::from_iter(self.slow_peers.iter().map(|&(it, wait)| always_late(it, wait)))
+                } else {
+                    self.late_peers.clone()
+                },
                 stop_length: self.stop_length,
                 cpu_percent: self.cpu_percent,
                 client_bytes_per_s: self.client_bytes_per_s,
@@ -295,4 +299,11 @@ impl FakeNode {
         }
         self.stats.memory.room = Some(room_bytes);
     }
+}
+
+/// The report of a peer that was late in ten of the last twenty ticks, with no prompt answer between.
+pub fn always_late(peer: NodeId, wait: Duration) -> LatePeer {
+    let ticks = 0b1111_1111_1000_0000_0001;
+    let misses = wait.div_duration_f32(cluster::timeouts::MIN_LATE_WAIT) * 10.0;
+    LatePeer { peer, ticks, misses: misses as u16, longest_wait: wait, is_erratic: false }
 }

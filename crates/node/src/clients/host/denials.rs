@@ -159,7 +159,6 @@ impl RequestAttempt<'_, '_, '_> {
             TxnDenial::Closed if map.settings.restore.as_ref().is_some_and(|it| it.is_flush()) => {
                 self.hold_or(WakeCondition::on(lane, None), HostError::Refused(FLUSHING_ERROR))
             }
-            TxnDenial::Closed if map.standby().is_some() => HostError::Refused(STANDBY_ERROR),
             TxnDenial::Closed => HostError::Refused(RESTORING_ERROR),
             TxnDenial::Unprotected => HostError::Refused(UNPROTECTED_ERROR),
             // No page can be decoded there, and no memory granted.

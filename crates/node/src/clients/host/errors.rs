@@ -20,8 +20,6 @@ pub const BEYOND_CACHE_ERROR: &str = "OOM this key's node has failed, and no oth
 /// would send the writes to other slots again.
 pub const RESTORING_ERROR: &str =
     "TRYAGAIN this key's slot is being restored: see `stripewell status`";
-pub const STANDBY_ERROR: &str =
-    "READONLY this cluster is a standby, and serves no key until `stripewell restore --promote`";
 pub const FLUSHING_ERROR: &str =
     "TRYAGAIN this key's slot is being flushed: see `stripewell status`";
 pub const JUST_CLOSED_ERROR: &str =

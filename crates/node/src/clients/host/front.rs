@@ -1,16 +1,11 @@
 //! What a request for a slot with [fronts](crate::fronts) gets in place of its transaction.
 
-use std::time::Duration;
-
 use cluster::{ClientHost, HashSlot, LaneId, MonoTime, NodeId};
 use commands::{HostError, NodeView};
 use probes::{RarePath, reach};
 
 use super::RequestAttempt;
 use crate::clients::WakeCondition;
-
-/// How often a write looks whether a round of the fronts' writes has ended. Those wake it sooner if they change the lane.
-const ROUND_RETRY_DELAY: Duration = Duration::from_millis(2);
 
 /// What one attempt at a request does about fronts.
 #[derive(Clone, Copy)]
@@ -66,28 +61,6 @@ impl RequestAttempt<'_, '_, '_> {
                 self.wait_until(lane, until)
             }
             _ => None,
-        }
-    }
-
-    /// Puts a write that has come straight from its client in order with those that come through fronts.
-    #[cold]
-    pub(super) fn admit_direct_write(
-        &mut self,
-        slot: HashSlot,
-        lane: LaneId,
-    ) -> Result<(), HostError> {
-        let (may_wait, now) = (!self.terms.is_overdue && !self.outcome.has_used_keys, self.now());
-        if self.fronts.write_order.admit_direct(slot, may_wait.then_some(self.terms.arrived), now) {
-            return Ok(());
-        }
-        Err(self.wait_until(lane, now + ROUND_RETRY_DELAY).expect("it is not overdue"))
-    }
-
-    /// A flush overtakes the forwarded writes of all the lane's slots.
-    #[cold]
-    pub(super) fn handle_write_of_lane(&mut self, lane: LaneId) {
-        if let (Some(map), now) = (self.node.map, self.now()) {
-            self.fronts.write_order.handle_unseen_writes(|slot| map.lane_of(slot) == lane, now);
         }
     }
 

@@ -95,11 +95,7 @@ pub struct AttemptTerms {
     pub is_ahead_of_queue: bool,
     /// Whether an earlier request of its pipeline has read or written a lane.
     pub follows_served_request: bool,
-    /// Whether an earlier reply of its connection is held.
-    pub has_held_replies: bool,
     pub front_route: FrontRoute,
-    /// Whether the request may write, and so could overtake a write that a front has forwarded.
-    pub may_overtake_front: bool,
 }
 
 /// What an attempt has shown, besides its reply.
@@ -270,9 +266,6 @@ impl RequestAttempt<'_, '_, '_> {
 
 impl CommandHost for RequestAttempt<'_, '_, '_> {
     fn transact(&mut self, lane: LaneId, work: TxnBody<'_>) -> Result<(), HostError> {
-        if self.terms.may_overtake_front {
-            self.handle_write_of_lane(lane);
-        }
         let outcome = containment::exempt(|| self.run(lane, None, self.may_be_late(lane), work));
         outcome.inspect_err(|error| self.request.is_turned_away = *error != HostError::Wait)
     }
@@ -292,9 +285,6 @@ impl CommandHost for RequestAttempt<'_, '_, '_> {
         self.follow_redirect(slot, lane)?;
         if let FrontRoute::Steer(_) | FrontRoute::Wait(_) = self.terms.front_route {
             self.steer(lane)?;
-        }
-        if self.terms.may_overtake_front {
-            self.admit_direct_write(slot, lane)?;
         }
         let outcome = if self.guard.recency.is_plain()
             && !self.may_be_late(lane)

@@ -60,14 +60,6 @@ impl NodeView for RequestAttempt<'_, '_, '_> {
         }
     }
 
-    fn has_held_replies(&self) -> bool {
-        self.terms.has_held_replies
-    }
-
-    fn backup_lag(&self, lane: cluster::LaneId) -> Option<std::time::Duration> {
-        self.node.jobs.backup_lag(self.node.lanes.get(lane)?.data()?, self.now())
-    }
-
     fn stats(&mut self) -> NodeStats {
         containment::exempt(|| stats::gather(self.node, self.stats))
     }

@@ -37,9 +37,6 @@ impl RequestPipeline {
         if runner.fronts.is_active() {
             terms.front_route = self.front_route(input, runner, node);
         }
-        if runner.fronts.write_order.is_active() {
-            terms.may_overtake_front = runner.engine.is_direct_write(self.client, input);
-        }
         let is_behind_gates = self.may_meet_stuck_lane(runner);
         let (out, held_gates) = self.replies.tail_and_gates();
         let mut attempt = RequestAttempt {
@@ -140,9 +137,7 @@ impl RequestPipeline {
             allowance_us: turn.allowance_us,
             is_ahead_of_queue: turn.is_ahead_of_queue,
             follows_served_request: self.input.has_served_request,
-            has_held_replies: self.replies.held_count() > 0,
             front_route: FrontRoute::Usual,
-            may_overtake_front: false,
         }
     }
 

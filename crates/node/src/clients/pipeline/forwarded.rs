@@ -120,10 +120,9 @@ impl RequestPipeline {
         let first = engine.forwardable(self.client, input).expect("its route says so");
         let (slot, lane, start) = (first.slot, map.lane_of(first.slot), self.input.consumed_bytes);
         // Only the first request has been put to the guards, so none of them may have anything to say.
-        let may_add =
-            self.guard.is_calm_in((slot, lane), node.last_turn_at) && !engine.may_be_paused();
-        let may_be_late =
-            node.ownership.may_be_late(lane, self.guard.recency.stamp(), self.guard.has_hung_up());
+        let may_add = self.guard.is_ordinary_for_writes(&runner.guard, node.last_turn_at)
+            && !node.ownership.may_be_late(lane, self.guard.recency.stamp(), false)
+            && !engine.may_be_paused();
         let recorded_until = self.forwarding.as_ref().map_or(0, |it| it.recorded_until);
         let age = self.age_of_write(engine, node.txn_options.now);
         let (mut requests, mut sent) = (VecDeque::new(), Vec::new());
@@ -160,13 +159,7 @@ impl RequestPipeline {
             let has_room = has_room(requests.len()) && (sent.len() < MAX_BATCH_BYTES);
             next = has_room.then(|| engine.forwardable(self.client, &input[used..])).flatten();
             next.take_if(|it| {
-                let is_guarded = || {
-                    may_be_late
-                        || self.guard.may_be_repeat(&input[used..][..it.length], &runner.guard)
-                };
-                let must_go_alone =
-                    it.is_write() && ((age >= MIN_PATIENCE) || (!it.has_ticket && is_guarded()));
-                (it.slot != slot) || it.is_search || must_go_alone
+                (it.slot != slot) || it.is_search || (it.is_write() && (age >= MIN_PATIENCE))
             });
         }
         let has_write = requests.iter().any(|it| it.is_write);
@@ -176,17 +169,7 @@ impl RequestPipeline {
         }
 
         let (owner, login) = (map.owner(lane).node, engine.begin_forwarding(self.client));
-        let reply_bytes = runner.batch_reply_bytes();
-        let new = NewBatch {
-            owner,
-            login,
-            requests: &sent,
-            slot,
-            has_write,
-            is_shareable,
-            reply_bytes,
-            age,
-        };
+        let new = NewBatch { owner, login, requests: &sent, has_write, is_shareable, age };
         let stage = Stage::Sent(runner.fronts.batches.board(self.id, new));
         let is_reusable = is_shareable && (sent.len() == first.length) && (used < input.len());
         let arrived_until = start + input.len() as u64;
@@ -283,9 +266,6 @@ impl RequestPipeline {
             self.replies.tail_mut(),
         );
         runner.fronts.record_answer(slot, reply.len());
-        if is_write {
-            runner.engine.record_forwarded_write(self.client, (slot, reply), now);
-        }
         let error = reply.strip_prefix(b"-");
         if let Some(error) = error.filter(|_| self.replies.len() == before) {
             // Only the end of its connection can tell a client whose replies are off that a write may be missing.
@@ -303,10 +283,7 @@ impl RequestPipeline {
             }
         }
         let step = StepResult::Answered { consumed };
-        // A long pipeline of reads takes many batches, and must still advance if each is slow.
-        if is_write {
-            self.charge_wait(input.len(), since, now);
-        }
+        self.charge_wait(input.len(), since, now);
         // The owner counts the writes.
         self.finish_reply(
             Answer { step, input, before, since, has_used_keys: !is_write },

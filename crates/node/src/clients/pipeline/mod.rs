@@ -56,8 +56,6 @@ pub struct RequestPipeline {
     pub prefetched: PrefetchLookahead,
     /// Whether the driver has left input in the socket.
     pub has_unread_input: bool,
-    /// If the connection runs a front's batch, what that front has room for.
-    pub most_reply_bytes: u32,
     /// Set if the first requests have been forwarded to the owner of their slot.
     forwarding: Option<Box<Forwarding>>,
     steering: Option<Steering>,
@@ -118,7 +116,6 @@ impl RequestPipeline {
             charged: VirtualTime::default(),
             prefetched: PrefetchLookahead::default(),
             has_unread_input: false,
-            most_reply_bytes: u32::MAX,
             forwarding: None,
             steering: None,
         }

@@ -101,8 +101,7 @@ impl RequestPipeline {
             }
             StopPhase::Closing => return Some(ClientState::Closing),
         }
-        let is_output_full = self.replies.len()
-            > runner.reply_bytes().min(self.most_reply_bytes as usize)
+        let is_output_full = self.replies.len() > runner.reply_bytes()
             || self.replies.held_count() >= MAX_HELD_REPLIES
             || self.replies.is_paused();
         if is_output_full && self.wait().is_none() {

@@ -302,11 +302,6 @@ impl BackupWriter {
         }
     }
 
-    /// Whether the store is the one that most owners write to.
-    pub fn is_shared(&self) -> bool {
-        self.surveyor.is_shared()
-    }
-
     /// The memory that the writer holds, apart from the lanes' own logs.
     pub fn buffer_bytes(&self) -> usize {
         self.requests.size_bytes(|_| true) + self.checkpoints.buffer_bytes()

@@ -9,14 +9,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cluster::timeouts::HEARTBEAT_INTERVAL;
-use cluster::wire::ProtocolVersion;
 use cluster::{ClusterMap, HashSlot, MonoTime, NodeId, ReshapeBatchId, Stripe, StripeId};
 use probes::{Rule, follows_rule};
 
 use crate::transport::SwitchQuestion;
 
-/// From this cluster version on, the targets' holders answer, and their owners show no expiry that a source could undo.
-const FIRST_VERSION: ProtocolVersion = ProtocolVersion(4);
 /// Nobody is asked until a batch has been closed for this long. Nearly every switch is over sooner.
 const PATIENCE: Duration = HEARTBEAT_INTERVAL;
 /// The reads that arrive within this time share one round of questions.
@@ -47,7 +44,7 @@ pub enum SwitchProof {
 impl UnswitchedTargets {
     pub fn handle_map(&mut self, map: &ClusterMap, now: MonoTime) {
         self.0.retain(|&id, target| map.stripe(id).stage.batch() == Some(target.batch));
-        if map.settings.reshape.is_none() || map.settings.cluster_version < FIRST_VERSION {
+        if map.settings.reshape.is_none() {
             return;
         }
         let closed = map.stripes.iter().filter(|stripe| stripe.is_closed());

@@ -3,7 +3,6 @@
 mod cluster_clients;
 mod exactly_once;
 mod failures;
-mod functions;
 mod hangups;
 mod left_writes;
 mod messages;

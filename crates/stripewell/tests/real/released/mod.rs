@@ -23,7 +23,7 @@ use crate::returns;
 
 const CONTROLLER: ProcessId = ProcessId::Controller(0);
 
-const RELEASE: &str = "0.3.0";
+const RELEASE: &str = "0.4.0";
 
 /// Eight nodes of the last release with state directories, unless it is not in the git history.
 pub fn released_plan() -> Option<ClusterPlan> {

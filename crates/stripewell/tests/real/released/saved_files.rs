@@ -23,7 +23,7 @@ use crate::backups::{expect_refusal, files_in, plan, start};
 use crate::program::{small_plan, stripewell};
 
 const ANOTHER_BUILD: &str = "another build of Stripewell wrote";
-const RELEASES: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
+const RELEASES: [&str; 4] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"];
 const LATER_VERSION: [u8; 2] = (ProtocolVersion::NEWEST.0 + 1).to_le_bytes();
 
 /// A private copy of one folder of `tests/golden`.
@@ -139,12 +139,12 @@ fn a_saved_map_and_members_file_of_each_release_open_whole() -> Result<()> {
     Ok(())
 }
 
-/// The node stands for one of release 0.3.0 that still runs at cluster version 2.
+/// The node stands for one of release 0.4.0 that still runs at cluster version 3.
 #[test]
 fn a_controller_does_not_convert_the_map_of_nodes_that_still_run() -> Result<()> {
-    let (saved, port) = (copy_of("0.2.0/folder")?, ReservedPort::reserve()?);
+    let (saved, port) = (copy_of("0.3.0/folder")?, ReservedPort::reserve()?);
     let mut node = stripewell(&format!("node --listen 0 --controller {port}"));
-    node.env("STRIPEWELL_PRETEND_VERSIONS", "2-3");
+    node.env("STRIPEWELL_PRETEND_VERSIONS", "3-4");
     let _node = CapturedRun::start(node)?;
     let store = saved.path().join("store");
     let stored = fs::read(store.join("map"))?;
@@ -168,7 +168,7 @@ fn the_saved_records_of_a_state_directory_of_each_later_release_open_whole() -> 
             changes.iter().try_for_each(|change| map.apply(change))?;
         }
         map.validate()?;
-        ensure!(map.settings.cluster_version == ProtocolVersion(3), "{release}");
+        ensure!(map.settings.cluster_version == ProtocolVersion(4), "{release}");
         let status: Value = serde_json::from_slice(&fs::read(saved.path().join("status.json"))?)?;
         ensure!(status["version"] == map.version().0, "{release} had another map");
 

@@ -15,7 +15,7 @@ record Words(List<byte[]> all) {
           "acl|auth|client|cluster|clusterscan|command|config|debug|echo|flushall|flushdb|function|hello|info|keys"
               + "|latency|memory|once|ping|s?publish|pubsub|scan|script|select|slowlog|wait|.*subscribe");
   private static final Pattern KEY_IS_SECOND =
-      Pattern.compile("object|xinfo|xgroup|bitop|msetex|[lz]mpop|zunion|zinter|zdiff|[sz]intercard");
+      Pattern.compile("object|xinfo|xgroup|bitop|[lz]mpop|zunion|zinter|zdiff|[sz]intercard");
   private static final Pattern MANY_KEYS = Pattern.compile("mget|mset|del|unlink|exists|touch");
   private static final Pattern SCRIPT = Pattern.compile("(eval|evalsha|fcall)(_ro)?");
 
@@ -24,7 +24,6 @@ record Words(List<byte[]> all) {
       Set.of(
           """
           bitcount bitfield_ro bitpos dump eval_ro evalsha_ro exists expiretime get getbit getrange hexists
-          fcall_ro geodist geohash geopos georadius_ro georadiusbymember_ro geosearch
           hexpiretime hget hgetall hkeys hlen hmget hpexpiretime hpttl hrandfield hscan hstrlen httl hvals lcs
           lindex llen lpos lrange mget object pexpiretime pfcount pttl scard sdiff sinter sintercard sismember
           smembers smismember sort_ro srandmember sscan strlen substr sunion touch ttl type xinfo xlen xpending
