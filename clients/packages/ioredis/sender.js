@@ -62,15 +62,17 @@ function stagesOf(requests) {
   /** @type {Map<string | undefined, { stage: number, isRead: boolean }>} */
   const latest = new Map();
   const isAnyWide = requests.some(({ call }) => call.isWide);
+  let floor = 0;
   for (const request of requests) {
     const { isRead } = request.call;
     const tag = isAnyWide ? "" : request.call.tag;
     let stage = stages.length - 1;
     if (request.call.tag !== undefined) {
       const before = latest.get(tag);
-      stage = (before?.stage ?? 0) + Number(Boolean(before?.isRead) && !isRead);
+      stage = Math.max((before?.stage ?? 0) + Number(Boolean(before?.isRead) && !isRead), floor);
       latest.set(tag, { stage, isRead });
     }
+    if (request.call.isBarrier) floor = stage;
     stages[stage] ??= [];
     stages[stage].push(request);
   }
@@ -224,6 +226,8 @@ class Sender {
     const isBehind = this.#isHoldingAll || calls.some((call) => this.#backlogTags.has(call.tag));
     this.#isAwaitingRead ||= awaitsRead;
     this.#isHoldingAll ||= awaitsRead && calls.some((call) => call.isWide);
+    // Nothing passes a command with no key, such as FLUSHALL.
+    this.#isHoldingAll ||= (awaitsRead || isBehind) && calls.some((call) => call.isBarrier);
     if (awaitsRead || isBehind || (this.#clock === "being read" && batch.round === 0)) this.#hold(batch);
     else this.#try(batch);
   }

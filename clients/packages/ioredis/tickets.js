@@ -13,6 +13,8 @@ const KEYLESS = new RegExp(
   "^(acl|auth|client|cluster|clusterscan|command|config|debug|echo|flushall|flushdb|function|hello|info|keys|latency" +
     "|memory|once|ping|s?publish|pubsub|scan|script|select|slowlog|wait|.*subscribe)$",
 );
+// Of those, these neither change nor show any key, so a later command may pass them.
+const PASSABLE = /^(s?publish|ping|echo|time)$/;
 const BLOCKING = /^(bl(pop|move|mpop)|brpop(lpush)?|bz(pop(min|max)|mpop)|xread(group)?)$/;
 // These leave no receipt, so a repeat reads again.
 const READS = new Set(
@@ -101,6 +103,7 @@ class Call {
     this.mayBlock = BLOCKING.test(name);
     this.isRead = READS.has(name);
     this.isWide = hasAnyTag;
+    this.isBarrier = tag === undefined && !PASSABLE.test(name);
     this.watches = watches;
   }
 

@@ -7,7 +7,6 @@ import re
 import secrets
 import threading
 import time
-import weakref
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Any
@@ -26,6 +25,8 @@ KEYLESS = re.compile(
     "acl|auth|client|cluster|clusterscan|command|config|debug|echo|flushall|flushdb|function|hello|info|keys|latency"
     "|memory|once|ping|s?publish|pubsub|scan|script|select|slowlog|wait|.*subscribe"
 )
+# Of those, these neither change nor show any key, so a later command may pass them.
+PASSABLE = re.compile("s?publish|ping|echo|time")
 BLOCKING = re.compile("bl(pop|move|mpop)|brpop(lpush)?|bz(pop(min|max)|mpop)|xread(group)?")
 # These leave no receipt, so a repeat reads again.
 READS = frozenset(
@@ -117,6 +118,7 @@ class Call:
         self.may_block = bool(BLOCKING.fullmatch(name))
         self.is_read = name in READS
         self.is_wide = is_wide
+        self.is_barrier = tag is None and not PASSABLE.fullmatch(name)
         self.watches = watches
         self.series: Series | None = None
         self.number = 0
@@ -211,16 +213,20 @@ def stages_of(calls: Sequence[Call]) -> list[list[int]]:
     """Divides a pipeline, by the positions of its calls.
 
     A read that is sent again must not see a later write of its pipeline. So such a write goes in a later stage.
+    Nothing passes a command with no key, such as FLUSHALL, in either direction. So it shares no stage with keys.
     """
     stages: list[list[int]] = [[]]
     is_any_wide = any(call.is_wide for call in calls)
     latest: dict[str, int] = {}
     is_reading: dict[str, bool] = {}
+    floor = 0
     for position, call in enumerate(calls):
-        stage = len(stages) - 1
+        if position and call.is_barrier != calls[position - 1].is_barrier:
+            floor = len(stages)
+        stage = max(len(stages) - 1, floor)
         if call.tag is not None:
             tag = "" if is_any_wide else call.tag
-            stage = latest.get(tag, 0) + (is_reading.get(tag, False) and not call.is_read)
+            stage = max(latest.get(tag, 0) + (is_reading.get(tag, False) and not call.is_read), floor)
             latest[tag] = stage
             is_reading[tag] = call.is_read
         if stage == len(stages):
@@ -248,17 +254,17 @@ class Issuer:
     """Gives out the tickets of one client. The local clock stands in only while TIME fails."""
 
     def __init__(self) -> None:
-        self.start_afresh()
+        self._start_afresh()
         self._set_clock(time.time_ns() // 1000)
         self._next_reading: float | None = None
-        ISSUERS.add(self)
 
-    def start_afresh(self) -> None:
+    def _start_afresh(self) -> None:
         self._lock = threading.Lock()
         self._series = Series()
         # A call that may block has a series to itself, so that it keeps no receipt from being freed. The next such call
         # takes that series again, which frees the last one's receipt.
         self._spares: list[Series] = []
+        self._process = os.getpid()
 
     def wants_clock(self) -> bool:
         """Until the first reading has ended, every caller makes one. Later ones fall to a single caller."""
@@ -277,6 +283,10 @@ class Issuer:
     def begin(self, call: Call) -> None:
         if call.tag is None:
             return
+        # A child that kept its parent's id would get the replies to its parent's writes. No hook would tell of the
+        # fork if it was made in C, as by uWSGI.
+        if self._process != os.getpid():
+            self._start_afresh()
         with self._lock:
             series = self._series
             if call.may_block:
@@ -314,16 +324,3 @@ class Issuer:
 
     def _now(self) -> int:
         return self._offset + time.monotonic_ns() // 1000
-
-
-ISSUERS: weakref.WeakSet[Issuer] = weakref.WeakSet()
-
-
-def _after_fork() -> None:
-    # A child that kept its parent's id would get the replies to its parent's writes.
-    for issuer in ISSUERS:
-        issuer.start_afresh()
-
-
-if hasattr(os, "register_at_fork"):
-    os.register_at_fork(after_in_child=_after_fork)

@@ -29,6 +29,8 @@ var (
 	// These have no key, and so no receipt. Neither has a command with no argument.
 	keyless = regexp.MustCompile(`^(acl|auth|client|cluster|clusterscan|command|config|debug|echo|flushall|flushdb|` +
 		`function|hello|info|keys|latency|memory|once|ping|s?publish|pubsub|scan|script|select|slowlog|wait|.*subscribe)$`)
+	// Of those, these neither change nor show any key, so a later command may pass them.
+	passable    = regexp.MustCompile(`^(s?publish|ping|echo|time)$`)
 	blocking    = regexp.MustCompile(`^(bl(pop|move|mpop)|brpop(lpush)?|bz(pop(min|max)|mpop)|xread(group)?)$`)
 	keyIsSecond = regexp.MustCompile(`^(object|xinfo|xgroup|bitop|[lz]mpop|zunion|zinter|zdiff|[sz]intercard)$`)
 	manyKeys    = regexp.MustCompile(`^(mget|mset|del|unlink|exists|touch)$`)
@@ -65,10 +67,11 @@ type Call struct {
 	// Index is for the caller of Run, to find the command again.
 	Index int
 
-	tag      string
-	isByHash bool
-	mayBlock bool
-	isRead   bool
+	tag       string
+	isByHash  bool
+	mayBlock  bool
+	isRead    bool
+	isBarrier bool
 	// Whether it may use keys of any tag. A gateway takes some commands with keys of many, and a script may name none.
 	isWide bool
 	series *series
@@ -86,12 +89,15 @@ type Call struct {
 
 // NewCall makes the call of a command.
 func NewCall(words []string) *Call {
-	if len(words) < 2 {
+	if len(words) == 0 {
 		return &Call{}
 	}
 	name := strings.ToLower(words[0])
+	if len(words) < 2 || keyless.MatchString(name) {
+		return &Call{isBarrier: !passable.MatchString(name)}
+	}
 	call := &Call{
-		HasTicket: !keyless.MatchString(name),
+		HasTicket: true,
 		isByHash:  strings.HasPrefix(name, "evalsha"),
 		mayBlock:  blocking.MatchString(name),
 		isRead:    slices.Contains(reads, name),

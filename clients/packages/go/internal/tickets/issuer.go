@@ -62,7 +62,7 @@ func (it *Issuer) Run(ctx context.Context, calls []*Call, try func(pending []*Ca
 }
 
 // stagesOf divides a pipeline. A read that is sent again must not see a later write of its pipeline, so such a write
-// goes in a later stage.
+// goes in a later stage. Nothing passes a command with no key, such as FLUSHALL, so it shares no stage with keys.
 func stagesOf(calls []*Call) [][]*Call {
 	if len(calls) == 1 {
 		return [][]*Call{calls}
@@ -70,8 +70,12 @@ func stagesOf(calls []*Call) [][]*Call {
 	stages := [][]*Call{nil}
 	isAnyWide := slices.ContainsFunc(calls, func(call *Call) bool { return call.isWide })
 	latest, isReading := map[string]int{}, map[string]bool{}
-	for _, call := range calls {
-		stage := len(stages) - 1
+	floor := 0
+	for index, call := range calls {
+		if index > 0 && call.isBarrier != calls[index-1].isBarrier {
+			floor = len(stages)
+		}
+		stage := max(len(stages)-1, floor)
 		if tag := call.tag; call.HasTicket {
 			if isAnyWide {
 				tag = ""
@@ -80,6 +84,7 @@ func stagesOf(calls []*Call) [][]*Call {
 				latest[tag]++
 			}
 			isReading[tag] = call.isRead
+			latest[tag] = max(latest[tag], floor)
 			stage = latest[tag]
 		}
 		if stage == len(stages) {

@@ -41,6 +41,7 @@ final class Call {
 
   final boolean isRead;
   final boolean isWide;
+  final boolean isBarrier;
   final boolean mayBlock;
   private final boolean isByHash;
   private final List<Call> watches;
@@ -65,6 +66,7 @@ final class Call {
     isByHash = words.name().startsWith("evalsha");
     isRead = words.isRead();
     isWide = words.isWide();
+    isBarrier = words.isBarrier();
     mayBlock = words.blocksForMillis() > 0;
     watches = List.of();
   }
@@ -76,6 +78,7 @@ final class Call {
     isByHash = false;
     isRead = false;
     isWide = queued.stream().anyMatch(Words::isWide);
+    isBarrier = queued.subList(1, queued.size() - 1).stream().anyMatch(Words::isBarrier);
     mayBlock = false;
     this.watches = List.copyOf(watches);
   }

@@ -81,12 +81,20 @@ final class JedisSender implements CommandExecutor {
     var isAnyWide = requests.stream().anyMatch(request -> request.call.isWide);
     var latest = new HashMap<String, Integer>();
     var isReading = new HashMap<String, Boolean>();
+    var floor = 0;
+    var wasBarrier = requests.get(0).call.isBarrier;
     for (var request : requests) {
+      // Nothing passes a command with no key, such as FLUSHALL, so it shares no stage with keys.
+      if (request.call.isBarrier != wasBarrier) {
+        floor = stages.size();
+      }
+      wasBarrier = request.call.isBarrier;
       var tag = isAnyWide ? "" : request.call.tag;
-      var stage = stages.size() - 1;
+      var stage = Math.max(stages.size() - 1, floor);
       if (request.call.tag != null) {
         var followsRead = isReading.getOrDefault(tag, false) && !request.call.isRead;
-        stage = latest.merge(tag, followsRead ? 1 : 0, Integer::sum);
+        stage = Math.max(latest.getOrDefault(tag, 0) + (followsRead ? 1 : 0), floor);
+        latest.put(tag, stage);
         isReading.put(tag, request.call.isRead);
       }
       if (stage == stages.size()) {

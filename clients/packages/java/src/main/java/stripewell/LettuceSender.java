@@ -50,6 +50,7 @@ final class LettuceSender {
   private final LettuceOrder order = new LettuceOrder();
 
   private boolean isAnyOutOfTurn;
+  private boolean isBarrierHeld;
   private long sequence;
   private boolean isAwaitingClock;
   private boolean isWakeUpSet;
@@ -159,7 +160,7 @@ final class LettuceSender {
     }
     // A message must not overtake the write that it tells of.
     var isBehind = request.call.tag == null ? isAnyOutOfTurn : backlogTags.contains(request.call.tag);
-    return isBehind || (isAwaitingClock && request.attempt == null);
+    return isBehind || isBarrierHeld || (isAwaitingClock && request.attempt == null);
   }
 
   private void end(LettuceRequest request) {
@@ -190,6 +191,7 @@ final class LettuceSender {
 
   private void hold(LettuceRequest request) {
     backlog.put(request.sequence, request);
+    isBarrierHeld |= request.call.isBarrier;
     if (request.call.tag != null) {
       backlogTags.add(request.call.tag);
     }
@@ -200,6 +202,7 @@ final class LettuceSender {
     backlog.clear();
     backlogTags.clear();
     isAnyOutOfTurn = false;
+    isBarrierHeld = false;
     isWakeUpSet = false;
     for (var request : requests) {
       if (request.last().isDone()) {

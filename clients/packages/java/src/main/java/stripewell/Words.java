@@ -14,6 +14,8 @@ record Words(List<byte[]> all) {
       Pattern.compile(
           "acl|auth|client|cluster|clusterscan|command|config|debug|echo|flushall|flushdb|function|hello|info|keys"
               + "|latency|memory|once|ping|s?publish|pubsub|scan|script|select|slowlog|wait|.*subscribe");
+  // Of those, these neither change nor show any key, so a later command may pass them.
+  private static final Pattern PASSABLE = Pattern.compile("s?publish|ping|echo|time");
   private static final Pattern KEY_IS_SECOND =
       Pattern.compile("object|xinfo|xgroup|bitop|[lz]mpop|zunion|zinter|zdiff|[sz]intercard");
   private static final Pattern MANY_KEYS = Pattern.compile("mget|mset|del|unlink|exists|touch");
@@ -45,6 +47,11 @@ record Words(List<byte[]> all) {
     var name = name();
     return all.size() > 2
         && (MANY_KEYS.matcher(name).matches() || (SCRIPT.matcher(name).matches() && text(2).equals("0")));
+  }
+
+  /** Whether no request may pass it, in either direction. */
+  boolean isBarrier() {
+    return tag() == null && !PASSABLE.matcher(name()).matches();
   }
 
   boolean isRead() {
