@@ -14,7 +14,6 @@ use crate::hot_keys::HotKeys;
 use crate::lookahead::{Lookahead, PeekedKey};
 use crate::lost_watches::LostWatches;
 use crate::meter::RequestMeter;
-use crate::observers::TxnObservers;
 use crate::pubsub::{Message, PubSubAction, Subscriptions};
 use crate::random::SplitMix64;
 use crate::request::{ClientId, ClientSession, SharedState};
@@ -315,13 +314,10 @@ impl CommandEngine {
         self.shared.observers.changes.clear();
     }
 
-    /// Whether some client watches `key` or is blocked on it, or a long request has locked it or its slot. Such a key is
-    /// not evicted. [evict-spares-held]
-    pub fn holds_key(&mut self, key: &[u8]) -> bool {
-        let TxnObservers { watches, long, .. } = &mut self.shared.observers;
-        let is_slot_locked =
-            long.has_contested_slots() && long.lock_of(crate::slot::slot_of(key)).is_some();
-        (is_slot_locked || watches.contains(key)) && follows_rule(Rule::EvictSparesHeld)
+    /// Whether a request or a journal holds `key`, in the lane of `space`. Such a key is not evicted. [evict-spares-held]
+    pub fn holds_key(&mut self, space: &keyspace::Keyspace<'_>, key: &[u8]) -> bool {
+        crate::key_gate::is_held(&mut self.shared.observers, space, key)
+            && follows_rule(Rule::EvictSparesHeld)
     }
 
     /// The node has evicted `key`. Its clients that cache hear of that as they do of an expiry.

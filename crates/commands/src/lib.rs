@@ -50,6 +50,7 @@ mod groups;
 mod host;
 mod hot_keys;
 mod inspection;
+mod key_gate;
 mod key_locks;
 mod late_write;
 mod latency;

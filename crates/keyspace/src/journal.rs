@@ -23,8 +23,8 @@ use crate::operations::Keyspace;
 use crate::plain::PlainMemory;
 use crate::superblock::Superblock;
 
-/// The cluster version from which a lane may have a journal. Its batches are always laid out as in this version.
-pub const JOURNAL_VERSION: ProtocolVersion = ProtocolVersion(4);
+/// The batches of a journal are always laid out as in this version.
+const JOURNAL_VERSION: ProtocolVersion = ProtocolVersion(4);
 
 /// A batch takes no more effects once it has so many keys and members, or [`PIECE_BYTES`]. It is then applied in
 /// about a millisecond.
@@ -66,6 +66,16 @@ pub(crate) enum Effect {
     },
 }
 
+impl Effect {
+    fn key(&self) -> &[u8] {
+        let (Self::Copy(KeyCopy { key, .. })
+        | Self::Expire { key, .. }
+        | Self::Trim { key, .. }
+        | Self::StringPart { key, .. }) = self;
+        key
+    }
+}
+
 /// The effects of one transaction.
 ///
 /// Invariant: either all of them are trims, or none is.
@@ -76,6 +86,7 @@ pub struct JournalBatch {
     /// About the most that the effects add to a lane.
     growth_bytes: usize,
     has_trims: bool,
+    has_expiries: bool,
 }
 
 impl JournalBatch {
@@ -86,17 +97,22 @@ impl JournalBatch {
 }
 
 /// Gathers effects into batches.
-pub(crate) struct BatchBuilder<F> {
+pub(crate) struct BatchBuilder<'l, F> {
     open: JournalBatch,
+    is_locked: &'l dyn Fn(&[u8]) -> bool,
     emit: F,
 }
 
-impl<E, F: FnMut(JournalBatch) -> Result<(), E>> BatchBuilder<F> {
-    pub fn new(emit: F) -> Self {
-        Self { open: JournalBatch::default(), emit }
+impl<'l, E, F: FnMut(JournalBatch) -> Result<(), E>> BatchBuilder<'l, F> {
+    pub fn new(is_locked: &'l dyn Fn(&[u8]) -> bool, emit: F) -> Self {
+        Self { open: JournalBatch::default(), is_locked, emit }
     }
 
     pub fn push(&mut self, effect: Effect) -> Result<(), E> {
+        assert!(
+            (self.is_locked)(effect.key()) || !follows_rule(Rule::ForkKeepsToSlot),
+            "a fork changes only its own slot"
+        );
         let is_trim = matches!(effect, Effect::Trim { .. });
         let open = &self.open;
         if open.items >= BATCH_ITEMS
@@ -116,6 +132,7 @@ impl<E, F: FnMut(JournalBatch) -> Result<(), E>> BatchBuilder<F> {
         };
         open.items += (stored + removed).max(1);
         open.has_trims = is_trim;
+        open.has_expiries |= matches!(effect, Effect::Expire { .. });
         if stored > 0 {
             open.growth_bytes +=
                 stored * STORED_ITEM_BYTES + 2 * (open.encoded.len() - bytes_before);
@@ -145,6 +162,12 @@ impl Keyspace<'_> {
         batch: &JournalBatch,
         reserves_room: bool,
     ) -> Result<(), ValueError> {
+        // These keys had expired before the script began, so they go now, and are announced ahead of its writes.
+        if batch.has_expiries {
+            let mut expiries = decode(&batch.encoded)?;
+            expiries.retain(|effect| matches!(effect, Effect::Expire { .. }));
+            self.with_time_held(|keys| keys.apply_effects(&expiries))?;
+        }
         let padding_bytes = batch.growth_bytes.saturating_sub(batch.encoded.len());
         let padding = vec![PADDING; if reserves_room { padding_bytes } else { 0 }];
         let mut parts =
@@ -197,8 +220,15 @@ impl Keyspace<'_> {
     }
 
     /// Whether the transaction has passed a journal.
+    #[inline]
     pub fn has_journal(&self) -> bool {
-        self.superblock.journal_slot().is_some()
+        self.journal_slot().is_some()
+    }
+
+    /// The slot of that journal, whose keys the transaction must leave alone.
+    #[inline]
+    pub fn journal_slot(&self) -> Option<u16> {
+        self.superblock.journal_slot()
     }
 
     /// Applies the next batch of the lane's journal. Returns whether the lane still has one.
@@ -250,11 +280,7 @@ impl Keyspace<'_> {
     fn request_keys(&mut self, effects: &[Effect]) -> Result<(), TxnAbort> {
         let mut outcome = Ok(());
         for effect in effects {
-            let (Effect::Copy(KeyCopy { key, .. })
-            | Effect::Expire { key, .. }
-            | Effect::Trim { key, .. }
-            | Effect::StringPart { key, .. }) = effect;
-            match self.find_record(key[..].into()) {
+            match self.find_record(effect.key().into()) {
                 Err(TxnAbort::Absent) => outcome = Err(TxnAbort::Absent),
                 found => _ = found?,
             }

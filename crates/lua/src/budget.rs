@@ -71,6 +71,10 @@ impl Drop for MemoryReservation {
     }
 }
 
+fn steps_after_collection() -> usize {
+    if probes::collects_eagerly() { 0 } else { STEPS_PER_BATCH }
+}
+
 impl<'a> RunBudget<'a> {
     pub fn new(host: &'a mut dyn ScriptHost, memory_bytes: usize) -> Self {
         let memory = HeldMemory { free_bytes: Cell::new(memory_bytes), blocks: Cell::new(0) };
@@ -79,7 +83,7 @@ impl<'a> RunBudget<'a> {
             unreported_steps: 0,
             most_bytes: memory_bytes,
             collected_at_bytes: LEAST_GARBAGE_BYTES,
-            steps_between_instructions: STEPS_PER_BATCH,
+            steps_between_instructions: steps_after_collection(),
             memory: Rc::new(memory),
         }
     }
@@ -108,7 +112,7 @@ impl<'a> RunBudget<'a> {
     pub fn schedule_collection(&mut self) {
         let growth_bytes = (self.held_bytes() / 2).min(self.memory.free_bytes.get() / 2);
         self.collected_at_bytes = self.held_bytes() + growth_bytes.max(LEAST_GARBAGE_BYTES);
-        self.steps_between_instructions = STEPS_PER_BATCH;
+        self.steps_between_instructions = steps_after_collection();
     }
 
     /// Gives back so many blocks from [`Self::allocate`], of so many bytes in all.

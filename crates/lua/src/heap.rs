@@ -41,6 +41,7 @@ impl<'a> TableHeap<'a> {
     #[inline]
     pub fn write(&mut self, id: TableId) -> Option<(&mut Table, &mut RunBudget<'a>)> {
         let index = id.0.checked_sub(Library::KEYS.0)?;
+        debug_assert!(!self.tables[index].is_free, "no value names a table that has been freed");
         Some((&mut self.tables[index], &mut self.budget))
     }
 
@@ -153,7 +154,10 @@ impl<'a> TableHeap<'a> {
 #[inline]
 fn find<'t>(library: &'t Library, own: &'t [Table], id: TableId) -> &'t Table {
     match id.0.checked_sub(Library::KEYS.0) {
-        Some(index) => &own[index],
+        Some(index) => {
+            debug_assert!(!own[index].is_free, "no value names a table that has been freed");
+            &own[index]
+        }
         None => &library.tables[id.0],
     }
 }

@@ -28,7 +28,10 @@ pub fn is_aimed_at(seed: u64, rule: Rule) -> bool {
         | Rule::CountAbsentMembers
         | Rule::SubscribeOnceListed
         | Rule::TellOfGap => scenario.has_messaging_client,
-        Rule::ForkLocksSlot | Rule::JournalHoldsSlot => scenario.has_long_scripts,
+        Rule::ForkLocksSlot
+        | Rule::JournalHoldsSlot
+        | Rule::ForkKeepsToSlot
+        | Rule::GateEveryKey => scenario.has_long_scripts,
         Rule::RefuseLateWrites => stages(&[LateRequests]),
         Rule::AnswerInStream => stages(&[ReplacedParityAsks]),
         Rule::CheckPages | Rule::CheckEveryPage => scenario.storms.contains(&FaultPhase::Decay),

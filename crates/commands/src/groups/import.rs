@@ -90,6 +90,12 @@ impl Part {
         self.lane_slots.contains(&slot.0) && self.shard.contains(slot)
     }
 
+    /// The slot in which to read `key`, so that the request waits in line for no other.
+    fn slot_for(&self, key: &[u8]) -> HashSlot {
+        let slot = Some(slot_of(key)).filter(|_| follows_rule(Rule::GateEveryKey));
+        slot.filter(|&slot| self.contains(slot)).unwrap_or(self.slot)
+    }
+
     /// The mark, or nothing. Once the lanes are open, this removes it.
     fn mark(&self, txn: &mut CommandTxn) -> CommandResult<Vec<u8>> {
         Ok(txn.keys.string(&self.mark_key)?.unwrap_or_default().to_vec())
@@ -148,7 +154,9 @@ pub fn import(context: &mut RequestContext, args: RequestArgs) -> CommandResult 
         }
         _ if phase == ImportPhase::Checking || keeps_both_sides => fail(WRONG_PHASE),
         (b"keys", 1) => context.transact(slot, |txn| list_keys(txn, part, &words[0])),
-        (b"read", count @ 2..) if count % 2 == 0 => context.transact(slot, |txn| read(txn, words)),
+        (b"read", count @ 2..) if count % 2 == 0 => {
+            context.transact(Some(part.slot_for(&words[0])), |txn| read(txn, words))
+        }
         (b"hold", 3) => read_under_lock(context, part, &words[0], number(&words[1])?, &words[2]),
         (b"relist", 1) => relist(context, part, &words[0]),
         (b"track", 1 | 2) => track(context, part, &words[0], words.get(1)),
@@ -281,6 +289,11 @@ fn list_keys(txn: &mut CommandTxn, part: &Part, cursor: &[u8]) -> CommandResult 
 fn read(txn: &mut CommandTxn, words: RequestArgs) -> CommandResult {
     let (mut pieces, mut bytes) = (Vec::new(), 0);
     for (key, cursor) in words.pairs() {
+        // The request waits only for its first key's slot, and is asked for the other keys again.
+        let slot = slot_of(key);
+        if !pieces.is_empty() && Some(slot) != txn.slot && txn.keys.is_slot_held(slot) {
+            break;
+        }
         // The source may have keys that no lane could hold.
         let piece = match key.len() {
             ..=keyspace::MAX_KEY_BYTES => read_piece(txn, key, number(cursor)?)?,
@@ -328,7 +341,7 @@ fn read_under_lock(
         return Ok(());
     }
     let mut has_more = false;
-    let outcome = context.transact(Some(part.slot), |txn| {
+    let outcome = context.transact(Some(part.slot_for(key)), |txn| {
         let piece = read_piece(txn, key, cursor)?.map(EncodedPiece::new);
         has_more = piece.as_ref().is_some_and(|piece| piece.next_cursor != 0);
         txn.reply.array(2);

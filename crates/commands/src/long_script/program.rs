@@ -8,7 +8,7 @@ use keyspace::{Fork, ForkChanges, JournalBatch, Snapshot, ValueCompressor};
 use resp::{OwnedArgs, ReplyWriter, RequestArgs, RespVersion};
 
 use crate::acl::AccessControl;
-use crate::failure::{CommandFailure, CommandResult, exceed};
+use crate::failure::{CommandFailure, CommandResult};
 use crate::fork_link::{Errand, ForkLink, Holder};
 use crate::fork_outcome::ForkRun;
 use crate::groups;
@@ -17,6 +17,7 @@ use crate::observers::TxnObservers;
 use crate::random::SplitMix64;
 use crate::request::{CommandSpec, CommandTable, CommandTxn, MultiQueue, RequestContext};
 use crate::script_cache::ScriptCache;
+use crate::slot::slot_of;
 use crate::typed_keyspace::TypedKeyspace;
 
 /// A fork keeps this part of its memory in pages that it could fetch again.
@@ -24,9 +25,6 @@ const CACHE_DIVISOR: usize = 6;
 /// A reply is copied in one step whenever its buffer doubles.
 const MAX_REPLY_BYTES: usize = 64 << 20;
 const KEYS_PER_ANNOUNCEMENT: usize = 256;
-
-const NEEDS_JOURNAL: &str = "ERR a script or transaction that changes so much needs cluster version 4, so finish the \
-                             upgrade; it was rolled back";
 
 pub enum ProgramEnd {
     Ran(Box<ForkRun>),
@@ -55,7 +53,6 @@ pub struct Program {
     marks_script_errors: bool,
     now_us: u64,
     random_seed: u64,
-    may_use_journal: bool,
 }
 
 impl Program {
@@ -71,7 +68,6 @@ impl Program {
             None => Request::Script(table.resolve(args)?, args.iter().collect()),
         };
         let (shared, meter) = (&*context.shared, context.meter.for_fork(link.clone()));
-        let version = context.host.map().map(|map| map.settings.cluster_version);
         Ok(Self {
             request,
             fork: Fork::new(slot.map(|it| it.1), link.clone(), meter.max_bytes() / CACHE_DIVISOR),
@@ -90,7 +86,6 @@ impl Program {
             marks_script_errors: shared.marks_script_errors,
             now_us: context.now_us,
             random_seed: context.random_seed,
-            may_use_journal: version >= Some(keyspace::JOURNAL_VERSION),
         })
     }
 
@@ -173,16 +168,14 @@ impl Program {
         compressor: &mut ValueCompressor,
         reserves_room: bool,
     ) -> CommandResult<Option<JournalBatch>> {
-        let Self { link, fork, may_use_journal, .. } = self;
+        let Self { link, fork, slot, .. } = self;
         let (mut first, mut count) = (None, 0);
-        changes.write_batches(&mut fork.keys(compressor), |batch| {
+        let is_locked = &|key: &[u8]| Some(slot_of(key)) == *slot;
+        changes.write_batches(&mut fork.keys(compressor), is_locked, |batch| {
             count += 1;
             if count == 1 && batch.is_short() {
                 first = Some(batch);
                 return Ok(());
-            }
-            if !*may_use_journal {
-                return exceed(NEEDS_JOURNAL);
             }
             let mut batches = first.take().into_iter().chain([batch]);
             batches

@@ -214,6 +214,40 @@ fn nobody_sees_a_long_script_half_done_and_other_slots_of_its_lane_are_served() 
 }
 
 #[test]
+fn a_long_script_deletes_no_key_of_another_slot_that_had_expired_and_was_written_again() {
+    let mut clients = forking_node();
+    let leases = Vec::from_iter((0..200).map(|number| format!("{NEIGHBOUR}{number}")));
+    leases.iter().for_each(|key| _ = clients.ask(&format!("set {key} old px 1")));
+    clients.host.unix_us += 10_000;
+    let mut slices = 0;
+    let reply = run_sliced(&mut clients, &long(&format!("{FILL} return 1")), |clients| {
+        slices += usize::from(is_forked(clients));
+        // The snapshot is taken in the second slice.
+        for key in leases.iter().filter(|_| slices == 2) {
+            assert_eq!(clients.other_asks(&format!("set {key} new")), "OK");
+        }
+    });
+    assert_eq!((&reply[..], &clients.ask("get {k}300")[..]), (":1\r\n", "300"));
+    assert_eq!(clients.ask(&format!("exists {}", leases.join(" "))), "200");
+}
+
+#[test]
+fn a_long_script_commits_though_the_only_tracking_client_has_left_meanwhile() {
+    let script = long("for i = 1, 50000 do redis.call('get', '{k}' .. i) end return 1");
+    let (limits, mut slices) = (RequestLimits::MAX.with_long_script_us(u64::MAX / 100), 0);
+    let settings = CommandSettings { limits, ..SETTINGS };
+    let mut clients = TestClients::with_both(settings, clocks::stepping(0, 0));
+    clients.other_asks("hello 3; client tracking on bcast prefix page:");
+    let reply = run_sliced(&mut clients, &script, |clients| {
+        slices += usize::from(is_forked(clients));
+        if slices == 3 {
+            clients.clients.close(clients.ids[1]);
+        }
+    });
+    assert!(slices > 3 && reply == ":1\r\n", "{reply}");
+}
+
+#[test]
 fn a_read_that_has_waited_for_one_long_script_goes_before_the_next() {
     let (mut clients, read) = (forking_node(), b"get k\r\n");
     let script = long("return redis.call('incr', KEYS[1])");
@@ -359,15 +393,6 @@ fn a_long_script_with_a_ticket_runs_once() {
         );
     }
     assert_eq!(clients.ask("mget k {k}n"), "[1 1]");
-}
-
-#[test]
-fn until_the_upgrade_is_finished_a_long_script_may_change_only_a_little() {
-    let mut clients = forking_node();
-    clients.host.map.as_mut().unwrap().settings.cluster_version = cluster::ProtocolVersion(3);
-    assert_contains(clients.ask(&long(FILL)), "needs cluster version 4");
-    assert_eq!(clients.ask(&long("return redis.call('incr', KEYS[1])")), "1");
-    assert_eq!(clients.ask("dbsize"), "1");
 }
 
 #[test]

@@ -124,12 +124,16 @@ impl ForkChanges {
     }
 
     /// Gives `emit` the batches that make the snapshot's keys like those of the `fork`, in order.
+    ///
+    /// # Panics
+    /// At a key that is not `is_locked`, since others may have written it since the snapshot.
     pub fn write_batches<E: From<ValueError>>(
         &mut self,
         fork: &mut Keyspace<'_>,
+        is_locked: &dyn Fn(&[u8]) -> bool,
         emit: impl FnMut(JournalBatch) -> Result<(), E>,
     ) -> Result<(), E> {
-        let mut batches = BatchBuilder::new(emit);
+        let mut batches = BatchBuilder::new(is_locked, emit);
         for key in &self.expired {
             batches.push(Effect::Expire { key: key.to_vec(), now_ms: fork.now_ms })?;
         }

@@ -11,6 +11,8 @@ mod snapshots;
 use std::cell::Cell;
 use std::rc::Rc;
 
+use probes::{Rule, follows_rule};
+
 pub use self::changes::ForkChanges;
 use self::pages::ForkPages;
 use crate::compressor::ValueCompressor;
@@ -148,6 +150,12 @@ impl TxnMemory for Fork {
 
     fn record_expiry(&mut self, key: &[u8], _: ExpiredItem) {
         self.changes.note_expiry(key);
+    }
+
+    /// Whatever a fork removes is removed from the lane at the commit. By then a client may have written any key of
+    /// another slot again. [fork-keeps-to-slot]
+    fn holds_expired_keys(&mut self, _: u64) -> bool {
+        follows_rule(Rule::ForkKeepsToSlot)
     }
 
     fn record_passed_deadline(&mut self, at_ms: u64) {

@@ -243,6 +243,11 @@ pub trait TxnMemory {
         None
     }
 
+    /// Whether a key that has expired by `now_ms` may be reclaimed only when a request names it.
+    fn holds_expired_keys(&mut self, now_ms: u64) -> bool {
+        self.snapshot_link().is_some_and(|link| link.latest_background_ms() < now_ms)
+    }
+
     /// Says that one command of a script or a transaction has ended, or one piece of it, and another may follow.
     fn end_command(&mut self) {}
 

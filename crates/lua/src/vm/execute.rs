@@ -71,9 +71,11 @@ impl<'a> Vm<'a> {
                 self.unary(|vm, table| vm.index(table, vm.constant(name)))?
             }
             Instruction::GetMethod(name) => {
-                let object = self.pop();
-                let method = self.index(object.clone(), self.constant(name))?;
-                self.stack.extend([method, object]);
+                // The object stays on the stack, since an `__index` function may run the collector.
+                let position = self.stack.len() - 1;
+                let method = self.index(self.stack[position].clone(), self.constant(name))?;
+                let object = std::mem::replace(&mut self.stack[position], method);
+                self.stack.push(object);
             }
             Instruction::SetIndex(slot) => {
                 let (position, value) = (self.stack_index(slot), self.pop());

@@ -49,6 +49,17 @@ fn random_scripts_give_the_same_results() {
     }
 }
 
+/// A table or a closure that only Rust holds across a call is freed at once here, and its next use panics.
+#[test]
+fn scripts_give_the_same_results_if_garbage_is_collected_before_every_instruction() {
+    let lua = mlua::Lua::new();
+    probes::collect_eagerly(true);
+    let chosen = [include_str!("temporaries.lua"), include_str!("same_as_lua.lua")];
+    let chosen = chosen.iter().flat_map(|text| text.split("\n\n")).map(|it| format!("{it}\n"));
+    let random = (0..rounds() / 5).map(|seed| generator::statements(&mut Rng::with_seed(seed)));
+    chosen.chain(random).for_each(|statements| compare(&lua, &generator::script(&statements)));
+}
+
 /// The damaged scripts that do compile are run too, and must not panic.
 #[test]
 fn damaged_scripts_are_refused_alike() {

@@ -10,7 +10,5 @@ mod store;
 
 pub use self::backup_store::{BackupProfile, SimBackupStore};
 pub use controller::ControllerProcess;
-#[cfg(test)]
-pub use node::IMPORT_PASSWORD;
-pub use node::NodeProcess;
+pub use node::{IMPORT_PASSWORD, NodeProcess};
 pub use store::{CommittedSwap, SimStore};

@@ -214,6 +214,24 @@ fn no_key_expires_under_a_long_script() {
     assert_eq!(members_after_a_script_that_outlasts_and_removes_an_expiry(bug), ":1");
 }
 
+#[test]
+fn a_key_that_a_long_script_finds_expired_is_announced_before_the_script_writes_it() {
+    let (mut world, key) = cluster_after_one_run(|_| {});
+    let (listener, last) = (DirectClient::connect(&mut world, &key), format!("{key}{KEYS}"));
+    listener.ask(&mut world, &["CONFIG", "SET", "notify-keyspace-events", "K$x"]);
+    listener.ask(&mut world, &["SUBSCRIBE", &format!("__keyspace@0__:{last}")]);
+    // The key expires while its `SET` is being saved, which is well before maintenance would look at it.
+    let client = DirectClient::connect(&mut world, &key);
+    client.send_and_forget(&mut world, &["SET", &last, "old", "PX", "1"]);
+    assert_eq!(await_reply(&mut world, client), "+OK");
+    client.send_and_forget(&mut world, &["EVAL", ADVANCE, "1", &key, &KEYS.to_string()]);
+    assert_eq!(await_reply(&mut world, client), ":2");
+    world.wait(1000);
+    let messages = listener.take_replies(&mut world);
+    let events = messages.lines().filter(|line| ["set", "expired"].contains(line));
+    assert_eq!(Vec::from_iter(events), ["set", "expired", "set"]);
+}
+
 /// With a parity away and no spare host, the lane can save no deletion. One fast clock raises no floor, so a plain read
 /// still finds the key, and a long script must not have called it gone.
 #[test]

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use cluster::{EvictionPolicy, EvictionSettings};
 use commands::CommandEngine;
-use keyspace::{KeyspaceUsage, SampledKey, TxnAbort};
+use keyspace::{Keyspace, KeyspaceUsage, SampledKey, TxnAbort};
 use probes::{Rule, follows_rule};
 
 use crate::lanes::data::DataLane;
@@ -127,7 +127,16 @@ fn state_of<'l>(lane: &'l mut LaneHandle<'_>) -> &'l mut LaneEviction {
 
 fn usage_of(lane: &mut LaneHandle<'_>, options: TxnOptions) -> Result<KeyspaceUsage, TxnDenial> {
     let mut usage = KeyspaceUsage::default();
-    lane.transact(options, &mut |keys| keys.usage().map(|it| usage = it)).map(|_| usage)
+    transact(lane, options, |keys| keys.usage().map(|it| usage = it)).map(|()| usage)
+}
+
+/// Eviction goes on beside a journal, which may be what needs the room. The gate keeps it from the journal's slot.
+fn transact(
+    lane: &mut LaneHandle<'_>,
+    options: TxnOptions,
+    mut work: impl FnMut(&mut Keyspace<'_>) -> Result<(), TxnAbort>,
+) -> Result<(), TxnDenial> {
+    lane.transact(options, &mut |keys| keys.pass_journal(None).and_then(|_| work(keys))).map(drop)
 }
 
 fn lacks_victims(
@@ -170,16 +179,17 @@ fn gather_candidates(
     engine: &mut CommandEngine,
 ) -> Result<(), TxnDenial> {
     let (cursor, mut found, mut progress) = (state_of(lane).cursor, Vec::new(), Default::default());
-    lane.transact(options, &mut |keys| {
+    transact(lane, options, |keys| {
         let mut consider = |SampledKey { name, bytes, expires_at_ms, idle_ms }: SampledKey<'_>| {
             if is_covered(settings, name, expires_at_ms) {
                 let rank = rank_of(settings.policy, idle_ms, expires_at_ms);
                 found.push(EvictionCandidate { name: name.into(), bytes, rank });
             }
         };
-        keys.sample_keys(cursor, SAMPLED_KEYS_PER_STEP, &mut consider).map(|it| progress = it)
+        progress = keys.sample_keys(cursor, SAMPLED_KEYS_PER_STEP, &mut consider)?;
+        found.retain(|it| !engine.holds_key(keys, &it.name));
+        Ok(())
     })?;
-    found.retain(|it| !engine.holds_key(&it.name));
     let state = state_of(lane);
     state.cursor = progress.cursor;
     state.passed_records += u64::from(progress.records.max(1));
@@ -203,10 +213,10 @@ fn evict_worst(
     candidates.sort_by_key(|it| Reverse(it.rank));
     let worst = &candidates[..candidates.len().div_ceil(CANDIDATES_PER_VICTIM)];
     let (mut evicted, mut left_bytes) = (Vec::new(), owed_bytes.unwrap_or(0));
-    let outcome = lane.transact(options, &mut |keys| {
+    let outcome = transact(lane, options, |keys| {
         for EvictionCandidate { name, bytes, rank } in worst {
             if left_bytes > 0
-                && !engine.holds_key(name)
+                && !engine.holds_key(keys, name)
                 && let Some(expires_at_ms) = keys.expiry(name)?
                 && is_covered(settings, name, expires_at_ms)
                 && (rank_of(settings.policy, keys.idle_ms(name), expires_at_ms) >= *rank)
