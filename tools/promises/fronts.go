@@ -42,15 +42,6 @@ func stageTag(i int) string {
 	return strings.TrimPrefix(player(worker*playersPerWorker).key(""), ":")
 }
 
-func isOnStage(slot uint16) bool {
-	for i := range stageCount {
-		if slotOf(stageTag(i)) == slot {
-			return true
-		}
-	}
-	return false
-}
-
 func (l *load) addStages() {
 	for i := range stageCount {
 		s := &stage{tag: stageTag(i)}
@@ -136,7 +127,7 @@ func (c *client) keepDesk(k *key) {
 	if host := c.lateHost.Load(); host != nil {
 		node = int16(host.index * c.cluster.perHost)
 	}
-	// Behind a read that is forwarded apart, the write leaves its front shortly before its client gives up.
+	// Behind a read that is forwarded apart, the write is redirected shortly before its client gives up.
 	first, _ := c.set(k)
 	steps := oneOf(c.rng, []step{first}, []step{c.readAll(k), {command{"PING"}, func(reply, Op) {}}, first})
 	if c.run(node, steps...)[len(steps)-1].Out != unknown {
@@ -260,7 +251,7 @@ func withFans(episode func(*run)) func(*run) {
 	}
 }
 
-// delayFronts makes the packets from one host late, so that a forwarded write outlives its client. Or else those to it,
+// delayFronts makes the packets from one host late, so that a forwarded read outlives its client. Or else those to it,
 // so that a reply is on its way for longer than a write takes.
 func delayFronts(r *run, rng *rand.Rand) {
 	defer sleep(0.5)
@@ -282,14 +273,11 @@ func delayFronts(r *run, rng *rand.Rand) {
 // cutFans loses what some fans send to some hosts, or what those answer.
 func cutFans(r *run, rng *rand.Rand) {
 	from, to := []string{fanIP(rng.Intn(fanAddresses - 1)), fanIP(rng.Intn(fanAddresses - 1))}, shuffled(rng, ips(r.hosts...))[:6]
-	start, losesReplies := now(), rng.Intn(2) == 0
-	if losesReplies {
+	if losesReplies := rng.Intn(2) == 0; losesReplies {
 		from, to = to, from
 	}
 	end, mend := r.begin(harmless, fmt.Sprint("cut ", from, " to ", to)), r.drop(slices.Compact(from), slices.Compact(to), 100, false)
 	sleep(oneOf(rng, 0.3, 0.7, 2))
-	if together(mend, end); !losesReplies {
-		r.rec.locked(func() { r.rec.HeldRequests = append(r.rec.HeldRequests, Span{start, now()}) })
-	}
+	together(mend, end)
 	sleep(2)
 }

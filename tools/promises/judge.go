@@ -17,8 +17,6 @@ const (
 	backupLag  = 2 * second
 	// How far a node's stamp on a write may be from the write, which is a turn of its loop.
 	stampSlack = second / 10
-	// A write that a front has forwarded can outlive that front by so long.
-	forwardedWriteLife = second / 5
 )
 
 // A Verdict is what is kept of every episode.
@@ -159,7 +157,7 @@ func (r *Record) judgeHistories() (breaches []Breach) {
 			}
 			f := judgeCell(r.Cells[cell].Type, chosen)
 			if f == nil && extra == final && r.Cells[cell].Type == register {
-				f = lateWrite(r.allowForFronts(ops))
+				f = lateWrite(ops)
 			}
 			if f == nil {
 				continue
@@ -191,24 +189,6 @@ func (r *Record) judgeHistories() (breaches []Breach) {
 		}
 	})
 	return breaches
-}
-
-// allowForFronts leaves the writes of a slot with fronts as late as the documents do. A write at another front is no proof
-// that the lane has moved.
-func (r *Record) allowForFronts(ops []Op) []Op {
-	if r.Tested["P94"] == 0 || !isOnStage(r.Cells[ops[0].Cell].Slot) {
-		return ops
-	}
-	// One that was held up on its way to the front may show no sign of that, and then runs as it would at the owner.
-	ops = slices.DeleteFunc(slices.Clone(ops), func(op Op) bool {
-		return op.Out == unknown && slices.ContainsFunc(r.HeldRequests, func(span Span) bool { return span.Start <= op.Ret && op.Call <= span.End })
-	})
-	for i, op := range ops {
-		if r.Words[op.Note] == string(closed) {
-			ops[i].Ret += forwardedWriteLife
-		}
-	}
-	return ops
 }
 
 // situation tells, from the check's own doings, how things stood at a moment.

@@ -157,7 +157,6 @@ type Record struct {
 	Memory                   []MemorySample
 	Uncontrolled, Moving     []Span
 	Starvations              []Starvation
-	HeldRequests             []Span // While the requests of some fans were lost on their way.
 	NodeLimit                int64  // --memory, where it is put to the test.
 	PowerCutAt               int64
 	Until, Announced         int64 // The moment that a restore was asked for, and the one that it promised.

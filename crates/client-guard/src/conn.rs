@@ -79,14 +79,6 @@ impl ConnGuard {
         !self.has_hung_up() && self.recency.is_plain() && self.redirects.is_empty()
     }
 
-    /// The same for a write.
-    pub fn is_ordinary_for_writes(&self, node: &NodeGuard, now: MonoTime) -> bool {
-        self.is_ordinary()
-            && !self.presence.is_in_doubt(now)
-            && !self.applied.has_refused_repeat()
-            && (node.abandoned.is_empty() || !self.applied.is_kept())
-    }
-
     /// Input has arrived. `has_answered_all` says whether all earlier input has been answered.
     #[inline]
     pub fn handle_input(

@@ -8,6 +8,7 @@ use cluster::HashSlot;
 use twox_hash::XxHash3_64;
 
 use crate::client_id::ClientId;
+use crate::forwarding::MAX_FORWARDED_REPLY_BYTES;
 
 const WINDOW_SAMPLES: usize = 32;
 /// The window is judged at every so many samples.
@@ -70,6 +71,8 @@ pub fn load_of(requests: u64, reply_bytes: u64) -> f64 {
 impl CrowdFinder {
     /// Takes a sample, which stands for so many `requests`.
     pub fn record(&mut self, read: Option<SampledRead>, requests: u32, at_us: u64) {
+        // No front could serve such a read, and its client would only be sent back and forth.
+        let read = read.filter(|it| it.reply_bytes <= MAX_FORWARDED_REPLY_BYTES);
         self.window.push_back(Sample { at_us, requests, read });
         self.samples = self.samples.wrapping_add(1);
         if self.window.len() > WINDOW_SAMPLES
@@ -122,5 +125,11 @@ mod tests {
         assert!(finds(1_000, 1, 101, 100_000), "long replies fill the link");
         assert!(!finds(1_000_000, 1, 4, 10), "too few connections");
         assert!(!finds(1_000_000, 4, 101, 10), "too small a share");
+    }
+
+    #[test]
+    fn readers_of_a_value_that_no_front_could_carry_are_no_crowd() {
+        assert!(finds(1_000, 1, 101, MAX_FORWARDED_REPLY_BYTES));
+        assert!(!finds(1_000, 1, 101, MAX_FORWARDED_REPLY_BYTES + 1));
     }
 }

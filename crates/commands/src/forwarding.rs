@@ -1,5 +1,8 @@
 //! Which requests a front may forward to the owner of their slot, and its sessions' part in that (journal/3000).
 //!
+//! Only reads are forwarded. The guards that keep writes in order need the client's socket and the lane's locks in one
+//! place, so a write sends its client to the owner (journal/4000).
+//!
 //! A forwarded request runs on a new connection, which has only the client's user and protocol. So it must depend on
 //! nothing else of its session, and leave nothing in it.
 
@@ -10,7 +13,6 @@ use serde::{Deserialize, Serialize};
 use crate::crowds::KeyHash;
 use crate::engine::CommandEngine;
 use crate::groups::{COMMAND_TABLE, searched_slot};
-use crate::late_write::SecondRun;
 use crate::request::{ClientId, CommandFlag, ReplyMode};
 use crate::route::route;
 use crate::slot::slot_of;
@@ -19,7 +21,11 @@ use crate::unusual::Unusual;
 /// A longer request goes to the owner by itself, since it would hold up the link between the two nodes.
 const LIMITS: ParseLimits = ParseLimits { bytes: 256 << 10, words: 1 << 14 };
 
-/// A request that a front may forward.
+/// The most bytes of replies to one batch. Reads with more go to the owner by themselves, since they would hold up the
+/// deltas on the link.
+pub const MAX_FORWARDED_REPLY_BYTES: usize = 1 << 20;
+
+/// A read that a front may forward.
 #[derive(Clone, Copy, Debug)]
 pub struct Forwardable {
     /// Its command.
@@ -30,12 +36,8 @@ pub struct Forwardable {
     pub key: KeyHash,
     /// How much of the input it takes.
     pub length: usize,
-    /// Whether it writes, and what a repeat would do.
-    pub second_run: SecondRun,
     /// Whether one reply may answer all the clients that send it.
     pub is_shareable: bool,
-    /// Whether it has a ticket.
-    pub has_ticket: bool,
     /// Whether it names no key, and searches the slot. Its client may be asking every master.
     pub is_search: bool,
 }
@@ -47,13 +49,6 @@ pub struct ForwardedLogin {
     pub user: String,
     /// Whether the client speaks RESP3.
     pub is_resp3: bool,
-}
-
-impl Forwardable {
-    /// Whether the request may change a key.
-    pub fn is_write(&self) -> bool {
-        self.second_run != SecondRun::Reads
-    }
 }
 
 impl CommandEngine {
@@ -75,36 +70,31 @@ impl CommandEngine {
     /// The request that `input` begins with, if it is complete and may be forwarded in the client's present state.
     pub fn forwardable(&mut self, client: ClientId, input: &[u8]) -> Option<Forwardable> {
         let session = &self.shared.sessions[&client];
-        if session.user.is_none() || session.queue.is_some() || self.tracker().may_cache(client) {
+        if session.user.is_none() || session.queue.is_some() {
             return None;
         }
+        let reads_depend_on_session = session.is_no_touch || self.tracker().may_cache(client);
         let ParsedRequest { args, length } =
             self.parser.parse(input, &mut ParseProgress::default(), LIMITS).ok()??;
-        let (ticket, args) = args.split_ticket();
+        let (_, args) = args.split_ticket();
         let route = route(Some(args).filter(|it| !it.is_empty())?).ok()?;
         let command = COMMAND_TABLE.resolve(args).ok()?;
         let searched = searched_slot(route.name, args);
         let slot = searched.or(route
             .slot
             .filter(|_| route.is_plain && !route.may_block && !route.crosses_slots))?;
-        if command.has_flag(CommandFlag::RoutedByCursor)
-            || session.watches.iter().any(|(key, _)| slot_of(key) == slot)
-        {
+        let is_watched = session.watches.iter().any(|(key, _)| slot_of(key) == slot);
+        let needs_session = searched.is_none() && (reads_depend_on_session || is_watched);
+        if !route.is_repeatable || needs_session || command.has_flag(CommandFlag::RoutedByCursor) {
             return None;
         }
-        let second_run = match route.is_repeatable {
-            true => SecondRun::Reads,
-            false => SecondRun::of_write(route.name, args),
-        };
         Some(Forwardable {
             name: route.name,
             slot,
             key: KeyHash::of(command.keys_in(args).next().unwrap_or_default()),
             length,
-            second_run,
             is_shareable: route.is_shareable() && searched.is_none(),
             is_search: searched.is_some(),
-            has_ticket: ticket.is_some(),
         })
     }
 

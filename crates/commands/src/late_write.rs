@@ -125,6 +125,13 @@ impl CommandEngine {
         self.shared.observers.long.locks.drop_claims(client);
     }
 
+    /// Whether the request that has just been answered was refused, and its client has asked not to be told.
+    #[cold]
+    pub fn take_withheld_refusal(&mut self, client: ClientId) -> bool {
+        let session = self.shared.sessions.get_mut(&client).expect("the session is open");
+        std::mem::take(&mut session.has_withheld_refusal)
+    }
+
     /// Judges the request that `input` begins with.
     pub fn second_run_of(&mut self, client: ClientId, input: &[u8]) -> SecondRun {
         let session = &self.shared.sessions[&client];

@@ -109,7 +109,7 @@ pub use dropped_request::DroppedRequest;
 pub use dry_run::{DryRunCursor, DryRunFn};
 pub use engine::CommandEngine;
 pub use failure::{CROSS_SLOT, NOTHING_POPPED, refused_exec_error};
-pub use forwarding::{Forwardable, ForwardedLogin};
+pub use forwarding::{Forwardable, ForwardedLogin, MAX_FORWARDED_REPLY_BYTES};
 pub use gateway_link::{
     GatewayLinkId, MAX_KEPT_READ_BYTES, PublisherStamp, Refusal, SCRIPT_ERROR_PREFIX, UNKEPT, UNRUN,
 };

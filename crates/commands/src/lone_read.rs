@@ -73,6 +73,7 @@ impl ClientSession {
             name: _,
             library: _,
             library_version: _,
+            has_withheld_refusal: _,
         } = self;
         let is_in_batch =
             queue.is_some() || gateway_link.as_ref().is_some_and(|it| it.batch_left > 0);

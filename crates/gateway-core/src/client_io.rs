@@ -13,9 +13,9 @@ use cluster::MonoTime;
 use cluster::timeouts::{ACKNOWLEDGE_SLACK, MAX_PROBE_TIME};
 
 use crate::budget::{Account, Holding};
-use crate::client_path::{ClientPath, ClientSocket, PeerState};
+use crate::client_path::{ClientPath, ClientSocket, HangupTimes, PeerState};
 use crate::clock::{Clock, Sleep};
-use crate::hangup::{ClientStatus, Hangup, Presence};
+use crate::hangup::{ClientStatus, Hangup, MIN_WAIT, Presence};
 use crate::left_writes::{LongWaiters, WaiterListing};
 use crate::nodes::Nodes;
 use crate::process::Pauses;
@@ -239,11 +239,16 @@ impl ClientIo {
             return outcome;
         }
         if presence == Presence::HungUpLate {
-            self.status.presence.set(Presence::GivenUp);
-            self.has_left_in_calm = false;
-            self.forwarded.abandon();
+            self.give_up();
         }
         Ok(())
+    }
+
+    /// The client has hung up on requests that a fault has held up.
+    fn give_up(&mut self) {
+        self.status.presence.set(Presence::GivenUp);
+        self.has_left_in_calm = false;
+        self.forwarded.abandon();
     }
 
     /// The output is full. A client that has closed answers it with a reset, so one that leaves it unread is still
@@ -287,7 +292,24 @@ impl ClientIo {
             self.read_until(until).await?;
             self.hangup.handle_aftermath_end();
         }
+        self.pauses.aftermath(self.clock.now());
+        let pause = Some(self.pauses.woke_at());
+        if self.has_input() && (self.socket.state().reviewed_pause.replace(pause) != pause) {
+            self.review_unseen_wait();
+        }
         Ok(())
+    }
+
+    /// A connection's first input may have waited in the listen queue, and any input through a pause. No timer here can
+    /// tell for how long, and a hangup is read only behind that input. So the kernel is asked (journal/4010).
+    #[cold]
+    fn review_unseen_wait(&mut self) {
+        let Some(HangupTimes { input_age, wait }) = self.path.hangup() else { return };
+        let was_held_up = ((wait >= MIN_WAIT) && !self.status.has_claims())
+            || self.pauses.has_failed_within(input_age, self.clock.now());
+        if was_held_up {
+            self.give_up();
+        }
     }
 
     /// The socket, if the client is between requests and there is nothing unusual about it.

@@ -29,6 +29,9 @@ pub trait ClientPath {
     /// Whether the client's close has come in a way that shows the path to work.
     fn has_closed_unasked(&self) -> bool;
 
+    /// The client's hangup, if the kernel has it. The driver may have yet to read the input before it.
+    fn hangup(&self) -> Option<HangupTimes>;
+
     /// There will be no further look, so the path need not be tested any more.
     fn end_looks(&mut self);
 
@@ -43,6 +46,14 @@ pub trait ClientPath {
 
     /// A view that outlasts the session. There is none if the process is out of files.
     fn share(&self) -> Option<Arc<dyn ClientSocket>>;
+}
+
+/// When a client that has hung up sent its last byte.
+pub struct HangupTimes {
+    /// How long ago that arrived.
+    pub input_age: Duration,
+    /// How long after it the hangup came, at most.
+    pub wait: Duration,
 }
 
 /// What one look at a path has found. Its times count from the look.

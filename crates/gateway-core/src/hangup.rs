@@ -27,7 +27,7 @@ use crate::left_writes::LeftClaims;
 use crate::socket::SocketState;
 
 /// A request that takes this long is held up.
-const MIN_WAIT: Duration = PAUSE_THRESHOLD;
+pub const MIN_WAIT: Duration = PAUSE_THRESHOLD;
 
 /// What is known of a client's sending side. It only moves down this list.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -69,7 +69,9 @@ use std::time::Duration;
 use cluster::MonoTime;
 
 use self::admission::Admission;
-pub use self::client_path::{ClientOrigin, ClientPath, ClientSocket, PathReport, PeerState};
+pub use self::client_path::{
+    ClientOrigin, ClientPath, ClientSocket, HangupTimes, PathReport, PeerState,
+};
 pub use self::cluster_view::Endpoint;
 use self::nodes::Nodes;
 pub use self::shared::{Gateway, GatewaySettings};

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use cluster::MonoTime;
-use cluster::timeouts::{HEARTBEAT_INTERVAL, REPLACEMENT_TIMEOUT};
+use cluster::timeouts::{HEARTBEAT_INTERVAL, PAUSE_THRESHOLD, REPLACEMENT_TIMEOUT};
 use tokio::sync::Notify;
 
 use crate::clock::Clock;
@@ -17,20 +17,38 @@ const AFTERMATH: Duration = Duration::from_millis(150);
 /// Notices that the thread has not run for a while. Whatever it reads next may have been sent long ago.
 pub struct Pauses {
     ran_at: Cell<MonoTime>,
-    aftermath_until: Cell<MonoTime>,
+    /// When the thread last woke from a pause of [`MIN_PAUSE`].
+    failed_at: Cell<Option<MonoTime>>,
+    /// When the thread last woke from any pause that an impatient client may not have outlasted.
+    woke_at: Cell<MonoTime>,
 }
 
 impl Pauses {
     pub fn new(now: MonoTime) -> Self {
-        Self { ran_at: now.into(), aftermath_until: now.into() }
+        Self { ran_at: now.into(), failed_at: None.into(), woke_at: now.into() }
     }
 
     /// When the aftermath ends, if a pause has just ended.
     pub fn aftermath(&self, now: MonoTime) -> Option<MonoTime> {
-        if now - self.ran_at.replace(now) > MIN_PAUSE {
-            self.aftermath_until.set(now + AFTERMATH);
+        let gap = now - self.ran_at.replace(now);
+        if gap >= PAUSE_THRESHOLD {
+            self.woke_at.set(now);
+            if gap > MIN_PAUSE {
+                self.failed_at.set(Some(now));
+            }
         }
-        Some(self.aftermath_until.get()).filter(|until| now < *until)
+        self.failed_at.get().map(|at| at + AFTERMATH).filter(|until| now < *until)
+    }
+
+    /// When the last pause ended, even a short one, as of the last call of [`Self::aftermath`].
+    #[inline]
+    pub fn woke_at(&self) -> MonoTime {
+        self.woke_at.get()
+    }
+
+    /// Whether a long pause has ended within the last `span`.
+    pub fn has_failed_within(&self, span: Duration, now: MonoTime) -> bool {
+        self.failed_at.get().is_some_and(|at| now - at <= span)
     }
 
     /// Keeps an idle thread from being taken for a paused one.

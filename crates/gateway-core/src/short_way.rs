@@ -181,6 +181,7 @@ impl LentClient {
             && socket.is_open_both_ways()
             && (socket.output_bytes() == 0)
             && (now < self.look_at.get())
+            && (socket.state().reviewed_pause.get() == Some(nodes.pauses.woke_at()))
             && (request.len() <= MAX_BYTES)
             && request.starts_with(b"*");
         if !is_usual {

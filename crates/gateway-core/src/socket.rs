@@ -86,6 +86,8 @@ pub struct SocketState {
     taker: RefCell<Option<Rc<dyn InputTaker>>>,
     pub activity: Activity,
     pub queue: ClientQueue,
+    /// The end of the last pause for which the kernel has been asked whether the client is still there.
+    pub reviewed_pause: Cell<Option<MonoTime>>,
 }
 
 /// What `CLIENT LIST` shows of a client's requests. It is kept here, since the short way touches nothing of a session.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use auth::ClientStream;
-use gateway_core::{ClientPath, ClientSocket, PathReport, PeerState};
+use gateway_core::{ClientPath, ClientSocket, HangupTimes, PathReport, PeerState};
 use runtime::client_path::{self, FIRST_LOOK_DELAY, PacketCounts, PathStage};
 use runtime::send_queue::unacknowledged_bytes;
 use runtime::tcp_info::{shortest_round_trip, tcp_info};
@@ -65,6 +65,14 @@ impl ClientPath for KernelPath {
     fn has_closed_unasked(&self) -> bool {
         self.with_socket(|it| {
             tcp_info(&it).is_ok_and(|info| self.packets.has_closed_unasked(&info))
+        })
+    }
+
+    fn hangup(&self) -> Option<HangupTimes> {
+        let info = self.with_socket(|it| tcp_info(&it)).ok()?;
+        matches!(info.tcpi_state, TCP_CLOSE | TCP_CLOSE_WAIT).then(|| HangupTimes {
+            input_age: Duration::from_millis(info.tcpi_last_data_recv.into()),
+            wait: client_path::wait_before_hangup(&info, info.tcpi_state == TCP_CLOSE),
         })
     }
 

@@ -3,11 +3,9 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::os::fd::BorrowedFd;
-use std::time::Duration;
 
 use cluster::MonoTime;
 use mio::Token;
-use node::MIN_PATIENCE;
 use runtime::client_path::{self, FIRST_LOOK_DELAY, PacketCounts, PathStage};
 
 /// The next look at one client's connection.
@@ -72,19 +70,11 @@ impl PathWatch {
     }
 }
 
-/// Whether a client that has just been seen to hang up had waited after its last request. The node may have been
-/// too busy to read that request, but the kernel knows when each of the two arrived.
-pub fn has_waited_before_hangup(info: &libc::tcp_info, is_reset: bool) -> bool {
-    // An orderly close counts as an acknowledgement. The time of a reset is not kept.
-    let hangup_age_ms = if is_reset { 0 } else { info.tcpi_last_ack_recv };
-    let waited_ms = info.tcpi_last_data_recv.saturating_sub(hangup_age_ms);
-    Duration::from_millis(waited_ms.into()) >= MIN_PATIENCE
-}
-
 #[cfg(test)]
 mod tests {
     use std::net::{TcpListener, TcpStream};
     use std::os::fd::AsFd;
+    use std::time::Duration;
 
     use socket2::SockRef;
 

@@ -248,21 +248,12 @@ impl OwnershipLog {
         has_lost
     }
 
-    /// This node forwards requests for a slot of `lane`. To its clients, that is as if the lane had come here.
-    pub fn begin_fronting(&mut self, lane: LaneId) {
-        let (stamp, index) = (self.latest.next(), self.index_of(lane));
-        let tenure = &mut self.lanes[index].tenure;
-        *tenure = match *tenure {
-            Tenure::First { .. } | Tenure::Returned(_) => return,
-            Tenure::Never => Tenure::First { since: stamp, succession: self.succession },
-            Tenure::Predecessor | Tenure::Left => Tenure::Returned(stamp),
-        };
-        self.latest = stamp;
-    }
-
-    pub fn end_fronting(&mut self, lane: LaneId) {
+    /// This node is a front for a slot of `lane`, so clients send it writes for that lane, which may be held up.
+    pub fn handle_fronting(&mut self, lane: LaneId) {
         let index = self.index_of(lane);
-        self.lanes[index].tenure = Tenure::Left;
+        if let tenure @ (Tenure::Never | Tenure::Predecessor) = &mut self.lanes[index].tenure {
+            *tenure = Tenure::Left;
+        }
     }
 
     #[inline]

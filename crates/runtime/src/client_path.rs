@@ -154,6 +154,14 @@ pub fn look(socket: BorrowedFd<'_>, is_first: bool) -> io::Result<PathReport> {
     })
 }
 
+/// How long a client that has hung up had waited after its last request. The server may have been too busy to read that
+/// request, but the kernel knows when each of the two arrived.
+pub fn wait_before_hangup(info: &libc::tcp_info, is_reset: bool) -> Duration {
+    // An orderly close counts as an acknowledgement. The time of a reset is not kept.
+    let hangup_age_ms = if is_reset { 0 } else { info.tcpi_last_ack_recv };
+    Duration::from_millis(info.tcpi_last_data_recv.saturating_sub(hangup_age_ms).into())
+}
+
 /// Undoes the first [`look`]. Keepalives then begin only after `idle_time`.
 pub fn relax_keepalives(socket: BorrowedFd<'_>, idle_time: Duration) -> io::Result<()> {
     let socket = SockRef::from(&socket);

@@ -26,6 +26,8 @@ pub struct ClientSession {
     pub preparsed_requests: Range<u64>,
     pub protocol: RespVersion,
     pub reply_mode: ReplyMode,
+    /// Whether the last reply that was withheld said that its request had not run.
+    pub has_withheld_refusal: bool,
     /// The connection's [word](crate::unusual), if that is known. Whatever changes a session outside its own requests
     /// must forget it.
     pub unusual: Option<Unusual>,

@@ -33,7 +33,7 @@ use crate::cluster_tls::LongWrites;
 use crate::conn_errors::ConnErrorLog;
 use crate::connection::{ConnStage, DialRequest, PEER_READ_BYTES, SocketConn};
 use crate::crew::BATCH_BYTES;
-use crate::delays::{PathNews, PathWatch, has_waited_before_hangup};
+use crate::delays::{PathNews, PathWatch};
 use crate::held_files::HeldFiles;
 use crate::pending_conns::PendingConns;
 use crate::resolver::DnsResolver;
@@ -191,7 +191,9 @@ impl SocketTable {
             let socket = connection.channel.socket();
             let is_judged = is_first && (connection.kind == ConnKind::Client);
             let info = is_judged.then(|| runtime::tcp_info::tcp_info(&socket).ok()).flatten();
-            let has_waited = info.is_some_and(|it| has_waited_before_hangup(&it, is_reset));
+            let has_waited = info.is_some_and(|it| {
+                runtime::client_path::wait_before_hangup(&it, is_reset) >= MIN_PATIENCE
+            });
             let was_held_up =
                 info.is_some_and(|it| connection.packets.has_repeated_input(socket, &it));
             let is_unasked = info.is_some_and(|it| connection.packets.has_closed_unasked(&it));

@@ -1,19 +1,13 @@
 //! Carries batches and their replies between a slot's [fronts](crate::fronts) and its owner.
 //!
 //! The owner runs each batch on a connection with no socket. So it waits for leases, pages and parities as any client's
-//! pipeline does. The stream between two nodes delivers a message once, so a write needs no ticket.
+//! pipeline does.
 //!
-//! **A forwarded write does not begin late** [forwarded-writes-expire]. Its stamp is the last time that the front has
-//! heard on the owner's clock, less the time that its client has waited. The owner begins no request of the batch once
-//! the stamp is as old as the least wait that shows a fault. So no write begins that the guards would drop at a hangup.
+//! Replies share their links with deltas and leases, and belong to no client's account once they are queued there. So the
+//! owner queues no long reply while much is on its way to fronts. It says that the batch has not run (journal/4007).
 
-use std::time::Duration;
-
-use client_guard::MIN_PATIENCE;
-use cluster::timeouts::REQUEST_HOLD_TIMEOUT;
 use cluster::{FromNode, FrontsChange, MemberState, MonoTime, NodeId};
-use commands::Crowd;
-use probes::{RarePath, Rule, follows_rule, reach};
+use commands::{Crowd, MAX_FORWARDED_REPLY_BYTES};
 use resp::ReplyFramer;
 
 use super::StopPhase;
@@ -21,28 +15,27 @@ use super::conn::ClientConn;
 use super::pipeline::ClientState;
 use super::relayed_reads::RelayOrigin;
 use crate::fronts::FrontReport;
-use crate::transport::{BatchEnd, ForwardedBatch, RelayMessage};
+use crate::transport::{BatchEnd, BatchReplies, ForwardedBatch, RelayMessage};
 use crate::{ConnId, Node};
 
-/// The most bytes of replies in one message. Reads with more go to the owner by themselves, since they would hold up
-/// the deltas on the link.
-const MAX_MESSAGE_BYTES: usize = 1 << 20;
+/// The most that is on its way to all fronts, if the node's memory allows it. A link of 1 Gbit/s carries it in 35 ms.
+const MAX_QUEUED_BYTES: usize = 4 << 20;
+/// Replies of this length are sent whatever is on its way. Each client of a front awaits only one batch.
+const SHORT_REPLY_BYTES: usize = 4 << 10;
 
 /// A batch that this node is running for a front.
 pub struct RunningBatch {
     conn: ConnId,
     front: NodeId,
     id: u64,
-    has_write: bool,
 }
 
 impl ClientConn {
-    /// Whether this connection runs a front's batch, and may begin no more of it. Behind a long request, a write has
-    /// claimed its keys, and so is overtaken by none.
+    /// Whether this connection has long replies for a front, which can ask again if they are dropped.
     #[cold]
-    pub(super) fn has_batch_expired(&self, now: MonoTime) -> bool {
-        matches!(self.relay_origin.as_deref(), Some(RelayOrigin::Front { expires_at }) if *expires_at <= now)
-            && !self.pipeline.is_behind_long_request()
+    pub(super) fn holds_long_batch(&self) -> bool {
+        matches!(self.relay_origin.as_deref(), Some(RelayOrigin::Front))
+            && (self.pipeline.replies.len() > SHORT_REPLY_BYTES)
     }
 
     /// Whether all of its batch that has run is answered, and the rest may be left.
@@ -78,7 +71,7 @@ impl Node {
         runner.fronts.handle_map(map, self.id, self.now.instant);
         runner.engine.set_has_fronts(runner.fronts.owns_any());
         for slot in runner.fronts.forwarded_slots() {
-            self.ownership.begin_fronting(map.lane_of(slot));
+            self.ownership.handle_fronting(map.lane_of(slot));
         }
         self.give_up_batches();
     }
@@ -140,15 +133,7 @@ impl Node {
         for change in self.clients.runner.fronts.heat.tick(now) {
             self.ask_for(change);
         }
-        let (ended, fronts) = (self.clients.runner.fronts.tick(now), &self.clients.runner.fronts);
-        if let Some(map) = self.membership.map() {
-            for lane in ended.into_iter().map(|slot| map.lane_of(slot)) {
-                let is_still_fronted = fronts.forwarded_slots().any(|it| map.lane_of(it) == lane);
-                if !is_still_fronted && (map.owner(lane).node != self.id) {
-                    self.ownership.end_fronting(lane);
-                }
-            }
-        }
+        self.clients.runner.fronts.tick(now);
         self.give_up_batches();
     }
 
@@ -166,24 +151,15 @@ impl Node {
     fn give_up_batches(&mut self) {
         let (Some(map), outbox) = (self.membership.map(), self.lanes.outbox()) else { return };
         let is_up = |node| map.members.get(&node).is_some_and(|it| it.state == MemberState::Up);
-        self.clients.runner.fronts.batches.give_up(
-            |owner| !is_up(owner) || !outbox.is_reachable(owner),
-            |owner, age: Duration| is_up(owner) && (age < REQUEST_HOLD_TIMEOUT),
-            self.now.instant,
-        );
+        let batches = &mut self.clients.runner.fronts.batches;
+        batches.give_up(|owner| !is_up(owner) || !outbox.is_reachable(owner));
     }
 
     pub(super) fn handle_forwarded_batch(&mut self, front: NodeId, batch: ForwardedBatch) {
-        let (ForwardedBatch { id, login, requests, has_write, stamp }, now) =
-            (batch, self.now.instant);
-        let is_dated = has_write && follows_rule(Rule::ForwardedWritesExpire);
-        let since = if is_dated { stamp } else { Some(now) };
-        let Some(expires_at) = since.map(|it| it.min(now) + MIN_PATIENCE).filter(|at| now < *at)
-        else {
-            reach(RarePath::ForwardedWriteLate);
-            return self.end_batch(front, id, Vec::new(), BatchEnd::Late);
-        };
-        let Some(conn) = self.accept_relay(front, RelayOrigin::Front { expires_at }) else {
+        let ForwardedBatch { id, login, requests, has_write, .. } = batch;
+        // A front of release 0.4.0 forwards writes too. It redirects the client of a batch that is declined.
+        let conn = if has_write { None } else { self.accept_relay(front, RelayOrigin::Front) };
+        let Some(conn) = conn else {
             return self.end_batch(front, id, Vec::new(), BatchEnd::Declined);
         };
         let (clients, mut context, actions) = self.split_borrows();
@@ -192,7 +168,7 @@ impl Node {
             clients.close(conn, actions);
             return self.end_batch(front, id, Vec::new(), BatchEnd::Declined);
         }
-        clients.running_batches.push(RunningBatch { conn, front, id, has_write });
+        clients.running_batches.push(RunningBatch { conn, front, id });
         clients.handle_bytes(conn, &requests, &mut context, actions);
     }
 
@@ -201,32 +177,37 @@ impl Node {
         let has_ended =
             |it: &mut RunningBatch| conns.get(&it.conn).is_none_or(|it| it.has_ended_batch());
         let ended = Vec::from_iter(self.clients.running_batches.extract_if(.., has_ended));
-        for RunningBatch { conn, front, id, has_write } in ended {
+        for RunningBatch { conn, front, id } in ended {
             let output = self.clients.output(conn);
             let output = &output[..length_before_redirections(output)];
-            let (replies, end) = match self.clients.conns.contains_key(&conn) {
-                // It has been killed, or closed for want of memory.
-                false if has_write => (Vec::new(), BatchEnd::Closed),
-                _ if !has_write && (output.len() > MAX_MESSAGE_BYTES) => {
-                    (Vec::new(), BatchEnd::Declined)
-                }
-                _ => (output.to_vec(), BatchEnd::Stopped),
+            let (replies, end) = if output.len() > MAX_FORWARDED_REPLY_BYTES {
+                (Vec::new(), BatchEnd::Declined)
+            } else if (output.len() > SHORT_REPLY_BYTES) && !self.has_room_for_replies(front) {
+                (Vec::new(), BatchEnd::Stopped)
+            } else {
+                (output.to_vec(), BatchEnd::Stopped)
             };
             self.clients.close(conn, &mut self.actions);
             self.end_batch(front, id, replies, end);
         }
     }
 
-    fn end_batch(&mut self, front: NodeId, id: u64, mut replies: Vec<u8>, end: BatchEnd) {
-        if replies.len() > MAX_MESSAGE_BYTES {
-            for part in std::mem::take(&mut replies).chunks(MAX_MESSAGE_BYTES) {
-                let part = crate::transport::BatchReplies { id, replies: part.to_vec(), end: None };
-                self.send_relay_message(front, RelayMessage::Replies(part));
-            }
-        }
-        let last =
-            crate::transport::BatchReplies { id, replies, end: Some((end, self.now.instant)) };
-        self.send_relay_message(front, RelayMessage::Replies(last));
+    /// How much is on its way to the nodes that front this one's slots.
+    pub fn bytes_queued_for_fronts(&self) -> usize {
+        let fronts = self.clients.runner.fronts.heat.heard_fronts();
+        fronts.map(|front| self.lanes.outbox().unacknowledged_bytes(front)).sum()
+    }
+
+    /// A former front reports nothing, so its own queue is looked at too.
+    fn has_room_for_replies(&self, front: NodeId) -> bool {
+        let outbox = self.lanes.outbox();
+        let queued_bytes = self.bytes_queued_for_fronts().max(outbox.unacknowledged_bytes(front));
+        queued_bytes <= MAX_QUEUED_BYTES.min(outbox.budget.backlog_bytes / 2)
+    }
+
+    fn end_batch(&mut self, front: NodeId, id: u64, replies: Vec<u8>, end: BatchEnd) {
+        let end = Some((end, self.now.instant));
+        self.send_relay_message(front, RelayMessage::Replies(BatchReplies { id, replies, end }));
     }
 }
 

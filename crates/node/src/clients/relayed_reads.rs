@@ -18,8 +18,8 @@ const TOO_LONG_ERROR: &[u8] = b"-ERR the reply is too long to relay\r\n";
 pub enum RelayOrigin {
     /// One read, whose reply goes to this node.
     Reader { node: NodeId, id: (u64, u64) },
-    /// A front's batch, of which nothing may begin from this time on.
-    Front { expires_at: MonoTime },
+    /// A front's batch.
+    Front,
 }
 
 impl Node {
@@ -94,6 +94,8 @@ impl Node {
             }
             RelayMessage::Forward(batch) => self.handle_forwarded_batch(peer, batch),
             RelayMessage::Replies(BatchReplies { id, replies, end }) => {
+                // Only the replies to writes came in several messages.
+                let Some((end, _)) = end else { return };
                 self.clients.runner.fronts.batches.handle_replies(peer, id, replies, end);
                 self.clients.wake_riders();
             }
@@ -105,10 +107,16 @@ impl Node {
 
     /// Opens a connection with no socket for a member's requests, if there is room for one.
     pub(super) fn accept_relay(&mut self, peer: NodeId, origin: RelayOrigin) -> Option<ConnId> {
-        let member =
-            self.membership.map()?.members.get(&peer).filter(|_| self.client_headroom() > 0)?;
-        let conn =
-            self.handle_accept(ConnKind::Client, &member.profile.peer_address.clone(), self.now);
+        let has_room = match origin {
+            RelayOrigin::Reader { .. } => self.clients.headroom() > 0,
+            // Its clients have their places at the front, and must be served even if this node has none left.
+            RelayOrigin::Front => self.clients.running_batches.len() < self.clients.max_clients,
+        };
+        let member = self.membership.map()?.members.get(&peer).filter(|_| has_room)?;
+        let (address, stamp) = (member.profile.peer_address.clone(), self.ownership_stamp());
+        let conn = self.actions.next_conn_id(ConnKind::Client, self.clients.vacant_index());
+        let (clients, context, _) = self.split_borrows();
+        clients.open(conn, &address, stamp, &context);
         let client_conn = self.clients.conns.get_mut(&conn).expect("it has just been accepted");
         client_conn.relay_origin = Some(origin.into());
         Some(conn)

@@ -1,6 +1,6 @@
-//! The requests that a front has forwarded, or is about to.
+//! The reads that a front has forwarded, or is about to.
 //!
-//! A *batch* is some requests of one connection, for one slot. A connection has one batch at a time, which keeps its
+//! A *batch* is some reads of one connection, for one slot. A connection has one batch at a time, which keeps its
 //! order. Connections whose batches are the same reads share one, but only while it has yet to leave: the owner then
 //! runs it between the arrival and the answer of each. [ride-only-unsent]
 
@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use client_guard::{Fingerprint, MIN_PATIENCE};
+use client_guard::Fingerprint;
 use cluster::{MonoTime, NodeId};
 use commands::ForwardedLogin;
 use probes::{RarePath, Rule, follows_rule, reach};
@@ -27,41 +27,25 @@ pub struct NewBatch<'a> {
     pub owner: NodeId,
     pub login: ForwardedLogin,
     pub requests: &'a [u8],
-    pub has_write: bool,
     pub is_shareable: bool,
-    /// How long its client has waited for it so far.
-    pub age: Duration,
 }
 
 /// What has become of a batch.
 pub struct BatchAnswer {
     /// The replies to its first requests.
     pub replies: Vec<u8>,
-    /// What holds for the others.
-    pub outcome: BatchOutcome,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum BatchOutcome {
-    /// They have not run, and never will.
-    Unrun(BatchEnd),
-    /// The owner has gone, and they may have run.
-    Lost,
+    /// Whether the client must take the others to the owner itself. If not, they may be forwarded again.
+    pub is_declined: bool,
 }
 
 struct Batch {
     owner: NodeId,
     login: ForwardedLogin,
     requests: Vec<u8>,
-    /// If it writes, a time on the owner's clock by which its client had yet to begin its wait.
-    stamp: Option<MonoTime>,
-    has_write: bool,
     /// Set if others may share it.
     share_key: Option<Fingerprint>,
     sent_at: Option<MonoTime>,
     riders: Vec<ConnId>,
-    /// What has arrived of its replies.
-    replies: Vec<u8>,
 }
 
 #[derive(Default)]
@@ -71,8 +55,6 @@ pub struct Batches {
     /// The batches of reads that others may join, and the last of each kind to have left.
     boarding: FxHashMap<Fingerprint, BatchId>,
     flying: FxHashMap<Fingerprint, BatchId>,
-    /// The latest reading of each owner's clock.
-    owner_clocks: FxHashMap<NodeId, MonoTime>,
     count: u64,
     next_send_at: MonoTime,
     /// The batches whose connections have yet to be told.
@@ -87,7 +69,7 @@ impl Batches {
 
     /// Takes a connection's requests, and returns the batch that will answer them.
     pub fn board(&mut self, conn: ConnId, new: NewBatch<'_>) -> BatchId {
-        let NewBatch { owner, login, requests, has_write, is_shareable, age } = new;
+        let NewBatch { owner, login, requests, is_shareable } = new;
         let parts = [requests, login.user.as_bytes(), &[login.is_resp3.into()]];
         let share_key = is_shareable.then(|| Fingerprint::of(parts));
         let flying =
@@ -106,16 +88,9 @@ impl Batches {
             owner,
             login,
             requests: requests.to_vec(),
-            stamp: self
-                .owner_clocks
-                .get(&owner)
-                .filter(|_| has_write)
-                .map(|it| MonoTime(it.0.saturating_sub(age.as_micros() as u64))),
-            has_write,
             share_key,
             sent_at: None,
             riders: vec![conn],
-            replies: Vec::new(),
         };
         self.batches.insert(id, batch);
         self.boarding.extend(share_key.map(|key| (key, id)));
@@ -159,63 +134,29 @@ impl Batches {
                 id: id.0,
                 login: batch.login.clone(),
                 requests: batch.requests.clone(),
-                has_write: batch.has_write,
-                stamp: batch.stamp,
+                has_write: false,
+                stamp: None,
             };
             send(batch.owner, RelayMessage::Forward(forwarded));
             self.next_send_at = now + interval;
         }
     }
 
-    /// Takes some of a batch's replies. The last come with its `end`, and with the time on the owner's clock.
-    pub fn handle_replies(
-        &mut self,
-        owner: NodeId,
-        id: u64,
-        replies: Vec<u8>,
-        end: Option<(BatchEnd, MonoTime)>,
-    ) {
+    /// The owner has answered a batch.
+    pub fn handle_replies(&mut self, owner: NodeId, id: u64, replies: Vec<u8>, end: BatchEnd) {
         let id = BatchId(id);
-        let is_awaited = |it: &&mut Batch| (it.owner == owner) && it.sent_at.is_some();
-        let Some(batch) = self.batches.get_mut(&id).filter(is_awaited) else { return };
-        if batch.replies.is_empty() {
-            batch.replies = replies;
-        } else {
-            batch.replies.extend(replies);
-        }
-        if let Some((end, clock)) = end {
-            self.owner_clocks.insert(owner, clock);
-            let replies = std::mem::take(&mut batch.replies);
-            self.end(id, BatchAnswer { replies, outcome: BatchOutcome::Unrun(end) });
+        if self.batches.get(&id).is_some_and(|it| (it.owner == owner) && it.sent_at.is_some()) {
+            self.end(id, BatchAnswer { replies, is_declined: end == BatchEnd::Declined });
         }
     }
 
-    /// Ends the batches whose owners `have_failed`. A write is waited for while its owner may `still_answer`, and at
-    /// least until it can no longer begin.
-    pub fn give_up(
-        &mut self,
-        has_failed: impl Fn(NodeId) -> bool,
-        may_still_answer: impl Fn(NodeId, Duration) -> bool,
-        now: MonoTime,
-    ) {
-        self.owner_clocks.retain(|&owner, _| !has_failed(owner));
+    /// Ends the batches of each owner that `has_failed`.
+    pub fn give_up(&mut self, has_failed: impl Fn(NodeId) -> bool) {
         let stranded = self.batches.iter().filter(|(_, batch)| has_failed(batch.owner));
-        let outcomes = Vec::from_iter(stranded.filter_map(|(&id, batch)| {
-            match batch.sent_at.filter(|_| batch.has_write).map(|at| now - at) {
-                None => Some((id, BatchOutcome::Unrun(BatchEnd::Stopped))),
-                Some(age) if (age < MIN_PATIENCE) || may_still_answer(batch.owner, age) => None,
-                Some(_) => Some((id, BatchOutcome::Lost)),
-            }
-        }));
-        for (id, outcome) in outcomes {
+        for id in Vec::from_iter(stranded.map(|(&id, _)| id)) {
             self.unsent.retain(|it| *it != id);
-            self.end(id, BatchAnswer { replies: Vec::new(), outcome });
+            self.end(id, BatchAnswer { replies: Vec::new(), is_declined: false });
         }
-    }
-
-    /// This node's streams have ended, so no batch will be answered.
-    pub fn lose_all(&mut self) {
-        self.give_up(|_| true, |_, _| false, MonoTime(u64::MAX));
     }
 
     fn end(&mut self, id: BatchId, answer: BatchAnswer) {

@@ -27,6 +27,8 @@ const RELEASE_INTERVAL: Duration = Duration::from_secs(5);
 pub struct DirectClients {
     /// The groups that the map names, and when each last had the need. Only the owner sees that.
     needed_at: BTreeMap<u16, MonoTime>,
+    /// When any group last had the need, named or not.
+    latest_needs: FxHashMap<u16, MonoTime>,
     grown_at: Option<MonoTime>,
     released_at: MonoTime,
     /// At a front, the clients that it has lately redirected, and the groups that should be direct and are not.
@@ -86,9 +88,15 @@ impl DirectClients {
 
     /// The owner has run a request that no front would forward.
     pub fn handle_need(&mut self, host: ClientHost, now: MonoTime) {
+        self.latest_needs.insert(host.group(), now);
         if let Some(needed_at) = self.needed_at.get_mut(&host.group()) {
             *needed_at = now;
         }
+    }
+
+    /// Whether the client's group has lately sent the owner such a request.
+    pub fn has_need(&self, host: ClientHost, now: MonoTime) -> bool {
+        self.latest_needs.get(&host.group()).is_some_and(|at| now - *at < NEED_MEMORY)
     }
 
     /// The groups that a front should ask to have named.

@@ -111,6 +111,11 @@ impl Heat {
         self.heard_at.get(&(slot, front)).is_some_and(|at| now - *at < FRONT_TIMEOUT)
     }
 
+    /// The fronts that have lately reported, once for each of their slots.
+    pub fn heard_fronts(&self) -> impl Iterator<Item = NodeId> {
+        self.heard_at.keys().map(|&(_, front)| front)
+    }
+
     /// Returns what to ask of the controllers.
     pub fn tick(&mut self, now: MonoTime) -> Vec<FrontsChange> {
         self.heard_at.retain(|_, at| now - *at < FRONT_TIMEOUT);

@@ -3,11 +3,11 @@
 //! ```text
 //! client --+
 //! client --+--> front --- one batch for all equal reads ---> owner
-//! client --+              and one for each client's writes
+//! client --+
 //! ```
 //!
-//! A front keeps no value, and every request runs at the owner. So nothing here decides an answer, but for two rules:
-//! a read shares only a batch that has yet to leave ([`batches`]), and a write is sent once, and does not begin late.
+//! A front keeps no value, and forwards only reads. So nothing here decides an answer, but for two rules: a read shares
+//! only a batch that has yet to leave ([`batches`]), and it overtakes no request that its connection was redirected for.
 //!
 //! - This module knows which slots have fronts, and so where a client should be.
 //! - [`heat`] is the owner's view of the need, by which it asks the controllers for fronts.
@@ -30,13 +30,12 @@ use cluster::{
 use commands::Forwardable;
 use rustc_hash::FxHashSet;
 
-pub use self::batches::{BatchAnswer, BatchId, BatchOutcome, Batches, NewBatch};
+pub use self::batches::{BatchAnswer, BatchId, Batches, NewBatch};
 use self::direct::DirectClients;
 pub use self::heat::{Heat, SlotLoad};
 
 /// A former front forwards for this long, since a client may refresh its map only now and then.
 const LINGER: Duration = Duration::from_secs(90);
-const MAX_PAST_VIEWS: usize = 8;
 /// A front sends no client on until every node can be expected to have its map.
 const SETTLING_TIME: Duration = Duration::from_millis(300);
 /// A slot's fronts together send its owner one packet in this time. Each costs that node about 15 µs.
@@ -60,8 +59,6 @@ struct SlotState {
     owner: NodeId,
     /// `None` once the slot has no fronts.
     view: Option<SlotFronts>,
-    /// The latest sets of fronts that this node has been among.
-    past_views: Vec<SlotFronts>,
     role: Role,
     /// When the fronts last changed.
     changed_at: MonoTime,
@@ -103,7 +100,6 @@ impl Fronts {
             self.slots.entry(view.slot).or_insert_with(|| SlotState {
                 owner: view.owner,
                 view: None,
-                past_views: Vec::new(),
                 role: Role::Owner,
                 changed_at: now,
                 load: SlotLoad::default(),
@@ -114,10 +110,6 @@ impl Fronts {
             let view = views.remove(slot);
             if view.as_ref().map(|it| &it.fronts) != state.view.as_ref().map(|it| &it.fronts) {
                 state.changed_at = now;
-                if let Some(view) = view.as_ref().filter(|it| it.fronts.contains(&local)) {
-                    state.past_views.truncate(MAX_PAST_VIEWS - 1);
-                    state.past_views.insert(0, view.clone());
-                }
                 self.has_news = true;
             }
             state.owner = map.owner(map.lane_of(*slot)).node;
@@ -140,14 +132,13 @@ impl Fronts {
     /// This node is no member, and could send no batch. It forwards nothing until a map names it again.
     pub fn reset(&mut self) {
         self.slots.clear();
-        self.batches.lose_all();
+        self.batches.give_up(|_| true);
     }
 
-    /// Returns the slots that this node no longer forwards.
-    pub fn tick(&mut self, now: MonoTime) -> Vec<HashSlot> {
+    /// Forgets the slots that this node no longer forwards.
+    pub fn tick(&mut self, now: MonoTime) {
         self.passed_on.clear();
-        let is_over = |_: &HashSlot, state: &mut SlotState| matches!(state.role, Role::FormerFront { until } if until <= now);
-        self.slots.extract_if(.., is_over).map(|(slot, _)| slot).collect()
+        self.slots.retain(|_, it| !matches!(it.role, Role::FormerFront { until } if until <= now));
     }
 
     /// Whether this node owns a slot that has fronts.
@@ -162,12 +153,6 @@ impl Fronts {
 
     pub fn forwards(&self, slot: HashSlot) -> bool {
         self.slots.get(&slot).is_some_and(|it| it.role != Role::Owner)
-    }
-
-    /// Whether this node is or was a client's front for the slot, so that the client's map may still show it here.
-    pub fn is_front_for(&self, slot: HashSlot, host: ClientHost, local: NodeId) -> bool {
-        let state = self.slots.get(&slot).filter(|it| it.owner != local);
-        state.is_some_and(|it| it.past_views.iter().any(|view| view.front_for(host) == local))
     }
 
     pub fn has(&self, slot: HashSlot) -> bool {
@@ -186,7 +171,10 @@ impl Fronts {
         let node = state.view.as_ref().map_or(state.owner, |view| view.node_for(host));
         let is_settled = now - state.changed_at >= SETTLING_TIME;
         let may_send = match state.role {
-            Role::Owner => self.heat.has_heard(request.slot, node, now),
+            // A front would send a client that writes straight back.
+            Role::Owner => {
+                self.heat.has_heard(request.slot, node, now) && !state.direct.has_need(host, now)
+            }
             // The owner may see the client under another address, and would send it back.
             Role::Front => is_settled && (node != state.owner),
             Role::FormerFront { .. } => is_settled,

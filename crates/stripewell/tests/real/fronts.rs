@@ -15,6 +15,7 @@ use crate::program::BINARY;
 use crate::stock_clients::{StockClient, go_redis, java, node, python, valkey_go};
 
 const SLOT: Slot = Slot(1234);
+const OTHER_SLOT: Slot = Slot(9876);
 const CROWD_CONNECTIONS: usize = 16;
 
 fn start_cluster() -> Result<TestCluster> {
@@ -22,39 +23,44 @@ fn start_cluster() -> Result<TestCluster> {
     TestCluster::start(ClusterPlan { node_flags, ..ClusterPlan::new(BINARY) })
 }
 
-fn hot_key() -> String {
-    SLOT.key("event")
+fn hot_key(slot: Slot) -> String {
+    slot.key("event")
 }
 
 /// Where the nodes say that the slot is, once they agree.
-fn shown_node(cluster: &TestCluster) -> Result<String> {
+fn shown_node(cluster: &TestCluster, slot: Slot) -> Result<String> {
     let mut client = ClusterClient::new(&cluster.target(), TEST_TIMEOUT);
     let mut shown = Vec::new();
     for node in cluster.running_nodes() {
         let routes = client.routes_at(&cluster.address(node))?;
-        shown.push(routes.owner(SLOT).context("no node has the slot")?.to_owned());
+        shown.push(routes.owner(slot).context("no node has the slot")?.to_owned());
     }
     shown.dedup();
     ensure!(shown.len() == 1, "the nodes differ: {shown:?}");
     Ok(shown.remove(0))
 }
 
-fn await_shown(cluster: &TestCluster, what: &str, wanted: impl Fn(&str) -> bool) -> Result<String> {
+fn await_shown(
+    cluster: &TestCluster,
+    slot: Slot,
+    what: &str,
+    wanted: impl Fn(&str) -> bool,
+) -> Result<String> {
     wait_for(what, TEST_TIMEOUT, || {
-        let shown = shown_node(cluster)?;
+        let shown = shown_node(cluster, slot)?;
         ensure!(wanted(&shown), "the slot is shown at {shown}");
         Ok(shown)
     })
 }
 
 /// Runs `work` while many connections read the hot key at its `owner`. They follow no redirection.
-fn beside_crowd<T>(owner: &str, work: impl FnOnce() -> Result<T>) -> Result<T> {
+fn beside_crowd<T>(slot: Slot, owner: &str, work: impl FnOnce() -> Result<T>) -> Result<T> {
     let is_over = AtomicBool::new(false);
     let read = || -> Result<()> {
         let conns = (0..CROWD_CONNECTIONS).map(|_| RawClient::connect(owner));
         let mut conns = conns.collect::<Result<Vec<_>>>()?;
         while !is_over.load(Ordering::Relaxed) {
-            conns.iter_mut().try_for_each(|conn| conn.send(&["GET", &hot_key()], 32))?;
+            conns.iter_mut().try_for_each(|conn| conn.send(&["GET", &hot_key(slot)], 32))?;
             for conn in &mut conns {
                 (0..32).try_for_each(|_| conn.reply().map(drop))?;
             }
@@ -70,39 +76,48 @@ fn beside_crowd<T>(owner: &str, work: impl FnOnce() -> Result<T>) -> Result<T> {
     })
 }
 
-/// Runs a program of `planned_operations.rs` with all its keys in the hot slot.
+fn await_fronts_in_status(cluster: &TestCluster) -> Result<()> {
+    wait_for("status to name the fronts", TEST_TIMEOUT, || {
+        let report = cluster.run(&["status"])?;
+        let line = report.lines().find(|it| it.contains(&hot_key(SLOT)));
+        ensure!(line.is_some_and(|it| it.contains("fronts")), "{report}");
+        Ok(())
+    })
+}
+
+/// Runs a program of `planned_operations.rs` with all its keys in a hot slot. One slot gets its fronts under the program's
+/// load. The other has them already, since the program's writes soon make its machine direct.
 fn sees_no_error(program: impl Fn() -> Result<Command>) -> Result<()> {
     let mut cluster = start_cluster()?;
     // For so long, a node that has just started refuses go-redis a watch that it would otherwise redirect.
     thread::sleep(SHORTEST_CLIENT_TIMEOUT);
-    let owner = shown_node(&cluster)?;
-    let start = |works: &str, name: &str| {
+    let start = |works: &str, slot: Slot| {
         let mut command = program()?;
-        command.env("KEY_PREFIX", SLOT.key(name)).env("WORKS", works);
+        command.env("KEY_PREFIX", slot.key("work")).env("WORKS", works);
         StockClient::start(command.arg(cluster.address(0)))
     };
-    let mut plain = start("command,pipeline", "plain")?;
+    let mut plain = start("command,pipeline", SLOT)?;
     run_round(&mut plain, "calm")?;
-    beside_crowd(&owner, || {
+    beside_crowd(SLOT, &shown_node(&cluster, SLOT)?, || {
         under_load(&mut plain, || {
-            await_shown(&cluster, "a front", |it| it != owner)?;
+            await_fronts_in_status(&cluster)?;
             // Most of the programs refresh their maps every second.
             thread::sleep(Duration::from_millis(1500));
             Ok(())
-        })?;
-        let front = shown_node(&cluster)?;
-        ensure!(front != owner, "commands and pipelines need no direct way");
-        let mut every = start("", "every")?;
-        under_load(&mut plain, || {
-            run_round(&mut every, "moving")?;
-            // A library that remembers a redirection may never be made direct by its own requests.
-            for _ in 0..2 {
-                let reply = RawClient::connect(&front)?.call(&["WATCH", &hot_key()])?;
-                ensure!(reply.starts_with("-MOVED"), "{reply}");
-            }
-            await_shown(&cluster, "the client to be direct", |it| it == owner)?;
-            run_round(&mut every, "moving")
         })
+    })?;
+    let owner = shown_node(&cluster, OTHER_SLOT)?;
+    beside_crowd(OTHER_SLOT, &owner, || {
+        let front = await_shown(&cluster, OTHER_SLOT, "a front", |it| it != owner)?;
+        let mut every = start("", OTHER_SLOT)?;
+        run_round(&mut every, "moving")?;
+        // A library that remembers a redirection may never be made direct by its own requests.
+        for _ in 0..2 {
+            let reply = RawClient::connect(&front)?.call(&["WATCH", &hot_key(OTHER_SLOT)])?;
+            ensure!(reply.starts_with("-MOVED"), "{reply}");
+        }
+        await_shown(&cluster, OTHER_SLOT, "the client to be direct", |it| it == owner)?;
+        run_round(&mut every, "moving")
     })?;
     cluster.check_alive()
 }
@@ -145,13 +160,13 @@ fn lettuce_sees_no_error_at_a_front() -> Result<()> {
 #[test]
 fn valkey_go_reads_at_a_front_and_then_caches_at_the_owner() -> Result<()> {
     let cluster = start_cluster()?;
-    let (owner, key) = (shown_node(&cluster)?, SLOT.key("cached"));
-    beside_crowd(&owner, || {
-        await_shown(&cluster, "a front", |it| it != owner)?;
+    let (owner, key) = (shown_node(&cluster, SLOT)?, SLOT.key("cached"));
+    assert_eq!(RawClient::connect(&owner)?.call(&["SET", &key, "first"])?, "OK");
+    beside_crowd(SLOT, &owner, || {
+        await_shown(&cluster, SLOT, "a front", |it| it != owner)?;
         let mut client = StockClient::start(valkey_go()?.args(cluster.addresses()))?;
-        assert_eq!(client.ask(&format!("{key} first"))?, "OK");
         assert_eq!(client.ask(&key)?, "first");
-        ensure!(shown_node(&cluster)? != owner, "it has cached nothing yet");
+        ensure!(shown_node(&cluster, SLOT)? != owner, "it has cached nothing yet");
         assert_eq!(client.ask(&format!("cached:{key}"))?, "first");
         assert_eq!(client.ask(&format!("{key} second"))?, "OK");
         wait_for("the new value to be cached", TEST_TIMEOUT, || {
@@ -165,21 +180,16 @@ fn valkey_go_reads_at_a_front_and_then_caches_at_the_owner() -> Result<()> {
 #[test]
 fn a_front_carries_shard_channels_and_status_names_it() -> Result<()> {
     let cluster = start_cluster()?;
-    let (owner, channel) = (shown_node(&cluster)?, SLOT.key("channel"));
-    beside_crowd(&owner, || {
-        let front = await_shown(&cluster, "a front", |it| it != owner)?;
+    let (owner, channel) = (shown_node(&cluster, SLOT)?, SLOT.key("channel"));
+    beside_crowd(SLOT, &owner, || {
+        let front = await_shown(&cluster, SLOT, "a front", |it| it != owner)?;
         let mut subscriber = RawClient::connect(&front)?;
         ensure!(
             subscriber.exchange(format!("SSUBSCRIBE {channel}\r\n").as_bytes())?.starts_with(b"*3")
         );
         RawClient::connect(&owner)?.call(&["SPUBLISH", &channel, "hello"])?;
         ensure!(subscriber.exchange(b"")?.ends_with(b"hello\r\n"));
-        wait_for("status to name the fronts", TEST_TIMEOUT, || {
-            let report = cluster.run(&["status"])?;
-            let line = report.lines().find(|it| it.contains(&hot_key()));
-            ensure!(line.is_some_and(|it| it.contains("fronts")), "{report}");
-            Ok(())
-        })
+        await_fronts_in_status(&cluster)
     })
 }
 
@@ -187,9 +197,10 @@ fn a_front_carries_shard_channels_and_status_names_it() -> Result<()> {
 fn a_slot_keeps_its_fronts_through_the_deaths_of_one_and_of_its_owner_until_it_cools() -> Result<()>
 {
     let mut cluster = start_cluster()?;
-    let (owner, key) = (shown_node(&cluster)?, hot_key());
+    let (owner, key) = (shown_node(&cluster, SLOT)?, hot_key(SLOT));
     let mut client = StockClient::start(go_redis()?.args(cluster.addresses()))?;
-    let front = beside_crowd(&owner, || await_shown(&cluster, "a front", |it| it != owner))?;
+    let front =
+        beside_crowd(SLOT, &owner, || await_shown(&cluster, SLOT, "a front", |it| it != owner))?;
     for (victim, value) in [(&front, "first"), (&owner, "second")] {
         assert_eq!(client.ask_until_ok(&format!("{key} {value}"))?, "OK");
         cluster.kill(ProcessId::Node(cluster.node_at(victim).context("it is no node")?));
@@ -197,7 +208,7 @@ fn a_slot_keeps_its_fronts_through_the_deaths_of_one_and_of_its_owner_until_it_c
     }
     // Only the owner counts the key.
     let heir = wait_for("the fronts to go", TEST_TIMEOUT, || {
-        let shown = shown_node(&cluster)?;
+        let shown = shown_node(&cluster, SLOT)?;
         let reply = RawClient::connect(&shown)?.call(&["CLUSTER", "COUNTKEYSINSLOT", "1234"])?;
         ensure!(reply == "1", "{shown} counts {reply}");
         Ok(shown)
@@ -210,8 +221,9 @@ fn a_slot_keeps_its_fronts_through_the_deaths_of_one_and_of_its_owner_until_it_c
 /// The program's own requests keep the slot warm.
 fn sees_no_planned_operation(mut program: Command) -> Result<()> {
     let mut cluster = start_cluster()?;
-    let owner = shown_node(&cluster)?;
-    let front = beside_crowd(&owner, || await_shown(&cluster, "a front", |it| it != owner))?;
+    let owner = shown_node(&cluster, SLOT)?;
+    let front =
+        beside_crowd(SLOT, &owner, || await_shown(&cluster, SLOT, "a front", |it| it != owner))?;
     let node_at = |address: &str| cluster.node_at(address).context("it is no node");
     let (front_node, owner_node) = (node_at(&front)?, node_at(&owner)?);
     let seed =

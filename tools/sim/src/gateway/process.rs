@@ -166,6 +166,10 @@ impl ClientPath for UnseenPath {
         false
     }
 
+    fn hangup(&self) -> Option<gateway_core::HangupTimes> {
+        None
+    }
+
     fn end_looks(&mut self) {}
 
     fn acknowledge(&self) -> Duration {

@@ -1,11 +1,11 @@
 //! A hot key's clients at the fronts of its slot.
 
 use cluster::ClientHost;
-use probes::{RarePath, Rule};
+use probes::Rule;
 
 use super::shared_reads::{self, Reader};
 use super::{cluster, play_seeds};
-use crate::actor::{ActorId, NodeAddress};
+use crate::actor::{ActorId, NodeAddress, PortKind};
 use crate::crowds::node_shown_to;
 use crate::direct_client::DirectClient;
 use crate::faults::Fault;
@@ -69,20 +69,90 @@ fn an_owner_runs_far_fewer_reads_than_a_front_answers() {
     assert!(3 * runs < answers, "{runs} runs for {answers} answers");
 }
 
+/// The first word of each line of the replies so far.
+fn codes(world: &mut World, client: DirectClient) -> String {
+    let replies = client.take_replies(world);
+    Vec::from_iter(replies.lines().filter_map(|it| it.split(' ').next())).join(" ")
+}
+
+/// Sends inline requests, in which `@` stands for the key, and returns the codes of the replies.
+fn exchange(world: &mut World, client: DirectClient, key: &str, requests: &str) -> String {
+    let pipeline = format!("{}\r\n", requests.replace('@', key).replace("; ", "\r\n"));
+    client.send_bytes(world, pipeline.as_bytes());
+    world.wait(600);
+    codes(world, client)
+}
+
 #[test]
 fn a_pipeline_at_a_front_keeps_its_order() {
     let (mut world, key, front) = cluster_with_fronts();
     let client = DirectClient::connect_to(&mut world, front);
-    let other = format!("{{{key}}}other");
-    let pipeline = format!(
-        "GET {key}\r\nGET {key}\r\nPING\r\nINCR {key}\r\nGET {key}\r\nSET {other} x\r\nINCR {key}\r\n\
-         PING\r\nGET {key}\r\nHELLO 4\r\nGET {other}\r\nDEL {other}\r\nGET {other}\r\n"
+    let pipeline = "GET @; GET @; PING; STRLEN @; HELLO 4; GET {@}other; INCR @; GET @; PING";
+    assert_eq!(
+        exchange(&mut world, client, &key, pipeline),
+        "$1 1 $1 1 +PONG :1 -NOPROTO $-1 -MOVED -MOVED +PONG"
     );
+}
+
+#[test]
+fn a_front_forwards_no_write() {
+    let (mut world, key, front) = cluster_with_fronts();
+    for write in ["INCR @", "SET @ 2", "GETDEL @", "ONCE 1.1.1.0 INCR @"] {
+        let client = DirectClient::connect_to(&mut world, front);
+        assert_eq!(exchange(&mut world, client, &key, write), "-MOVED", "{write}");
+    }
+    assert_eq!(DirectClient::connect(&mut world, &key).ask(&mut world, &["INCR", &key]), ":2\r\n");
+}
+
+#[test]
+fn no_read_at_a_front_overtakes_a_redirected_request_that_came_in_an_earlier_packet() {
+    for first in ["INCR @", "EVAL return(1) 1 @", "MULTI; INCR @; EXEC", "BLPOP {@}list 1"] {
+        let (mut world, key, front) = cluster_with_fronts();
+        let [client, other] = [(); 2].map(|()| DirectClient::connect_to(&mut world, front));
+        assert!(exchange(&mut world, client, &key, first).contains("-MOVED"));
+        assert_eq!(exchange(&mut world, client, &key, "GET @"), "-MOVED", "a read has overtaken");
+        assert_eq!(exchange(&mut world, other, &key, "GET @"), "$1 1");
+        world.wait(5000);
+        assert_eq!(exchange(&mut world, client, &key, "GET @"), "$1 1", "it is served again");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a read has overtaken")]
+fn a_read_must_follow_a_redirected_request() {
+    probes::plant_bug(Some(Rule::ReadsFollowRedirected));
+    no_read_at_a_front_overtakes_a_redirected_request_that_came_in_an_earlier_packet();
+}
+
+#[test]
+fn a_front_forwards_no_read_that_depends_on_its_session() {
+    let openings = [
+        ("CLIENT NO-TOUCH ON", "GET @"),
+        ("HELLO 3; CLIENT TRACKING ON OPTOUT; CLIENT CACHING NO", "GET {@}other; GET @"),
+    ];
+    for (opening, reads) in openings {
+        let (mut world, key, front) = cluster_with_fronts();
+        let client = DirectClient::connect_to(&mut world, front);
+        exchange(&mut world, client, &key, opening);
+        assert!(exchange(&mut world, client, &key, reads).ends_with("-MOVED"), "after {opening}");
+    }
+}
+
+#[test]
+fn a_read_at_a_front_is_no_older_than_an_earlier_read_of_another_slot() {
+    let (mut world, key, front) = cluster_with_fronts();
+    let (client, writer) =
+        (DirectClient::connect_to(&mut world, front), DirectClient::connect(&mut world, &key));
+    let pipeline = format!("GET {key}\r\nGET {}\r\nGET {key}\r\n", world.key_at(1));
+    // The first read has run, and its reply is held up while the key is written.
+    assert_eq!(client.ask_briefly(&mut world, &["GET", &key], millis(20)), "$1\r\n1\r\n");
+    world.inject(Fault::Stall(vec![world.holder(0)], vec![front], millis(60)));
     client.send_bytes(&mut world, pipeline.as_bytes());
+    world.wait(15);
+    writer.send_and_forget(&mut world, &["INCR", &key]);
     world.wait(200);
-    let replies = client.take_replies(&mut world);
-    let lines = replies.lines().filter(|it| !it.starts_with("$1") && !it.starts_with("-NOPROTO"));
-    assert_eq!(Vec::from_iter(lines).join(" "), "1 1 +PONG :2 2 +OK :3 +PONG 3 x :1 $-1");
+    let replies = codes(&mut world, client);
+    assert!(replies.starts_with("$1 1 ") && replies.ends_with(" $1 2"), "{replies}");
 }
 
 #[test]
@@ -91,26 +161,38 @@ fn an_owner_steers_a_reader_of_the_hot_key_and_a_former_front_steers_it_back() {
     let (owner, other) = (world.holder(0), format!("{{{key}}}other"));
     let client = DirectClient::connect(&mut world, &key);
     assert_eq!(client.ask(&mut world, &["GET", &other]), "$-1\r\n");
-    assert_eq!(client.ask(&mut world, &["INCR", &key]), ":2\r\n");
     assert!(is_moved_to(&client.ask_briefly(&mut world, &["GET", &key], millis(5)), front));
-    // This write must not overtake that read.
-    assert!(is_moved_to(&client.ask(&mut world, &["INCR", &key]), front));
-    assert_eq!(
-        client.ask(&mut world, &["GET", &key]),
-        "$1\r\n2\r\n",
-        "a client that stays is served"
-    );
+    // This write must not overtake that read, and a front would only send it back.
+    assert_eq!(client.ask_briefly(&mut world, &["INCR", &key], millis(30)), "");
+    world.wait(100);
+    assert_eq!(client.take_replies(&mut world), ":2\r\n");
+    for client in [client, DirectClient::connect(&mut world, &key)] {
+        assert_eq!(exchange(&mut world, client, &key, "GET @"), "$1 2", "a writer is not steered");
+    }
 
     let client = DirectClient::connect_to(&mut world, front);
     world.wait(11_000);
     assert_eq!(shown_node(&world, &key), owner, "the key has cooled");
-    assert_eq!(client.ask(&mut world, &["INCR", &key]), ":3\r\n");
     assert!(is_moved_to(&client.ask(&mut world, &["GET", &key]), owner));
+    assert_eq!(
+        exchange(&mut world, client, &key, "GET @"),
+        "$1 2",
+        "a client that stays is served"
+    );
+}
+
+#[test]
+fn an_owner_steers_no_pipeline_that_has_a_write() {
+    let (mut world, key, _) = cluster_with_fronts();
+    let client = DirectClient::connect(&mut world, &key);
+    exchange(&mut world, client, &key, "CLIENT SETINFO LIB-NAME go-redis");
+    assert_eq!(exchange(&mut world, client, &key, "GET @; INCR @; GET @"), "$1 1 :2 $1 2");
 }
 
 #[test]
 fn a_client_that_repeats_what_no_front_forwards_is_shown_the_owner_while_it_has_the_need() {
-    let requests = ["WATCH @", "MULTI;INCR @;EXEC", "EVAL return(1) 1 @", "BLPOP {@}list 0.01"];
+    let requests =
+        ["INCR @", "WATCH @", "MULTI;INCR @;EXEC", "EVAL return(1) 1 @", "BLPOP {@}list 0.01"];
     for requests in requests {
         let (mut world, key, front) = cluster_with_fronts();
         let (owner, client) = (world.holder(0), DirectClient::connect_to(&mut world, front));
@@ -141,57 +223,40 @@ fn a_client_that_repeats_what_no_front_forwards_is_shown_the_owner_while_it_has_
 }
 
 #[test]
-fn a_forwarded_write_that_is_held_up_does_not_undo_a_later_one() {
+fn a_front_serves_its_clients_while_the_owner_takes_no_more() {
     let (mut world, key, front) = cluster_with_fronts();
-    let (early, late) =
-        (DirectClient::connect_to(&mut world, front), DirectClient::connect(&mut world, &key));
-    assert_eq!(early.ask_briefly(&mut world, &["SET", &key, "0"], millis(20)), "+OK\r\n");
-    world.inject(Fault::Stall(vec![front], vec![world.holder(0)], millis(240)));
-    assert_eq!(early.ask_briefly(&mut world, &["SET", &key, "1"], millis(210)), "");
-    early.hang_up(&mut world);
-    late.send_and_forget(&mut world, &["SET", &key, "2"]);
-    world.wait(2000);
-    assert_eq!(late.take_replies(&mut world), "+OK\r\n");
-    assert_eq!(late.ask(&mut world, &["GETEX", &key]), "$1\r\n2\r\n", "a late write");
-}
-
-#[test]
-#[should_panic(expected = "a late write")]
-fn a_forwarded_write_must_expire() {
-    probes::plant_bug(Some(Rule::ForwardedWritesExpire));
-    a_forwarded_write_that_is_held_up_does_not_undo_a_later_one();
-}
-
-#[test]
-fn a_forwarded_write_that_is_held_up_runs_once_or_is_redirected() {
-    for (stall_ms, runs) in [(50, true), (240, false)] {
-        let (mut world, key, front) = cluster_with_fronts();
-        let (owner, client) = (world.holder(0), DirectClient::connect_to(&mut world, front));
-        world.inject(Fault::Stall(vec![front], vec![owner], millis(stall_ms)));
-        let reply = client.ask(&mut world, &["INCR", &key]);
-        assert!(if runs { reply == ":2\r\n" } else { is_moved_to(&reply, owner) }, "{reply}");
-        assert_eq!(
-            client.ask(&mut world, &["GET", &key]),
-            format!("$1\r\n{}\r\n", 1 + u8::from(runs))
-        );
+    let ActorId::Node(owner) = world.holder(0) else { unreachable!("a holder is a node") };
+    for _ in 0..world.processes.nodes[&owner].node.client_headroom() {
+        world.network.dial(ActorId::Nemesis, ActorId::Node(owner), PortKind::Client);
     }
+    world.wait(50);
+    assert_eq!(world.processes.nodes[&owner].node.client_headroom(), 0);
+    let client = DirectClient::connect_to(&mut world, front);
+    assert_eq!(exchange(&mut world, client, &key, "GET @"), "$1 1");
 }
 
-/// Its first try has no stamp, and its second is held up for less than a write's whole time.
+/// The readers want 30 MB.
 #[test]
-fn a_second_try_of_a_forwarded_write_gets_no_new_time() {
+fn replies_to_fronts_do_not_pile_up_on_a_slow_link() {
     let (mut world, key, front) = cluster_with_fronts();
-    let (owner, early) = (world.holder(0), DirectClient::connect_to(&mut world, front));
-    let late = DirectClient::connect(&mut world, &key);
-    world.inject(Fault::Stall(vec![front], vec![owner], millis(150)));
-    early.send_and_forget(&mut world, &["SET", &key, "1"]);
-    world.wait_until(|it| it.reached[RarePath::ForwardedWriteLate as usize] > 0);
-    world.inject(Fault::Stall(vec![front], vec![owner], millis(150)));
-    world.wait(70);
-    assert_eq!(early.take_replies(&mut world), "");
-    early.hang_up(&mut world);
-    assert_eq!(late.ask(&mut world, &["SET", &key, "2"]), "+OK\r\n");
-    assert_eq!(late.ask(&mut world, &["GETEX", &key]), "$1\r\n2\r\n");
+    let (owner, level) = (world.holder(0), format!("{{{key}}}level"));
+    let writer = DirectClient::connect(&mut world, &key);
+    assert_eq!(writer.ask(&mut world, &["SETRANGE", &level, "100000", "x"]), ":100001\r\n");
+    let readers = Vec::from_iter((0..300).map(|_| DirectClient::connect_to(&mut world, front)));
+    for (offset, reader) in readers.iter().enumerate() {
+        reader.send_and_forget(&mut world, &["GETRANGE", &level, &offset.to_string(), "-1"]);
+    }
+    let ActorId::Node(address) = owner else { unreachable!("a holder is a node") };
+    world.inject(Fault::Stall(vec![owner], vec![front], millis(100)));
+    world.wait(90);
+    let queued_bytes = world.processes.nodes[&address].node.bytes_queued_for_fronts();
+    assert!((1..5 << 20).contains(&queued_bytes), "{queued_bytes} bytes are queued");
+    // A reader that has waited too long is sent to the owner.
+    world.wait(2000);
+    for reader in readers {
+        let reply = reader.take_replies(&mut world);
+        assert!(reply.starts_with('$') || is_moved_to(&reply, owner), "{reply}");
+    }
 }
 
 #[test]
@@ -214,37 +279,37 @@ fn a_forwarded_request_has_the_rights_that_its_user_has_at_the_owner() {
     }
     let client = DirectClient::connect_to(&mut world, front);
     let pipeline =
-        format!("STRLEN {key}\r\nAUTH fan secret\r\nSTRLEN {key}\r\nGET {key}\r\nINCR {key}\r\n");
+        format!("STRLEN {key}\r\nAUTH fan secret\r\nSTRLEN {key}\r\nGET {key}\r\nTYPE {key}\r\n");
     client.send_bytes(&mut world, pipeline.as_bytes());
     world.wait(200);
-    let replies = client.take_replies(&mut world);
-    let codes = Vec::from_iter(replies.lines().filter_map(|it| it.split(' ').next()));
-    assert_eq!(codes, [":1", "+OK", "-NOPERM", "$1", "1", "-NOPERM"]);
+    assert_eq!(codes(&mut world, client), ":1 +OK -NOPERM $1 1 -NOPERM");
 }
 
 #[test]
-fn the_writes_of_a_client_that_wants_no_replies_and_closes_at_once_are_forwarded() {
+fn a_front_closes_a_client_that_writes_and_wants_no_replies() {
     let (mut world, key, front) = cluster_with_fronts();
     let client = DirectClient::connect_to(&mut world, front);
-    let pipeline = format!("CLIENT REPLY OFF\r\n{}", format!("INCR {key}\r\nPING\r\n").repeat(20));
-    client.send_bytes(&mut world, pipeline.as_bytes());
-    client.hang_up(&mut world);
-    world.wait(1000);
-    assert_eq!(DirectClient::connect(&mut world, &key).ask(&mut world, &["INCR", &key]), ":22\r\n");
+    client.send_bytes(&mut world, format!("CLIENT REPLY OFF\r\nINCR {key}\r\n").as_bytes());
+    world.wait(100);
+    assert_eq!(client.take_replies_if_open(&mut world), None);
 }
 
 #[test]
-fn a_search_for_the_hot_tag_finds_its_keys_at_the_clients_front_and_at_no_other() {
+fn a_search_for_the_hot_tag_finds_its_keys_at_any_front() {
     let (mut world, key, front) = cluster_with_fronts();
     let (tagged, pattern) = (format!("{{{key}}}a"), format!("{{{key}}}*"));
     DirectClient::connect(&mut world, &key).ask(&mut world, &["SET", &tagged, "x"]);
-    let other = world.holders(1..3).into_iter().find(|it| *it != front).unwrap();
+    // A client whose connections leave from several addresses may have been shown any front.
+    let map = world.map();
+    let fronts = map.fronts().remove(0).fronts.into_iter();
+    let mut fronts = fronts.map(|it| ActorId::Node(NodeAddress::of(it, &map)));
+    let other = fronts.find(|it| *it != front).unwrap();
     // The second time, the key has cooled.
     for _ in 0..2 {
-        for (node, expected) in [(front, 1), (other, 0), (world.holder(0), 1)] {
+        for node in [front, other, world.holder(0)] {
             let client = DirectClient::connect_to(&mut world, node);
             let keys = client.ask(&mut world, &["KEYS", &pattern]);
-            assert!(keys.starts_with(&format!("*{expected}\r\n")), "{node:?} gives {keys}");
+            assert!(keys.starts_with("*1\r\n"), "{node:?} gives {keys}");
             let (mut cursor, mut found) = ("0".to_owned(), 0);
             loop {
                 let page = client.ask_briefly(
@@ -258,7 +323,7 @@ fn a_search_for_the_hot_tag_finds_its_keys_at_the_clients_front_and_at_no_other(
                     break;
                 }
             }
-            assert_eq!(found, expected, "at {node:?}");
+            assert_eq!(found, 1, "at {node:?}");
         }
         world.wait(12_000);
         assert_eq!(shown_node(&world, &key), world.holder(0));

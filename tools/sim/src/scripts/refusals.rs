@@ -40,6 +40,22 @@ fn a_connection_with_its_replies_off_is_closed_at_its_first_refusal() {
 }
 
 #[test]
+fn a_connection_with_its_replies_off_is_closed_by_a_node_that_has_no_map() {
+    let mut world = calm_cluster();
+    let node = world.holder(0);
+    let others = [world.nodes_except(&[node]), super::CONTROLLERS.to_vec()].concat();
+    world.end_all(&[node], MachineState::Stopped);
+    world.cut(&[node], &others, 5000);
+    world.start_all(&[node]);
+    let client = DirectClient::connect_to(&mut world, node);
+    assert_eq!(
+        exchange(&mut world, client, "CLIENT REPLY OFF; INCR @a; CLIENT REPLY ON", 2000),
+        ""
+    );
+    assert!(is_closed(&mut world, client));
+}
+
+#[test]
 fn a_connection_with_its_replies_off_is_closed_if_its_write_is_uncertain() {
     let mut world = calm_cluster();
     let client = connect(&mut world, "redis-py");

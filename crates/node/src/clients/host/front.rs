@@ -15,45 +15,42 @@ pub enum FrontRoute {
     /// It runs here, and counts towards the heat of this slot.
     Counted(HashSlot),
     /// It goes to the owner, if the guards let it.
-    Forward { is_write: bool },
+    Forward,
     /// Its client is sent to a node that suits it better.
     Steer(NodeId),
-    /// It waits until then, behind a request that has been sent there.
-    Wait(MonoTime),
+    /// If it is for this slot, it waits until then, behind a read that has been sent there.
+    Wait(HashSlot, MonoTime),
     /// It cannot be forwarded. If this node is a front of its slot, its client may have to stay with the owner.
     Direct(ClientHost),
+    /// The same for a read, because an earlier request of its connection has been sent to the owner.
+    Follow(ClientHost),
 }
 
 impl RequestAttempt<'_, '_, '_> {
     #[cold]
-    pub(super) fn steer(&mut self, lane: LaneId) -> Result<(), HostError> {
+    pub(super) fn steer(&mut self, slot: HashSlot, lane: LaneId) -> Result<(), HostError> {
         match (self.terms.front_route, self.node.map) {
             (FrontRoute::Steer(node), Some(map)) if let Some(member) = map.members.get(&node) => {
-                Err(self.turn_away(lane, HostError::Moved(member.profile.client_address.clone())))
+                self.request.is_turned_away = true;
+                Err(HostError::Moved(member.profile.client_address.clone()))
             }
-            (FrontRoute::Wait(until), _) => self.wait_until(lane, until).map_or(Ok(()), Err),
+            (FrontRoute::Wait(steered, until), _) if steered == slot => {
+                self.wait_until(lane, until).map_or(Ok(()), Err)
+            }
             _ => Ok(()),
         }
     }
 
     /// What a request for a lane that is not here gets, unless it is redirected as usual.
     #[cold]
-    pub(super) fn front(
-        &mut self,
-        (slot, lane): (HashSlot, LaneId),
-        may_be_late: bool,
-    ) -> Option<HostError> {
+    pub(super) fn front(&mut self, slot: HashSlot, lane: LaneId) -> Option<HostError> {
         match self.terms.front_route {
-            FrontRoute::Forward { is_write: true } if may_be_late => Some(self.ask_again()),
-            FrontRoute::Forward { .. } if self.request.may_be_abandoned => {
-                Some(self.await_probe(lane))
-            }
-            FrontRoute::Forward { .. } => {
+            FrontRoute::Forward => {
                 self.outcome.is_forwarded = true;
                 self.outcome.wait = Some(WakeCondition::on(lane, None));
                 Some(HostError::Wait)
             }
-            FrontRoute::Direct(host) => {
+            FrontRoute::Direct(host) | FrontRoute::Follow(host) => {
                 let request =
                     (self.terms.early_bytes == 0).then(|| self.request.keyed(slot).fingerprint);
                 let until = self.fronts.handle_redirection((slot, host), request, self.now())?;

@@ -5,8 +5,8 @@ use cluster::{ClusterMap, HashSlot, LaneId};
 use commands::{GuardHost, HostError, NodeView, TxnBody};
 use probes::{RarePath, reach};
 
-use super::RequestAttempt;
 use super::errors::*;
+use super::{FrontRoute, RequestAttempt};
 use crate::clients::{StopPhase, WaitReason, WakeCondition};
 
 impl RequestAttempt<'_, '_, '_> {
@@ -37,7 +37,12 @@ impl RequestAttempt<'_, '_, '_> {
     pub(super) fn turn_away(&mut self, lane: LaneId, error: HostError) -> HostError {
         self.request.is_turned_away = error != HostError::Wait;
         if let HostError::Moved(address) = &error {
-            self.guard.redirects.insert(lane, address, self.node.txn_options.now);
+            let now = self.node.txn_options.now;
+            self.guard.redirects.insert(lane, address, now);
+            if self.fronts.is_active() {
+                let is_follower = matches!(self.terms.front_route, FrontRoute::Follow(_));
+                self.guard.redirects.handle_leaving(lane, is_follower, now);
+            }
         }
         error
     }
@@ -74,6 +79,7 @@ impl RequestAttempt<'_, '_, '_> {
             return Ok(());
         }
         let is_own = |map: &ClusterMap| map.owner(lane).node == self.node.id && !self.has_left();
+        let is_forwarded = matches!(self.terms.front_route, FrontRoute::Forward);
         let is_admitted = self.request.is_exec() && self.guard.recency.is_transaction_admitted();
         let outcome = match verdict {
             _ if is_admitted => self.run(lane, Some(slot), self.may_be_late(lane), work),
@@ -81,7 +87,9 @@ impl RequestAttempt<'_, '_, '_> {
                 self.guard.recency.handle_prompt(self.node.txn_options.now);
                 Err(HostError::Ask(self.node.settings.profile.client_address.clone()))
             }
-            Verdict::Overtakes if self.node.map.is_some_and(is_own) => Err(self.ask_again()),
+            Verdict::Overtakes if is_forwarded || self.node.map.is_some_and(is_own) => {
+                Err(self.ask_again())
+            }
             _ => self.run(lane, Some(slot), verdict != Verdict::Recent, work),
         };
         if let Err(HostError::Ask(_)) = outcome {

@@ -225,7 +225,7 @@ impl RequestAttempt<'_, '_, '_> {
             }
             Err(TxnDenial::Late) if !may_be_late => Err(self.await_probe(lane)),
             Err(TxnDenial::NotServing)
-                if let Some(error) = slot.and_then(|it| self.front((it, lane), may_be_late)) =>
+                if let Some(error) = slot.and_then(|it| self.front(it, lane)) =>
             {
                 Err(error)
             }
@@ -283,8 +283,8 @@ impl CommandHost for RequestAttempt<'_, '_, '_> {
             return Err(self.turn_away(lane, HostError::Refused(error)));
         }
         self.follow_redirect(slot, lane)?;
-        if let FrontRoute::Steer(_) | FrontRoute::Wait(_) = self.terms.front_route {
-            self.steer(lane)?;
+        if let FrontRoute::Steer(_) | FrontRoute::Wait(..) = self.terms.front_route {
+            self.steer(slot, lane)?;
         }
         let outcome = if self.guard.recency.is_plain()
             && !self.may_be_late(lane)

@@ -53,11 +53,9 @@ impl NodeView for RequestAttempt<'_, '_, '_> {
     }
 
     fn is_shown_as_owner(&self, slot: cluster::HashSlot) -> bool {
-        match self.terms.front_route {
-            FrontRoute::Forward { .. } => true,
-            FrontRoute::Direct(host) => self.fronts.is_front_for(slot, host, self.node.id),
-            _ => false,
-        }
+        let is_sent_on =
+            matches!(self.terms.front_route, FrontRoute::Forward | FrontRoute::Direct(_));
+        is_sent_on && self.fronts.forwards(slot)
     }
 
     fn stats(&mut self) -> NodeStats {

@@ -60,7 +60,7 @@ impl RequestPipeline {
         let RequestAttempt { request, terms, outcome, .. } = attempt;
         self.holds.early_bytes = terms.early_bytes;
         match terms.front_route {
-            FrontRoute::Forward { .. } if outcome.is_forwarded && (step == StepResult::Waiting) => {
+            FrontRoute::Forward if outcome.is_forwarded && (step == StepResult::Waiting) => {
                 self.forward(input, runner, node)
             }
             FrontRoute::Direct(host) if let Some(slot) = request.slot => {
@@ -172,7 +172,10 @@ impl RequestPipeline {
             // A watch writes only its mark, so if that is not saved, it may simply be sent again.
             gates.iter_mut().for_each(|gate| gate.wrote = false);
         }
-        if !request.is_turned_away {
+        // The engine refuses some requests by itself, as when the node has no map.
+        let has_hidden_refusal =
+            is_answered && (reply_bytes == 0) && engine.take_withheld_refusal(self.client);
+        if !request.is_turned_away && !has_hidden_refusal {
             return step;
         }
         runner.guard.turned_away_at = now;

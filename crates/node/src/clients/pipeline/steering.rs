@@ -3,21 +3,20 @@
 
 use std::time::Duration;
 
-use client_guard::{Habit, MIN_PATIENCE};
+use client_guard::Habit;
 use cluster::{ClientHost, HashSlot, LaneRoute, MemberState, MonoTime, NodeId};
 use commands::Forwardable;
-use probes::{RarePath, reach};
+use probes::{RarePath, Rule, follows_rule, reach};
 
 use super::RequestPipeline;
 use crate::clients::host::{FrontRoute, NodeContext};
 use crate::clients::{RequestRunner, StopPhase};
 
-/// A pipeline that begins with so many requests for one slot is taken to have no others.
-const MAX_JUDGED_REQUESTS: usize = 128;
-/// Once one request has been redirected, so are the connection's later ones for that slot, which keeps their order.
+/// Once one read has been redirected, so are the connection's later reads of that slot, which keeps their order.
 /// That ends after this long, since a client that has not moved by then gains nothing.
 const STEERING_TIME: Duration = Duration::from_millis(300);
-/// The next request then runs only so long after the last redirection, so that it does not overtake that request.
+/// Any other request runs only so long after the last redirection, so that it does not overtake that read. A write is
+/// never steered: a front would send it back, and a later write could run meanwhile.
 const STEERING_GAP: Duration = Duration::from_millis(50);
 /// A connection is steered once in this time at most.
 const STEERING_INTERVAL: Duration = Duration::from_secs(5);
@@ -46,21 +45,27 @@ impl RequestPipeline {
             return FrontRoute::Usual;
         }
         let request = runner.engine.forwardable(self.client, input).filter(|_| !self.is_declined());
-        let Some(request) = request else { return FrontRoute::Direct(host) };
+        let now = node.txn_options.now;
+        let Some(request) = request else {
+            return self.wait_behind_steered(now).unwrap_or(FrontRoute::Direct(host));
+        };
         if !runner.fronts.has(request.slot) {
             return FrontRoute::Usual;
         }
-        if request.is_search {
-            // Any other front answers for itself, or a round over all masters would get each key from all of them.
-            if !runner.fronts.is_front_for(request.slot, host, node.id) {
-                return FrontRoute::Usual;
-            }
-        } else if let Some(route) = self.steer(&request, (input, host), runner, node) {
-            return route;
-        }
-        let is_too_old = request.is_write()
-            && (self.age_of_write(&runner.engine, node.txn_options.now) >= MIN_PATIENCE);
         let lane = map.lane_of(request.slot);
+        // A search may be part of a round over all masters, which follows no redirection.
+        if !request.is_search {
+            // [reads-follow-redirected]
+            if runner.fronts.forwards(request.slot)
+                && self.guard.redirects.has_left(lane, now)
+                && follows_rule(Rule::ReadsFollowRedirected)
+            {
+                return FrontRoute::Follow(host);
+            }
+            if let Some(route) = self.steer(&request, (input, host), runner, node) {
+                return route;
+            }
+        }
         let can_take = |owner: NodeId| {
             (owner != node.id)
                 && (map.members[&owner].state == MemberState::Up)
@@ -68,14 +73,18 @@ impl RequestPipeline {
         };
         match map.route(lane) {
             LaneRoute::Owner(owner) if owner == node.id => FrontRoute::Counted(request.slot),
-            LaneRoute::Owner(owner)
-                if can_take(owner) && (self.holds.overdue_bytes == 0) && !is_too_old =>
-            {
-                FrontRoute::Forward { is_write: request.is_write() }
+            LaneRoute::Owner(owner) if can_take(owner) && (self.holds.overdue_bytes == 0) => {
+                FrontRoute::Forward
             }
             _ if request.is_search => FrontRoute::Direct(host),
             _ => FrontRoute::Usual,
         }
+    }
+
+    fn wait_behind_steered(&self, now: MonoTime) -> Option<FrontRoute> {
+        let Steering { slot, latest_at, .. } = self.steering?;
+        let until = latest_at + STEERING_GAP;
+        (now < until).then_some(FrontRoute::Wait(slot, until))
     }
 
     fn steer(
@@ -99,12 +108,10 @@ impl RequestPipeline {
                         self.steering = Some(Steering { latest_at: now, ..last });
                         Some(FrontRoute::Steer(to))
                     }
-                    None => Some(last.latest_at + STEERING_GAP)
-                        .filter(|it| now < *it)
-                        .map(FrontRoute::Wait),
+                    None => self.wait_behind_steered(now),
                 }
             }
-            None if request.is_write() || self.wait().is_some() => None,
+            None if self.wait().is_some() => None,
             None => {
                 let to = better_node(runner)?;
                 if !self.follows_redirection(request, input, runner)
@@ -121,7 +128,8 @@ impl RequestPipeline {
     }
 
     /// Whether the client's library would hide a redirection of the `first` request from its application. Every library
-    /// does for a lone request, and most do for a pipeline that is redirected whole.
+    /// does for a lone request, and most do for a pipeline that is redirected whole. A pipeline with anything but reads
+    /// stays, since the rest of it would overtake them.
     fn follows_redirection(
         &self,
         first: &Forwardable,
@@ -129,19 +137,19 @@ impl RequestPipeline {
         runner: &mut RequestRunner,
     ) -> bool {
         let library = runner.engine.library(self.client);
-        if Habit::RedirectsEachOfPipeline.is_of(library) {
-            return true;
+        let redirects_each = Habit::RedirectsEachOfPipeline.is_of(library);
+        let must_be_lone = Habit::RepeatsWithoutAsking.is_of(library);
+        // Only a pipeline's first request is judged, so that none is parsed again for each of its reads.
+        if (self.input.consumed_bytes != self.input.drained_bytes) || self.has_unread_input {
+            return false;
         }
-        let most = if Habit::RepeatsWithoutAsking.is_of(library) { 1 } else { MAX_JUDGED_REQUESTS };
-        let (mut used, mut count) = (first.length, 1);
-        while (used < input.len()) && (count < most) {
+        let mut used = first.length;
+        while (used < input.len()) && !must_be_lone {
             match runner.engine.forwardable(self.client, &input[used..]) {
-                Some(next) if next.slot == first.slot => used += next.length,
+                Some(next) if redirects_each || (next.slot == first.slot) => used += next.length,
                 _ => return false,
             }
-            count += 1;
         }
-        (self.input.consumed_bytes == self.input.drained_bytes)
-            && ((used == input.len()) || (count == MAX_JUDGED_REQUESTS))
+        used == input.len()
     }
 }

@@ -270,6 +270,33 @@ fn a_gateway_knows_a_repeat_of_a_write_that_was_answered_during_its_pause() -> R
     Ok(())
 }
 
+/// The pause is too short to count as a failure of the gateway. Half of the clients wait in its listen queue.
+#[test]
+fn a_gateway_that_wakes_from_a_pause_runs_no_write_that_was_given_up() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let mut gateway = TestGateway::start(&cluster, "")?;
+    let mut observer = gateway.client()?;
+    let mut clients = (0..10).map(|_| gateway.client()).collect::<Result<Vec<_>>>()?;
+    for client in &mut clients {
+        assert_eq!(client.call(&["SET", "warm", "1"])?, "OK");
+    }
+    gateway.process.pause();
+    for _ in 0..10 {
+        clients.push(gateway.client()?);
+    }
+    for client in &mut clients {
+        client.send(&["INCR", "count"], 1)?;
+    }
+    sleep(Duration::from_millis(250));
+    drop(clients);
+    gateway.process.resume();
+    // This connection is accepted behind all the others.
+    assert_eq!(gateway.client()?.call(&["PING"])?, "PONG");
+    await_only_client(&mut observer)?;
+    assert_eq!(observer.call(&["EXISTS", "count"])?, "0");
+    Ok(())
+}
+
 #[test]
 fn a_worker_that_gives_up_on_several_slots_costs_no_other_client_its_write() -> Result<()> {
     let cluster = TestCluster::start(small_plan())?;
