@@ -15,24 +15,22 @@ use rustls::ClientConfig;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
+use crate::StoreUser;
 use crate::throttle::ThrottledClient;
 
 /// Makes clients that trust the system's authorities, and are shown only plain chains.
 #[derive(Debug)]
-pub struct PlainChainConnector;
+pub(crate) struct PlainChainConnector(pub(crate) StoreUser);
 
 impl HttpConnector for PlainChainConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        let throttled = |client| HttpClient::new(ThrottledClient::new(client, self.0));
         if is_on(options, AllowInvalidCertificates) {
             return ReqwestConnector::default().connect(options).map(throttled);
         }
         let failed = |source| object_store::Error::Generic { store: "HTTP client", source };
         client(options).map(HttpClient::new).map(throttled).map_err(failed)
     }
-}
-
-fn throttled(client: HttpClient) -> HttpClient {
-    HttpClient::new(ThrottledClient::new(client))
 }
 
 /// These are the library's spellings.

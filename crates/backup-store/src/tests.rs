@@ -53,7 +53,8 @@ fn an_object_of_any_size_is_stored_in_requests_of_bounded_size() {
         }
         settings = settings.with_config(name.to_lowercase().parse().unwrap(), value);
     }
-    let store = BackupStore::open_with(&s3.url().parse().unwrap(), settings).unwrap();
+    let store =
+        BackupStore::open_with(&s3.url().parse().unwrap(), settings, StoreUser::Node).unwrap();
 
     let bytes: Bytes = (0..UPLOAD_PART_BYTES * 5 / 2).map(|at| (at % 251) as u8).collect();
     store.put("folder/large", vec![bytes.slice(..100), bytes.slice(100..)]).unwrap();
@@ -78,7 +79,9 @@ fn a_stranger_at_the_buckets_address_cannot_have_its_chain_searched() {
     let settings = AmazonS3Builder::new()
         .with_endpoint(format!("https://{address}"))
         .with_skip_signature(true);
-    let store = BackupStore::open_with(&"s3://bucket/prefix".parse().unwrap(), settings).unwrap();
+    let store =
+        BackupStore::open_with(&"s3://bucket/prefix".parse().unwrap(), settings, StoreUser::Node)
+            .unwrap();
     let error = store.contains("object").unwrap_err().to_string();
     assert!(error.contains(CHAIN_REFUSED), "{error}");
 }
@@ -167,7 +170,7 @@ fn mock_bucket(answer: impl Fn(&str) -> (u16, String) + Send + Sync + 'static) -
         .with_endpoint(endpoint)
         .with_region("us-east-1")
         .with_skip_signature(true);
-    BackupStore::open_with(&"s3://bucket".parse().unwrap(), settings).unwrap()
+    BackupStore::open_with(&"s3://bucket".parse().unwrap(), settings, StoreUser::Operator).unwrap()
 }
 
 #[test]
@@ -191,6 +194,19 @@ fn reads_outlast_a_bucket_that_throttles_and_do_not_hammer_it() {
     // With no window, each read would be refused about ten times.
     let requests = requests.load(Ordering::SeqCst);
     assert!(requests < 5 * READS, "{requests} requests");
+}
+
+#[test]
+fn an_operators_writes_and_checks_outlast_a_bucket_that_throttles() {
+    // The library tries a request eleven times at most.
+    const REFUSALS: usize = 12;
+    let requests = AtomicUsize::new(0);
+    let store = mock_bucket(move |_| {
+        let number = requests.fetch_add(1, Ordering::SeqCst);
+        (if number % (REFUSALS + 1) < REFUSALS { 503 } else { 200 }, String::new())
+    });
+    store.put("folder/object", Vec::new()).unwrap();
+    assert_eq!(store.contains("folder/object"), Ok(true));
 }
 
 #[test]

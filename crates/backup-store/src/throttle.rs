@@ -3,6 +3,7 @@
 //! S3 answers 503 to the reads beyond a prefix's rate, for minutes, until it has split the prefix. A lane takes
 //! thousands of reads, and would start over if any one failed. So reads share a window, which shrinks with
 //! refusals and grows with successes as TCP's does, and a read that is refused is sent again.
+//! An operator's command treats all its requests so.
 
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -10,6 +11,8 @@ use std::time::{Duration, Instant};
 use object_store::client::{HttpClient, HttpError, HttpRequest, HttpResponse, HttpService};
 use reqwest::{Method, StatusCode};
 use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::StoreUser;
 
 /// As many reads as a node's restore ever asks for at once.
 const MAX_WINDOW: f64 = 256.0;
@@ -22,6 +25,7 @@ const FAILURE_TIME: Duration = Duration::from_secs(20);
 #[derive(Debug)]
 pub struct ThrottledClient {
     client: HttpClient,
+    user: StoreUser,
     turns: Semaphore,
     window: Mutex<Window>,
 }
@@ -39,11 +43,11 @@ struct Window {
 }
 
 impl ThrottledClient {
-    pub fn new(client: HttpClient) -> Self {
+    pub(crate) fn new(client: HttpClient, user: StoreUser) -> Self {
         let permits = MAX_WINDOW as usize;
         let window =
             Window { size: MAX_WINDOW, permits, shrunk_at: Instant::now(), refused_since: None };
-        Self { client, turns: Semaphore::new(permits), window: Mutex::new(window) }
+        Self { client, user, turns: Semaphore::new(permits), window: Mutex::new(window) }
     }
 
     fn window(&self) -> MutexGuard<'_, Window> {
@@ -82,9 +86,8 @@ impl ThrottledClient {
 
 #[async_trait::async_trait]
 impl HttpService for ThrottledClient {
-    /// Writes are few, and the backup both retries them and reports their errors.
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        if request.method() != Method::GET {
+        if (request.method() != Method::GET) && (self.user == StoreUser::Node) {
             return self.client.execute(request).await;
         }
         let mut delay = FIRST_DELAY;

@@ -52,6 +52,12 @@ pub enum BackupError {
         .0 >> 20
     )]
     LaneFull(u32),
+    /// A lane's log writes a few bytes to each of more pages than the reading node can spare.
+    #[error(
+        "their backup is not damaged, but takes more memory to read than one lane has: restore into a \
+         cluster with larger nodes, or run `stripewell export` and restore its files"
+    )]
+    LogTooWide,
     /// A key passed the check of its source, and is beyond the limits of a lane.
     #[error("one of their keys is beyond what a lane can hold")]
     UnstorableKey,

@@ -90,8 +90,9 @@ fn no_number_in_a_name_a_manifest_or_a_segment_is_trusted() {
     assert!(restored > 30, "only {restored} forgeries were good enough to be read through");
 }
 
+/// A lane of 64 MiB of zeros takes no memory. It is read to its end, and only then found to be no lane.
 #[test]
-fn a_node_reads_no_lane_that_is_longer_than_its_objects_and_its_own_limit_allow() {
+fn a_lane_is_not_called_damaged_for_being_longer_than_its_reader_can_spare() {
     let (store, log) = (MemoryStore::default(), LogName { node: NodeId(1), began: MapVersion(1) });
     let put = |it: NewObject| store.put(it.name(), it.encode()).unwrap();
     let rank = CheckpointRank { generation: 1, version: MapVersion(1), number: 0 };
@@ -106,10 +107,8 @@ fn a_node_reads_no_lane_that_is_longer_than_its_objects_and_its_own_limit_allow(
     let source = RestoreSource { skips_damage: true, ..source };
     let keys = BackupKeys::new(source, Geometry::REAL);
     // A source skips only a lane that it has refused before putting it together.
-    let skipped = |spare_bytes| {
-        Some(keys.read_within(&store, SlotSpan::ALL, spare_bytes, &mut |_| Ok(())).ok()?.len())
-    };
-    assert_eq!([skipped(1 << 20), skipped(64 << 20)], [Some(1), None]);
+    let outcome = keys.read_within(&store, SlotSpan::ALL, 1 << 20, &mut |_| Ok(()));
+    assert!(matches!(outcome.unwrap_err().error, BackupError::Object(_, ObjectFlaw::InvalidLane)));
 }
 
 /// A store that notes its longest answer.

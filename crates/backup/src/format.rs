@@ -144,7 +144,7 @@ mod tests {
             cluster: CLUSTER,
             mark: Mark { log: LOG, number: 0, round: 0 },
             is_mark_new: true,
-            objects: Vec::new(),
+            checkpoints: Vec::new(),
             segments: 0..0,
         })
     }

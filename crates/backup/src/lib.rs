@@ -57,5 +57,7 @@ pub use plan::{BackupSurvey, RestorePlan};
 pub use retention::ClusterPruning;
 pub use spare_buffer::SpareBuffer;
 pub use store::{MemoryStore, ObjectInfo, ObjectRead, ObjectStore, StoreError};
-pub use task::{StoreOutcome, StoreRequest, StoreSurvey, StoreTask, SurveyFindings};
+pub use task::{
+    SoughtCheckpoint, StoreOutcome, StoreRequest, StoreSurvey, StoreTask, SurveyFindings,
+};
 pub use verify::{VerifiedLanes, VerifyStep, verify_steps};

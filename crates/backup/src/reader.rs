@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use cluster::{ClusterId, HashSlot};
 use serde::de::DeserializeOwned;
-use stripe::{LaneImage, MalformedImage};
+use stripe::{ImageError, LaneImage};
 
 use crate::object::{self, ObjectHeader, SectionLocation};
 use crate::pieces::PieceReader;
@@ -92,7 +92,10 @@ impl BackupReader<'_> {
         visit: impl FnOnce(&[u8]) -> Result<T, BackupError>,
     ) -> Result<T, BackupError> {
         let manifest = self.manifest((name, taken_at_us))?;
-        let invalid = |_| self.invalid_lane((name, taken_at_us));
+        let invalid = |error| match error {
+            ImageError::Malformed => self.invalid_lane((name, taken_at_us)),
+            ImageError::TooLarge => BackupError::LogTooWide,
+        };
         for first in (0..manifest.parts).step_by(PARTS_AT_ONCE) {
             let numbers = (first..manifest.parts).take(PARTS_AT_ONCE);
             let names: Vec<_> = numbers.map(|it| name.part(self.cluster, it)).collect();
@@ -129,7 +132,7 @@ impl BackupReader<'_> {
         log: &ChainLog,
         image: &mut LaneImage,
         until_us: u64,
-        invalid: impl Fn(MalformedImage) -> BackupError,
+        invalid: impl Fn(ImageError) -> BackupError,
     ) -> Result<bool, BackupError> {
         let ChainSection { name, location, .. } = match log {
             ChainLog::Checked(log) => return image.replay(log, until_us).map_err(invalid),

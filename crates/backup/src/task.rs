@@ -8,8 +8,9 @@ use cluster::{ClusterId, NodeId};
 use keyspace::Superblock;
 
 use crate::{
-    BackupError, CatalogSummary, ClusterPruning, DoubtChange, LaneLoader, LoadedLane, LogName,
-    Mark, NewObject, ObjectStore, SlotSpan, StoreError, format, retention,
+    BackupError, CatalogSummary, CheckpointName, ClusterPruning, DoubtChange, LaneLoader,
+    LoadedLane, LogName, Mark, NewObject, ObjectInfo, ObjectStore, SlotSpan, StoreError, format,
+    retention,
 };
 
 /// A node looks for the folder's format with its first mark, and again with each of this many, in case the
@@ -82,12 +83,23 @@ pub struct StoreSurvey {
     pub mark: Mark,
     /// Whether that has yet to be stored.
     pub is_mark_new: bool,
-    /// The names of some objects of one checkpoint.
-    pub objects: Vec<String>,
-    /// The numbers of some segments that the node has stored.
+    /// The checkpoints whose manifests and parts are to be looked for.
+    pub checkpoints: Vec<SoughtCheckpoint>,
+    /// The numbers of the stored segments that the node's lanes need.
     pub segments: Range<u64>,
     /// The slots whose checkpoints are to be listed, unless all are.
     pub only_slots: Option<crate::ListedSlots>,
+}
+
+/// A checkpoint that has been stored whole.
+#[derive(Clone, Copy)]
+pub struct SoughtCheckpoint {
+    /// Its name.
+    pub name: CheckpointName,
+    /// The time in the name of its manifest.
+    pub taken_at_us: u64,
+    /// How many parts it has.
+    pub parts: u32,
 }
 
 /// What a [`StoreSurvey`] has found.
@@ -95,8 +107,8 @@ pub struct StoreSurvey {
 pub struct SurveyFindings {
     /// Each node's latest mark.
     pub marks: BTreeMap<NodeId, Mark>,
-    /// Whether one of the objects does not exist.
-    pub lacks_object: bool,
+    /// Each checkpoint that was looked for, and whether all of it was found.
+    pub checkpoints: BTreeMap<CheckpointName, bool>,
     /// The last of the segments that does not exist.
     pub missing_segment: Option<u64>,
     /// The cluster's checkpoints.
@@ -179,14 +191,29 @@ impl StoreSurvey {
             it.log.node == mark.log.node && (it.log != mark.log || it.number < mark.number)
         };
         let marks = Mark::sweep(store, cluster, is_obsolete)?;
-        let lacks_object = lacks_any(store, &self.objects)?;
+        let checkpoints = self.seek_checkpoints(store)?;
         let first = mark.log.segment_prefix(cluster, self.segments.start);
         let listed = store.list(&[(mark.log.folder(cluster), first)])?.concat();
         let found =
             BTreeSet::from_iter(mark.log.segments_among(&listed).iter().map(|it| it.0.number));
         let missing_segment = self.segments.clone().rfind(|it| !found.contains(it));
         let catalog = CatalogSummary::read(store, cluster, self.only_slots.as_ref())?;
-        Ok(SurveyFindings { marks, lacks_object, missing_segment, catalog })
+        Ok(SurveyFindings { marks, checkpoints, missing_segment, catalog })
+    }
+
+    fn seek_checkpoints(
+        &self,
+        store: &dyn ObjectStore,
+    ) -> Result<BTreeMap<CheckpointName, bool>, StoreError> {
+        let folder = |it: &SoughtCheckpoint| (it.name.parts_folder(self.cluster), String::new());
+        let listings = store.list(&Vec::from_iter(self.checkpoints.iter().map(folder)))?;
+        let judge = |(sought, listed): (&SoughtCheckpoint, Vec<ObjectInfo>)| {
+            let SoughtCheckpoint { name, taken_at_us, parts } = *sought;
+            let found = BTreeSet::from_iter(listed.into_iter().map(|it| it.name));
+            let has_parts = (0..parts).all(|it| found.contains(&name.part(self.cluster, it)));
+            Ok((name, has_parts && store.contains(&name.manifest(self.cluster, taken_at_us))?))
+        };
+        self.checkpoints.iter().zip(listings).map(judge).collect()
     }
 }
 

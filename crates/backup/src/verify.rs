@@ -12,7 +12,7 @@ use crate::segment_index::LogCache;
 use crate::{BackupError, Catalog, CheckpointName, KeyPiece, ObjectStore, SlotSpan, SlotsError};
 
 /// How many times in a row a checkpoint may be pruned while it is being read.
-const MAX_SUCCESSORS: u32 = 8;
+pub(crate) const MAX_SUCCESSORS: u32 = 8;
 
 /// One checkpoint, with its log as far as its last restore point, or else the next checkpoint of its slots.
 #[derive(Clone, Debug)]

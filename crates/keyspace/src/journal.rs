@@ -368,7 +368,12 @@ pub fn without_journal(lane: &[u8], superblock: Superblock) -> Result<Option<Vec
     if stored.and_then(|stored| superblock.journal_slot_in(stored)).is_none() {
         return Ok(None);
     }
-    let mut memory = PlainMemory::with_bytes(lane.to_vec());
+    // A lane may be mostly zeros, and those take no memory until they are written.
+    let mut copy = vec![0; lane.len()];
+    for (to, from) in copy.chunks_mut(4096).zip(lane.chunks(4096)).filter(|(to, from)| to != from) {
+        to.copy_from_slice(from);
+    }
+    let mut memory = PlainMemory::with_bytes(copy);
     // Each step takes some bytes off the journal or a sorted set, unless the lane is forged.
     for _ in 0..memory.length() {
         if !Keyspace::new(&mut memory, superblock, 0).advance_journal()? {

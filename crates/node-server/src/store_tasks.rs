@@ -7,7 +7,7 @@
 
 use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -37,6 +37,7 @@ pub struct StoreTasks {
     outcomes: mpsc::Receiver<(u64, StoreOutcome)>,
     /// Readable when there are outcomes.
     wakeups: mio::net::UnixStream,
+    restore_reads: Arc<AtomicU64>,
 }
 
 /// The tasks' way back to the event loop.
@@ -44,6 +45,8 @@ pub struct StoreTasks {
 struct OutcomeSender {
     outcomes: mpsc::Sender<(u64, StoreOutcome)>,
     wakeups: Arc<UnixStream>,
+    /// How many reads of objects the restores have had answered.
+    restore_reads: Arc<AtomicU64>,
 }
 
 /// A request, which several threads may be running. The first to finish answers it.
@@ -72,7 +75,12 @@ impl StoreTasks {
         let (wakeups, waker) = UnixStream::pair()?;
         [&wakeups, &waker].iter().try_for_each(|it| it.set_nonblocking(true))?;
         let ((requests, inbox), (outcomes, outbox)) = (mpsc::channel(), mpsc::channel());
-        let sender = OutcomeSender { outcomes, wakeups: Arc::new(waker) };
+        let restore_reads = Arc::default();
+        let sender = OutcomeSender {
+            outcomes,
+            wakeups: Arc::new(waker),
+            restore_reads: Arc::clone(&restore_reads),
+        };
         let (has_started, started) = mpsc::channel();
         thread::Builder::new().name("store".into()).spawn(move || {
             // On a system that forbids this, a crash is only noticed later.
@@ -82,7 +90,12 @@ impl StoreTasks {
             dispatch(&inbox, sender);
         })?;
         let _ = started.recv();
-        Ok(Self { requests, outcomes: outbox, wakeups: mio::net::UnixStream::from_std(wakeups) })
+        Ok(Self {
+            requests,
+            outcomes: outbox,
+            wakeups: mio::net::UnixStream::from_std(wakeups),
+            restore_reads,
+        })
     }
 
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
@@ -97,8 +110,9 @@ impl StoreTasks {
         }
     }
 
-    /// Starts the tasks that the node asks for.
+    /// Starts the tasks that the node asks for, and tells it how far a restore's have got.
     pub fn start(&self, node: &mut Node) {
+        node.handle_store_reads(self.restore_reads.load(Ordering::Relaxed));
         while let Some(request) = node.poll_store_request() {
             self.requests.send(request).expect("the store's thread runs as long as the node");
         }
@@ -197,7 +211,13 @@ impl Workers {
             Ok(store) => store,
             Err(error) => return StoreOutcome::Failed(error.to_string()),
         };
-        let run = || job.request.task.run(&TimedStore { store: &store, job });
+        let run = || {
+            job.request.task.run(&TimedStore {
+                store: &store,
+                job,
+                restore_reads: &self.sender.restore_reads,
+            })
+        };
         match job.request.task {
             StoreTask::Load { .. } => self.contain_panic(job, run),
             _ => run(),
@@ -232,6 +252,7 @@ impl Workers {
 struct TimedStore<'a> {
     store: &'a BackupStore,
     job: &'a StoreJob,
+    restore_reads: &'a AtomicU64,
 }
 
 impl TimedStore<'_> {
@@ -250,7 +271,10 @@ impl ObjectStore for TimedStore<'_> {
     }
 
     fn get(&self, reads: &[ObjectRead]) -> Result<Vec<Option<Bytes>>, StoreError> {
-        self.call(|| self.store.get(reads))
+        // A node also reads to watch and to prune its backup, which is no progress of a restore.
+        let is_restoring = matches!(self.job.request.task, StoreTask::Load { .. });
+        let count = || _ = self.restore_reads.fetch_add(is_restoring.into(), Ordering::Relaxed);
+        self.call(|| self.store.get_with_progress(reads, count))
     }
 
     fn contains(&self, name: &str) -> Result<bool, StoreError> {
@@ -298,7 +322,10 @@ mod tests {
 
     fn outcome_channel() -> (OutcomeSender, mpsc::Receiver<(u64, StoreOutcome)>) {
         let ((outcomes, outbox), (waker, _)) = (mpsc::channel(), UnixStream::pair().unwrap());
-        (OutcomeSender { outcomes, wakeups: Arc::new(waker) }, outbox)
+        (
+            OutcomeSender { outcomes, wakeups: Arc::new(waker), restore_reads: Arc::default() },
+            outbox,
+        )
     }
 
     fn load_from(url: &str) -> StoreRequest {
@@ -352,6 +379,20 @@ mod tests {
         assert!(
             matches!(workers.run(&job), StoreOutcome::Failed(it) if it.contains("ended first"))
         );
+    }
+
+    #[test]
+    fn only_the_reads_of_a_restore_count_as_its_progress() {
+        let dir = tempfile::tempdir().unwrap();
+        let sender = outcome_channel().0;
+        let workers = Workers { sender, idle: Mutex::default(), stores: Mutex::default() };
+        let load = load_from(dir.path().to_str().unwrap());
+        let task = StoreTask::Probe { cluster: ClusterId(1), object: None, next_beacon: None };
+        let reads_after = [StoreRequest { task, ..load.clone() }, load].map(|request| {
+            workers.run(&Arc::new(StoreJob::new(request)));
+            workers.sender.restore_reads.load(Ordering::Relaxed)
+        });
+        assert_eq!(reads_after, [0, 1]);
     }
 
     #[test]

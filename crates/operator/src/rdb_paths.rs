@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
@@ -65,13 +65,21 @@ fn check_has_no_other_keys(others: Vec<PathBuf>) -> anyhow::Result<()> {
         }
         let mut endings = [".aof", ".rdb"].iter().chain(&COMPRESSED_ENDINGS);
         ensure!(
-            !endings.any(|ending| has_ending(&other, ending)),
+            !endings.any(|ending| has_ending(&other, ending)) && !begins_as_rdb(&other),
             "{} would be left out, though it may have other or later keys. Name one file, or a directory \
              with only the RDB files that you mean. `redis-cli --rdb` saves a server's latest keys",
             other.display()
         );
     }
     Ok(())
+}
+
+/// A download or a copy may have given an RDB file any name, such as `dump.rdb.1`.
+fn begins_as_rdb(path: &Path) -> bool {
+    let mut start = [0; 9];
+    path.is_file()
+        && fs::File::open(path).and_then(|mut file| file.read_exact(&mut start)).is_ok()
+        && (start.starts_with(b"REDIS0") || start.starts_with(b"VALKEY0"))
 }
 
 /// The name of an export's file.
@@ -142,6 +150,15 @@ mod tests {
         files.iter().for_each(|(name, text)| fs::write(folder.path().join(name), text).unwrap());
         let found = find(&StoreUrl::Directory(folder.path().join(name)));
         found.map(|paths| paths.len()).map_err(|error| error.to_string())
+    }
+
+    #[test]
+    fn an_rdb_file_with_another_ending_is_not_passed_over() {
+        for start in ["REDIS0011", "VALKEY080"] {
+            let error = find_among(&[("dump.rdb", start), ("dump.rdb.1", start)], "").unwrap_err();
+            assert!(error.contains("dump.rdb.1 would be left out"), "{error}");
+        }
+        assert_eq!(find_among(&[("dump.rdb", "REDIS0011"), ("notes", "REDIS keys")], ""), Ok(1));
     }
 
     #[test]

@@ -18,18 +18,24 @@ use probes::{Rule, follows_rule};
 
 use crate::delta::{self, Extent, Plane};
 use crate::geometry::PageSpan;
+use crate::page_set::PageSet;
 use crate::pages::{self, LanePages, PageSlice};
 use crate::pieces::PieceBuffer;
 use crate::{Geometry, Position};
 
 const BATCH_HEADER_BYTES: usize = 20;
 const DELTA_HEADER_BYTES: usize = 8;
-/// An image may grow by this much for each byte that it is given, which leaves room for a lane's holes.
+/// An image may take this much memory for each byte that it is given, which leaves room for a lane's holes.
 const GROWTH_PER_BYTE: u64 = 2;
 
-/// The bytes are not what an owner wrote, or some are missing or out of order.
+/// Why a lane cannot be put together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct MalformedImage;
+pub enum ImageError {
+    /// The bytes are not what an owner wrote, or some are missing or out of order.
+    Malformed,
+    /// The log writes to more pages than the reader can spare. A sound log can do that, so this is no damage.
+    TooLarge,
+}
 
 /// Encodes saved deltas in batches, each with a label that the node chooses.
 #[derive(Default)]
@@ -91,8 +97,12 @@ pub struct LaneImage {
     /// The position of the last delta that was replayed, once there is one.
     replayed: Option<Position>,
     length: u32,
-    /// How far into the lane the spans and the log may reach, by now.
-    max_bytes: u64,
+    /// How much more memory the log's new pages may take. A page that nothing writes to takes none.
+    spare_bytes: u64,
+    /// The pages that the spans have brought.
+    copied_pages: u32,
+    /// The later pages that the log has written to.
+    written_pages: PageSet,
     /// How much of the present part of the log is yet to be replayed.
     log_bytes: usize,
     batch: OpenBatch,
@@ -107,18 +117,26 @@ struct OpenBatch {
 }
 
 impl LaneImage {
-    /// An image with no spans. It may be `spare_bytes` longer than its spans and log account for, since
-    /// a log need not hold a value of zeros.
+    /// An image with no spans. It may take `spare_bytes` more than its spans and log account for, since
+    /// a log need not hold a value's zeros.
     pub fn new(geometry: Geometry, spare_bytes: u32) -> Self {
-        let (pages, max_bytes) = (LanePages::new(geometry), spare_bytes.into());
-        let (span_positions, replayed, length, log_bytes, batch) = Default::default();
-        Self { pages, span_positions, replayed, length, max_bytes, log_bytes, batch }
+        Self {
+            pages: LanePages::new(geometry),
+            span_positions: Vec::new(),
+            replayed: None,
+            length: 0,
+            spare_bytes: spare_bytes.into(),
+            copied_pages: 0,
+            written_pages: PageSet::default(),
+            log_bytes: 0,
+            batch: OpenBatch::default(),
+        }
     }
 
     /// Adds the next spans from [`Owner::copy_saved_pages`](crate::Owner).
-    pub fn add_spans(&mut self, mut spans: &[u8]) -> Result<(), MalformedImage> {
+    pub fn add_spans(&mut self, mut spans: &[u8]) -> Result<(), ImageError> {
         let geometry = *self.pages.geometry();
-        self.max_bytes += GROWTH_PER_BYTE * spans.len() as u64;
+        self.spare_bytes += (GROWTH_PER_BYTE - 1) * spans.len() as u64;
         while !spans.is_empty() {
             let position = take_position(&mut spans)?;
             require(self.span_positions.last().is_none_or(|&last| last <= position))?;
@@ -136,33 +154,29 @@ impl LaneImage {
                 self.pages.add(1, extent);
             }
             self.span_positions.push(position);
+            self.copied_pages = span.end();
         }
         Ok(())
     }
 
     /// Applies the next part of the log. Once the image is of one position, it stops at the first
     /// label above `last_label`. Returns whether it has stopped there.
-    pub fn replay(&mut self, mut log: &[u8], last_label: u64) -> Result<bool, MalformedImage> {
+    pub fn replay(&mut self, mut log: &[u8], last_label: u64) -> Result<bool, ImageError> {
         self.begin_log(log.len() as u32);
         self.replay_piece(&mut log, last_label)
     }
 
     /// Begins a part of the log that comes in pieces.
     pub fn begin_log(&mut self, size_bytes: u32) {
-        self.max_bytes += GROWTH_PER_BYTE * u64::from(size_bytes);
+        self.spare_bytes += GROWTH_PER_BYTE * u64::from(size_bytes);
         (self.log_bytes, self.batch) = (size_bytes as usize, OpenBatch::default());
     }
 
     /// Does as [`Self::replay`] for the whole deltas at the start of `piece`. What it leaves must begin the
     /// next piece, and is less than one delta.
-    pub fn replay_piece(
-        &mut self,
-        piece: &mut &[u8],
-        last_label: u64,
-    ) -> Result<bool, MalformedImage> {
+    pub fn replay_piece(&mut self, piece: &mut &[u8], last_label: u64) -> Result<bool, ImageError> {
         let (first_span, last_span) = self.span_position_range()?;
         let geometry = *self.pages.geometry();
-        let max_bytes = self.max_bytes.min(geometry.capacity_bytes.into()) as u32;
         while self.log_bytes > 0 {
             let (mut log, OpenBatch { label, position, size_bytes }) = (*piece, self.batch);
             let header_bytes =
@@ -185,8 +199,10 @@ impl LaneImage {
                 // A transaction's limit leaves out its checksums and the headers of its last extents.
                 require(size <= 2 * geometry.delta_bytes && header_bytes + size <= size_bytes)?;
                 let Some(delta) = log.split_off(..size) else { break };
-                let is_applied = position <= last_span || label <= last_label;
-                require(!is_applied || lies_within(delta, max_bytes, &geometry))?;
+                if position <= last_span || label <= last_label {
+                    require(lies_within_lane(delta, &geometry))?;
+                    self.charge_new_pages(delta)?;
+                }
                 if position <= last_span && follows_rule(Rule::BackupReplayOnce) {
                     delta::extents(delta).for_each(|it| self.add_to_earlier_spans(position, it));
                 } else if label <= last_label {
@@ -207,10 +223,9 @@ impl LaneImage {
 
     /// The lane's bytes, once every page has been checked against the checksum that its owner, at
     /// `place` in its stripe, gave it.
-    pub fn verified_bytes(&mut self, place: u8) -> Result<&[u8], MalformedImage> {
+    pub fn verified_bytes(&mut self, place: u8) -> Result<&[u8], ImageError> {
         let (first_span, last_span) = self.span_position_range()?;
         require(self.replayed.unwrap_or(first_span).max(first_span) >= last_span)?;
-        require(u64::from(self.length) <= self.max_bytes)?;
         self.pages.grow_to(self.length);
         let pages = &self.pages;
         let is_valid = |page| pages.checksum_matches(place, pages.slice(PageSpan::page(page)));
@@ -218,9 +233,27 @@ impl LaneImage {
         Ok(&pages.bytes()[..self.length as usize])
     }
 
-    fn span_position_range(&self) -> Result<(Position, Position), MalformedImage> {
+    /// Takes the pages that `delta` is the first to write to off the spare memory.
+    fn charge_new_pages(&mut self, delta: &[u8]) -> Result<(), ImageError> {
+        let geometry = *self.pages.geometry();
+        for Extent { plane, offset, bytes } in delta::extents(delta) {
+            let unit = pages::bytes_per_page(&geometry, plane);
+            let first = (offset as usize / unit) as u32;
+            let end = (offset as usize + bytes.len().max(1)).div_ceil(unit) as u32;
+            for page in first.max(self.copied_pages)..end {
+                if !self.written_pages.contains(page) {
+                    self.written_pages.insert(page);
+                    let left = self.spare_bytes.checked_sub(geometry.bytes_of(1));
+                    self.spare_bytes = left.ok_or(ImageError::TooLarge)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn span_position_range(&self) -> Result<(Position, Position), ImageError> {
         let positions = &self.span_positions;
-        positions.first().copied().zip(positions.last().copied()).ok_or(MalformedImage)
+        positions.first().copied().zip(positions.last().copied()).ok_or(ImageError::Malformed)
     }
 
     /// Adds the parts of an extent that lie in spans which were copied before `position`.
@@ -234,13 +267,13 @@ impl LaneImage {
     }
 }
 
-fn require(is_well_formed: bool) -> Result<(), MalformedImage> {
-    is_well_formed.then_some(()).ok_or(MalformedImage)
+fn require(is_well_formed: bool) -> Result<(), ImageError> {
+    is_well_formed.then_some(()).ok_or(ImageError::Malformed)
 }
 
-/// Whether `delta` is made of whole extents, each of which lies within a lane of `max_bytes`.
-fn lies_within(delta: &[u8], max_bytes: u32, geometry: &Geometry) -> bool {
-    let max_pages = geometry.page_count(max_bytes) as usize;
+/// Whether `delta` is made of whole extents, each of which lies within the longest lane.
+fn lies_within_lane(delta: &[u8], geometry: &Geometry) -> bool {
+    let max_pages = geometry.page_count(geometry.capacity_bytes) as usize;
     let fits = |Extent { plane, offset, bytes }: Extent<'_>| {
         let (unit, end) = (pages::bytes_per_page(geometry, plane), offset as usize + bytes.len());
         let is_aligned = (offset as usize).is_multiple_of(unit) && end.is_multiple_of(unit);
@@ -249,23 +282,23 @@ fn lies_within(delta: &[u8], max_bytes: u32, geometry: &Geometry) -> bool {
     delta::is_whole(delta) && delta::extents(delta).all(fits)
 }
 
-fn take_length(input: &mut &[u8], geometry: &Geometry) -> Result<u32, MalformedImage> {
+fn take_length(input: &mut &[u8], geometry: &Geometry) -> Result<u32, ImageError> {
     take_u32(input).and_then(|it| require(it <= geometry.capacity_bytes).map(|()| it))
 }
 
 /// No lane gets near the end of the positions, so counting on from one cannot overflow.
-fn take_position(input: &mut &[u8]) -> Result<Position, MalformedImage> {
+fn take_position(input: &mut &[u8]) -> Result<Position, ImageError> {
     take_u64(input).and_then(|it| require(it < u64::MAX / 2).map(|()| Position(it)))
 }
 
-fn take<'a>(input: &mut &'a [u8], size: usize) -> Result<&'a [u8], MalformedImage> {
-    input.split_off(..size).ok_or(MalformedImage)
+fn take<'a>(input: &mut &'a [u8], size: usize) -> Result<&'a [u8], ImageError> {
+    input.split_off(..size).ok_or(ImageError::Malformed)
 }
 
-fn take_u32(input: &mut &[u8]) -> Result<u32, MalformedImage> {
-    take(input, 4)?.try_into().map(u32::from_le_bytes).map_err(|_| MalformedImage)
+fn take_u32(input: &mut &[u8]) -> Result<u32, ImageError> {
+    take(input, 4)?.try_into().map(u32::from_le_bytes).map_err(|_| ImageError::Malformed)
 }
 
-fn take_u64(input: &mut &[u8]) -> Result<u64, MalformedImage> {
-    take(input, 8)?.try_into().map(u64::from_le_bytes).map_err(|_| MalformedImage)
+fn take_u64(input: &mut &[u8]) -> Result<u64, ImageError> {
+    take(input, 8)?.try_into().map(u64::from_le_bytes).map_err(|_| ImageError::Malformed)
 }

@@ -1,6 +1,7 @@
 //! Backups and restores under faults that no seed deals: rivals, wrong mounts, wrong clocks and
 //! unreadable sources.
 
+mod lost_objects;
 mod missing_hosts;
 mod second_runs;
 

@@ -64,9 +64,10 @@ pub struct Chain {
 pub struct StoredCheckpoint {
     pub name: CheckpointName,
     pub taken_at_us: u64,
-    /// When the checkpoint's first segment was closed.
-    pub first_closed_at_us: u64,
+    pub parts: u32,
     pub stored_at: MonoTime,
+    /// When the last look began that found its manifest and all its parts.
+    pub found_at: MonoTime,
 }
 
 /// What a segment that is on its way to the store says of one chain.
@@ -234,8 +235,9 @@ mod tests {
         let checkpoint = StoredCheckpoint {
             name,
             taken_at_us: 0,
-            first_closed_at_us: 0,
+            parts: 1,
             stored_at: MonoTime(0),
+            found_at: MonoTime(0),
         };
         let spare = SpareBuffer::default();
         let mut backup = LaneBackup {

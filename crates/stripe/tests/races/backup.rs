@@ -1,6 +1,6 @@
 //! Copies of a lane that are taken while it is being written.
 
-use stripewell_stripe::{CopyProgress, Geometry, LaneImage, MalformedImage};
+use stripewell_stripe::{CopyProgress, Geometry, ImageError, LaneImage};
 
 use crate::NODE_Q;
 use crate::fixture::{LENGTH, TestStripe};
@@ -27,7 +27,7 @@ fn a_copy_and_its_log_give_the_lane_though_every_span_is_of_another_position() {
         stripe.write(0, 100, &[fill; 800]).unwrap();
         stripe.deliver();
     });
-    assert_eq!(image.verified_bytes(0), Err(MalformedImage), "the log is needed");
+    assert_eq!(image.verified_bytes(0), Err(ImageError::Malformed), "the log is needed");
     assert_eq!(
         image.replay(&stripe.owner(0).take_backup_log(7, Vec::new()).concat(), 0),
         Ok(false)
@@ -62,8 +62,8 @@ fn a_replay_stops_at_a_label_and_refuses_a_gap() {
     });
     assert_eq!(early.replay(&logs.concat(), 6), Ok(true));
     assert_eq!(early.verified_bytes(0).unwrap()[0], 6);
-    assert_eq!(gapped.replay(&logs[1], 9), Err(MalformedImage));
-    assert_eq!(gapped.replay(&[&*logs[0], &logs[2]].concat(), 9), Err(MalformedImage));
+    assert_eq!(gapped.replay(&logs[1], 9), Err(ImageError::Malformed));
+    assert_eq!(gapped.replay(&[&*logs[0], &logs[2]].concat(), 9), Err(ImageError::Malformed));
 }
 
 #[test]
@@ -125,31 +125,32 @@ fn no_number_in_a_copy_or_its_log_is_trusted() {
     }
 }
 
-/// A true log of values that are all zeros grows its lane as fast, so the reader says what it can spare.
+/// A log of values that are all zeros grows its lane as fast, and such pages take no memory.
 #[test]
-fn a_small_log_makes_its_reader_hold_no_more_than_it_can_spare() {
+fn a_lane_that_has_grown_by_zeros_is_read_with_no_memory_to_spare() {
     let capacity = Geometry::MINIATURE.capacity_bytes;
     let log = [0, 0, 1, 0, 8, capacity, 0].map(u32::to_le_bytes).concat();
-    let read = |spare_bytes| {
-        let mut image = LaneImage::new(Geometry::MINIATURE, spare_bytes);
-        image.add_spans(&[0; 20]).unwrap();
-        image.replay(&log, 0).and_then(|_| image.verified_bytes(0)).map(<[u8]>::len).ok()
-    };
-    assert_eq!([read(capacity), read(capacity / 2)], [Some(capacity as usize), None]);
+    let mut image = LaneImage::new(Geometry::MINIATURE, 0);
+    image.add_spans(&[0; 20]).unwrap();
+    image.replay(&log, 0).unwrap();
+    assert_eq!(image.verified_bytes(0).map(<[u8]>::len), Ok(capacity as usize));
 }
 
 #[test]
-fn a_log_is_refused_before_it_touches_a_page_beyond_what_can_be_spared() {
-    let mut stripe = TestStripe::new();
-    stripe.owner(0).start_backup_log();
-    stripe.write(0, LENGTH - 1, &[7]).unwrap();
-    stripe.deliver();
-    let mut log = stripe.owner(0).take_backup_log(0, Vec::new()).concat();
-    log[8..16].copy_from_slice(&1u64.to_le_bytes());
+fn a_log_is_refused_before_it_writes_to_more_pages_than_can_be_spared() {
+    const PAGES: u32 = 1000;
+    let page_bytes = 1u32 << Geometry::REAL.page_shift;
+    let extent =
+        |page| [&(u64::from(page * page_bytes) | 1 << 33).to_le_bytes()[..], &[7]].concat();
+    let delta = Vec::from_iter((0..PAGES).flat_map(extent));
+    let size = delta.len() as u32;
+    let headers = [0, 0, 1, 0, size + 8, PAGES * page_bytes, size].map(u32::to_le_bytes).concat();
+    let log = [headers, delta].concat();
     let replay = |spare_bytes| {
-        let mut image = LaneImage::new(Geometry::MINIATURE, spare_bytes);
+        let mut image = LaneImage::new(Geometry::REAL, spare_bytes);
         image.add_spans(&[0; 20]).unwrap();
-        image.replay(&log, 0).is_ok()
+        image.replay(&log, 0)
     };
-    assert_eq!([replay(LENGTH), replay(0)], [true, false]);
+    assert_eq!(replay(PAGES * page_bytes), Ok(false));
+    assert_eq!(replay(PAGES * page_bytes / 2), Err(ImageError::TooLarge));
 }

@@ -99,28 +99,29 @@ fn a_timeout_holds_for_every_node_and_closes_only_clients_that_are_idle() -> Res
     assert_eq!(first.call(&["CONFIG", "SET", "timeout", "2", "slowlog-max-len", "7"])?, "OK");
     cluster.kill(ProcessId::Node(1));
     cluster.restart(ProcessId::Node(1))?;
+    // A connection that is older than its node's lanes would get `ASK` for its first write.
+    crate::returns::await_rest(&mut cluster)?;
     let connect = || RawClient::connect(cluster.address(1));
-    let (mut operator, key) = wait_for("the node to serve again", TEST_TIMEOUT, || {
-        let mut operator = connect()?;
-        let key = operator.own_key()?;
-        Ok((operator, key))
-    })?;
-    ensure!(operator.exchange(b"CONFIG GET slowlog-max-len\r\n")?.ends_with(b"\r\n7\r\n"));
+    ensure!(connect()?.exchange(b"CONFIG GET slowlog-max-len\r\n")?.ends_with(b"\r\n7\r\n"));
+    let key = connect()?.own_key()?;
 
-    let (mut subscriber, mut idle) = (connect()?, connect()?);
+    // Each connection is used as soon as it is made, so that only `idle` can meet the timeout.
+    let mut subscriber = connect()?;
     subscriber.call(&["SUBSCRIBE", "news"])?;
     let mut monitor = connect()?;
-    monitor.call(&["MONITOR"])?;
+    assert_eq!(monitor.call(&["MONITOR"])?, "OK");
     let mut blocked = connect()?;
     blocked.send(&["BLPOP", &key, "0"], 1)?;
-    idle.call(&["CLIENT", "SETNAME", "idle"])?;
-    await_absence(&mut operator, "idle")?;
-    for flag in ["P", "O"] {
-        ensure!(!operator.call(&["CLIENT", "LIST", "FLAGS", flag])?.is_empty(), "{flag} is closed");
+    let mut idle = connect()?;
+    assert_eq!(idle.call(&["CLIENT", "SETNAME", "idle"])?, "OK");
+    await_absence(&mut connect()?, "idle")?;
+    for flag in ["P", "O", "b"] {
+        let listed = connect()?.call(&["CLIENT", "LIST", "FLAGS", flag])?;
+        ensure!(listed.starts_with("id="), "{flag} is closed: {listed}");
     }
-    // Its lane may have moved meanwhile, but it has not been closed.
-    operator.call(&["LPUSH", &key, "job"])?;
-    blocked.reply()?;
+    assert_eq!(connect()?.call(&["LPUSH", &key, "job"])?, "1");
+    let popped = blocked.exchange(b"")?;
+    ensure!(popped.ends_with(b"\r\njob\r\n"), "{}", popped.escape_ascii());
 
     cluster.run(&["set", "timeout", "0"])?;
     wait_for("the node to follow", TEST_TIMEOUT, || {

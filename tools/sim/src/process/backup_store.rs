@@ -40,6 +40,8 @@ pub struct SimBackupStore {
     pub down_until: TrueTime,
     /// How much longer than any other request it takes to store a manifest.
     pub manifest_delay: Duration,
+    /// How much longer than other requests every put takes.
+    pub put_delay: Duration,
     /// Each task that is yet to run or fail, and whom to tell.
     events: EventQueue<(Option<StoreTask>, Option<Requester>)>,
     puts_in_flight: usize,
@@ -65,6 +67,7 @@ impl SimBackupStore {
             flaky_until: TrueTime::ZERO,
             down_until: TrueTime::ZERO,
             manifest_delay: Duration::ZERO,
+            put_delay: Duration::ZERO,
             events: EventQueue::default(),
             puts_in_flight: 0,
             rng,
@@ -89,6 +92,9 @@ impl SimBackupStore {
             self.down_until = self.flaky_until.min(network.now + self.rng.millis(200, 3000));
         }
         let mut due = network.now.max(self.down_until) + self.rng.within(profile.latency);
+        if matches!(task, StoreTask::Put(_)) {
+            due += self.put_delay;
+        }
         if matches!(&task, StoreTask::Put(it) if CheckpointName::parse_manifest(it.name()).is_some())
         {
             due += self.manifest_delay;

@@ -109,6 +109,30 @@ fn writes_that_outrun_a_working_store_wait_for_it_and_cost_no_checkpoint() {
     world.verify_backup().unwrap();
 }
 
+/// Each put takes longer than a write may wait at a time.
+#[test]
+fn writes_are_slowed_to_the_pace_of_a_slow_store() {
+    let profile =
+        BackupProfile { retention: millis(60_000), latency: millis(1), flakiness: 0.0, reach: 1 };
+    for delay_ms in [150, 600] {
+        let mut world = cluster("3+2", 5, |it| {
+            it.backup = Some(profile);
+            it.clients = 40;
+            it.largest_value = 2000;
+        });
+        world.backup_store.put_delay = millis(delay_ms);
+        world.set_load_level(LoadLevel::Steady);
+        let mut overflows_after = |ms| {
+            world.wait(ms);
+            let nodes = world.processes.nodes.values_mut();
+            nodes.filter_map(|it| Some(it.node.stats().backup?.log_overflows)).sum::<u64>()
+        };
+        assert_eq!(overflows_after(3000), overflows_after(8000), "{delay_ms}");
+        world.finish_backup_round().unwrap();
+        world.verify_backup().unwrap();
+    }
+}
+
 /// The retention is so short that a checkpoint is often pruned before its successor has been confirmed.
 #[test]
 fn a_checkpoint_that_is_pruned_early_is_not_taken_for_an_emptied_store() {

@@ -141,11 +141,11 @@ impl CheckpointWriter {
         context: &BackupContext<'_, '_>,
     ) -> Option<(LaneId, StoredCheckpoint)> {
         self.drop_orphans(context);
-        let Checkpoint { lane, first_closed_at_us, stage, .. } =
+        let Checkpoint { lane, parts, stage, .. } =
             self.unfinished.extract_if(.., |it| it.name == name).next()?;
         let CheckpointStage::Confirming { taken_at_us } = stage else { return None };
-        let (first_closed_at_us, stored_at) = (first_closed_at_us?, context.now.instant);
-        Some((lane, StoredCheckpoint { name, taken_at_us, first_closed_at_us, stored_at }))
+        let stored_at = context.now.instant;
+        Some((lane, StoredCheckpoint { name, taken_at_us, parts, stored_at, found_at: stored_at }))
     }
 
     /// Sends the manifests that are ready, begins a checkpoint if one is due, and takes a step.

@@ -3,6 +3,8 @@
 //! A segment grows while the one before it is in flight, so a slower store gets larger objects. Any gap
 //! in a log is damage, since no segment is sent before the last is stored.
 
+use std::time::Duration;
+
 use backup::{ChainEntry, CheckpointName, NewObject, SegmentName, StoreTask};
 use bytes::Bytes;
 use cluster::{LaneId, MonoTime};
@@ -20,6 +22,8 @@ const LEASE_WAIT_DIVISOR: u32 = 5;
 const LEASE_POLLS: u32 = 40;
 /// Writes wait for a segment to be stored for at most this part of the interval between segments.
 const STORE_WAIT_DIVISOR: u32 = 2;
+/// A store that takes more than this many intervals for a segment is not slow, but stalled.
+const MAX_PATIENCE_INTERVALS: u32 = 10;
 /// An idle node still stores a segment once in this many intervals, to see that it can.
 const IDLE_INTERVALS: u32 = 10;
 /// The deltas that wait for the store may take this part of the data lanes' size, or the node's fixed
@@ -33,6 +37,8 @@ pub struct LogWriter {
     pub open_bytes: usize,
     closed_at: MonoTime,
     in_flight: Option<Vec<SentEntry>>,
+    /// How long the store took over each of the last two segments.
+    store_times: [Duration; 2],
     /// The object of the segment that was closed last.
     last_object: String,
     /// That of the stored segment which is to be looked for next.
@@ -100,7 +106,8 @@ impl LogWriter {
     /// The size of the open segment at which [`Self::run`] has something to do.
     pub fn next_threshold_bytes(&self, context: &BackupContext<'_, '_>) -> usize {
         match self.in_flight {
-            Some(_) => open_limit_bytes(context),
+            Some(_) if context.requests.is_failing() => open_limit_bytes(context),
+            Some(_) => self.paced_limit_bytes(context),
             None => context.target.object_bytes,
         }
     }
@@ -135,6 +142,7 @@ impl LogWriter {
     }
 
     pub fn handle_segment_stored(&mut self, context: &mut BackupContext<'_, '_>) {
+        self.store_times = [self.store_times[1], context.now.instant - self.closed_at];
         for sent in self.in_flight.take().expect("a segment was sent") {
             if let Some((data, _)) = context.table.data_mut(sent.lane) {
                 data.backup_mut().0.handle_segment_stored(&sent);
@@ -169,18 +177,36 @@ impl LogWriter {
         (self.open_bytes, self.closed_at, self.in_flight) = (0, context.now.instant, Some(sent));
     }
 
+    /// How long a working store may take over a segment. One stall does not make a store slow, so this goes by the
+    /// shorter of its last two times.
+    fn patience(&self, context: &BackupContext<'_, '_>) -> Duration {
+        let interval = context.table.limits().backup_interval;
+        let usual = self.store_times[0].min(self.store_times[1]);
+        (2 * usual).clamp(interval / STORE_WAIT_DIVISOR, interval * MAX_PATIENCE_INTERVALS)
+    }
+
+    /// How much the open segment may hold by now. A slow store's limit is given out by degrees, so that writes wait often
+    /// and briefly, rather than once and beyond their deadline.
+    fn paced_limit_bytes(&self, context: &BackupContext<'_, '_>) -> usize {
+        let longest_wait = context.table.limits().backup_interval / STORE_WAIT_DIVISOR;
+        let elapsed = context.now.instant - self.closed_at;
+        let share = (elapsed + longest_wait).div_duration_f64(self.patience(context));
+        (open_limit_bytes(context) as f64 * share.min(1.0)) as usize
+    }
+
     /// Keeps the open segment within its limit. Writes that outrun a working store wait for it, since
-    /// otherwise no checkpoint would ever end. A store that is slow or failing is not waited for: the
+    /// otherwise no checkpoint would ever end. A store that has stalled or is failing is not waited for: the
     /// chains with the most deltas end until the rest fit, which costs those lanes a new checkpoint.
     fn bound(&mut self, context: &mut BackupContext<'_, '_>) {
-        let limit_bytes = open_limit_bytes(context);
-        if self.open_bytes < limit_bytes {
-            return;
-        }
-        let patience = context.table.limits().backup_interval / STORE_WAIT_DIVISOR;
-        if context.now.instant - self.closed_at < patience && !context.requests.is_failing() {
+        let is_working = (context.now.instant - self.closed_at < self.patience(context))
+            && !context.requests.is_failing();
+        if is_working && (self.open_bytes >= self.paced_limit_bytes(context)) {
             reach(RarePath::WritesAwaitedBackup);
             context.table.set_backup_full(true);
+            return;
+        }
+        let limit_bytes = open_limit_bytes(context);
+        if self.open_bytes < limit_bytes {
             return;
         }
         let mut lanes: Vec<_> = context.table.data_lanes_mut().map(|(_, data)| data).collect();

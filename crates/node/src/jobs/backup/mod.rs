@@ -284,9 +284,9 @@ impl BackupWriter {
                 }
                 None => {}
             },
-            RequestPurpose::Survey(sought, round) => {
+            RequestPurpose::Survey(round) => {
                 if let StoreOutcome::Surveyed(findings) = outcome
-                    && surveyor.handle_survey(findings, sought, round, checkpoints, context)
+                    && surveyor.handle_survey(findings, round, checkpoints, context)
                 {
                     log.hurry();
                 }
@@ -339,7 +339,7 @@ impl BackupWriter {
             lanes: table.data_lanes().filter_map(stats).collect(),
             void_lanes: void.map(|(id, _)| id).collect(),
             unseen_owners: self.surveyor.unseen_owners(),
-            checked_ms_ago: (now - self.surveyor.checked_at()).as_millis() as u64,
+            checked_ms_ago: (now - self.surveyor.checked_at(table)).as_millis() as u64,
             pending_bytes: unstored.map(|(_, data)| u64::from(data.owner().length())).sum(),
             stored_bytes: self.requests.stored_bytes,
             stored_objects: self.requests.stored_objects,

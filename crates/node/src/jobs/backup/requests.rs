@@ -22,8 +22,8 @@ pub enum RequestPurpose {
     Manifest(CheckpointName),
     /// A check that a checkpoint is all there, once its manifest is stored.
     Confirmation(CheckpointName),
-    /// A listing, and a check that a checkpoint still exists, made when this round was the latest.
-    Survey(Option<CheckpointName>, u64),
+    /// A listing, and a check that the node's objects still exist, made when this round was the latest.
+    Survey(u64),
     /// A look for one object and at the beacon, between surveys.
     Probe,
     Doubt,

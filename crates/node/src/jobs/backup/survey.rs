@@ -1,14 +1,14 @@
 //! Checks that a restore would take what this node has stored. A store confirms an object as readily if
 //! it is of no use, so no lane counts as backed up before a listing has shown three things:
 //!
-//! - **The store has not been emptied.** The node's checkpoints are looked for in turn, and all its new segments.
+//! - **The store has every object that the lane needs:** its checkpoint's manifest and parts, and each later segment.
 //! - **No other checkpoint of the lane's slots ranks higher.** One may, if it is from a timeline that the
 //!   cluster has forgotten, or from a recovery that was tried on a copy of the map.
 //! - **It is the store that most owners write to**, and not the empty place where that should be mounted.
 //!   Two stores cannot both have a majority. A copy has all the old objects, so `marks` looks for new ones.
 //!
 //! A bucket charges for a listing as for a write. So there a node lists the checkpoints of one of its lanes at a time,
-//! and far less often than it writes. In between it looks for one object, which shows a bucket that has been emptied,
+//! and far less often than it writes, and the parts of each more seldom still. In between it looks for one object, which shows a bucket that has been emptied,
 //! and at the `beacon`, which shows one that has been swapped, or that a rival writes to. In any store, each segment
 //! is followed by a look for the one before it.
 //!
@@ -19,7 +19,7 @@ use std::collections::BTreeSet;
 
 use backup::{
     CatalogSummary, CheckpointName, ListedSlots, LogName, Mark, OBJECTS_PER_LISTING, SlotSpan,
-    StoreSurvey, StoreTask, SurveyFindings,
+    SoughtCheckpoint, StoreSurvey, StoreTask, SurveyFindings,
 };
 use cluster::{ClusterMap, LaneId, MapVersion, MonoTime, NodeId};
 use probes::{RarePath, reach};
@@ -30,7 +30,7 @@ use super::checkpoints::CheckpointWriter;
 use super::marks::MarkWatcher;
 use super::requests::RequestPurpose;
 use crate::jobs::JobTable;
-use crate::lanes::chain::RankStanding;
+use crate::lanes::chain::{RankStanding, StoredCheckpoint};
 use crate::lanes::data::DataLane;
 use crate::lanes::table::LaneTable;
 
@@ -43,6 +43,8 @@ const URGENT_SURVEYS_PER_INTERVAL: u32 = 10;
 const INTERVALS_PER_PAID_LISTING: u32 = 24;
 /// No more requests than this lengthen the wait, or the other owners would take this one's mark to stand still.
 const MAX_PAID_LISTINGS: u32 = 6;
+/// In a bucket, a checkpoint's parts are listed again after this many intervals. Each lane takes a request for that.
+const INTERVALS_PER_PAID_PARTS_LISTING: u32 = 240;
 /// Surveys are urgent for at most this many intervals, since what they wait for may never come.
 const URGENT_INTERVALS: u32 = 2 * INTERVALS_PER_SURVEY;
 /// A rival is reported for this many intervals after it was last seen.
@@ -128,8 +130,9 @@ impl StoreSurveyor {
     }
 
     /// The time as of which the surveys vouch for the store.
-    pub fn checked_at(&self) -> MonoTime {
-        self.marks.checked_at()
+    pub fn checked_at(&self, table: &LaneTable) -> MonoTime {
+        let found_at = served_checkpoints(table).map(|it| it.found_at);
+        found_at.fold(self.marks.checked_at(), MonoTime::min)
     }
 
     pub fn is_shared(&self) -> bool {
@@ -158,7 +161,7 @@ impl StoreSurveyor {
         matches!(self.sharing, Sharing::Awaited(since) if now - since > patience)
     }
 
-    /// Begins a survey if one is due. Before a round, it looks for the checkpoint that was confirmed first.
+    /// Begins a survey if one is due. Before a round, it looks for every object that the lanes need.
     pub fn run(&mut self, stored_segments: u64, context: &mut BackupContext<'_, '_>) {
         let is_bucket = context.target.settings.url.starts_with("s3://");
         if is_bucket {
@@ -213,21 +216,30 @@ impl StoreSurveyor {
                 data.backup_mut().0.standing = RankStanding::Listing;
             }
         }
-        let serving = table.data_lanes().filter(|(_, data)| data.owner().is_serving());
-        let mut stored: Vec<_> =
-            serving.filter_map(|(_, data)| data.backup().checkpoint()).collect();
-        stored.sort_unstable_by_key(|it| (it.stored_at, it.name.rank.number));
-        let index = if round > self.round { 0 } else { self.surveys % stored.len().max(1) };
-        let (sought, cluster) = (stored.get(index), context.target.cluster);
-        let objects =
-            sought.map(|it| it.name.objects(cluster, it.taken_at_us, it.first_closed_at_us, 1));
-        let purpose = RequestPurpose::Survey(sought.map(|it| it.name), round);
+        let is_parts_listing_due = |it: &StoredCheckpoint| {
+            !is_thrifty
+                || must_list_all
+                || (now - it.found_at >= interval * INTERVALS_PER_PAID_PARTS_LISTING)
+        };
+        let checkpoints = served_checkpoints(table)
+            .filter(is_parts_listing_due)
+            .map(|it| SoughtCheckpoint {
+                name: it.name,
+                taken_at_us: it.taken_at_us,
+                parts: it.parts,
+            })
+            .collect();
+        // An unfinished checkpoint needs the new segments too. The last that was found is sought again, since a store
+        // that is set back loses its latest first.
+        let last_found =
+            std::mem::replace(&mut self.sought_segments, stored_segments).saturating_sub(1);
+        let first_segment =
+            served_checkpoints(table).map(|it| it.name.first_segment).fold(last_found, u64::min);
+        let segments = first_segment..stored_segments;
         let (mark, is_mark_new) = self.marks.renew(context.target.log, round, period, now);
-        // The last that was found is sought again, since a store that is set back loses its latest first.
-        let first = std::mem::replace(&mut self.sought_segments, stored_segments).saturating_sub(1);
-        let (objects, segments) = (objects.unwrap_or_default(), first..stored_segments);
-        let survey = StoreSurvey { cluster, mark, is_mark_new, objects, segments, only_slots };
-        context.send(purpose, StoreTask::Survey(survey));
+        let cluster = context.target.cluster;
+        let survey = StoreSurvey { cluster, mark, is_mark_new, checkpoints, segments, only_slots };
+        context.send(RequestPurpose::Survey(round), StoreTask::Survey(survey));
     }
 
     /// Looks for the latest checkpoint's manifest, which a store that is emptied or set back loses first.
@@ -243,10 +255,7 @@ impl StoreSurveyor {
         }
         let next_beacon = Some(self.beacon.begin_probe(log, self.missed_objects_at.is_some(), now))
             .filter(|_| is_keeper);
-        let serving = context.table.data_lanes().filter(|(_, data)| data.owner().is_serving());
-        let latest = serving
-            .filter_map(|(_, data)| data.backup().checkpoint())
-            .max_by_key(|it| it.stored_at);
+        let latest = served_checkpoints(context.table).max_by_key(|it| it.stored_at);
         let object = latest.map(|it| it.name.manifest(cluster, it.taken_at_us));
         context.send(RequestPurpose::Probe, StoreTask::Probe { cluster, object, next_beacon });
     }
@@ -272,12 +281,11 @@ impl StoreSurveyor {
         self.is_alerted = true;
     }
 
-    /// Acts on a survey that began in `round`, and looked for the `sought` checkpoint. Returns whether
+    /// Acts on a survey that began in `round`. Returns whether
     /// the lanes need a new moment: every lease that is asked for from now on is later than the listing.
     pub fn handle_survey(
         &mut self,
-        SurveyFindings { marks, lacks_object, missing_segment, catalog }: &SurveyFindings,
-        sought: Option<CheckpointName>,
+        SurveyFindings { marks, checkpoints: sought, missing_segment, catalog }: &SurveyFindings,
         round: u64,
         checkpoints: &CheckpointWriter,
         context: &mut BackupContext<'_, '_>,
@@ -295,17 +303,22 @@ impl StoreSurveyor {
             self.sharing = Sharing::Shared;
         }
         let is_any_outranked = self.compare_ranks(catalog, context);
-        let missing = sought.filter(|_| *lacks_object);
+        for (_, data) in context.table.data_lanes_mut() {
+            let stored = data.backup_mut().0.chain.as_mut().and_then(|it| it.checkpoint.as_mut());
+            if let Some(stored) = stored.filter(|it| sought.get(&it.name) == Some(&true)) {
+                stored.found_at = self.surveyed_at;
+            }
+        }
         let lacks_something = |(_, data): &(LaneId, &DataLane)| {
             let Some(name) = data.backup().checkpoint().map(|it| it.name) else { return false };
             let has_gap = self.missing_segment >= Some(name.first_segment);
-            missing == Some(name) || has_gap && data.owner().is_serving()
+            (sought.get(&name) == Some(&false)) || (has_gap && data.owner().is_serving())
         };
         let lacking =
             Vec::from_iter(context.table.data_lanes().filter(lacks_something).map(|it| it.0));
         if lacking.iter().any(|&lane| !checkpoints.has_sent_manifest(lane)) {
             self.start_afresh(context.table, context.now.instant);
-        } else if missing.is_some() || !lacking.is_empty() {
+        } else if sought.values().any(|is_whole| !is_whole) || !lacking.is_empty() {
             // One that has been superseded may have been pruned, even before its successor is
             // confirmed. That says nothing of the others, so the round waits for another survey.
             return is_any_outranked;
@@ -378,6 +391,12 @@ impl StoreSurveyor {
             data.backup_mut().0.is_void = true;
         }
     }
+}
+
+/// The checkpoints that the lanes which this node serves would be restored from.
+fn served_checkpoints(table: &LaneTable) -> impl Iterator<Item = StoredCheckpoint> {
+    let serving = table.data_lanes().filter(|(_, data)| data.owner().is_serving());
+    serving.filter_map(|(_, data)| data.backup().checkpoint())
 }
 
 /// The slots of the node's data lanes. With a `turn`, the sample has only one of those that are known to rank highest.
