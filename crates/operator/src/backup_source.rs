@@ -146,13 +146,27 @@ pub fn plan(
         );
         print_line(format!("{cause}."));
     }
-    survey.plan(slots, until_us).map_err(|error| match error {
+    let plan = survey.plan(slots, until_us).map_err(|error| match error {
         BackupError::NotKept { before_us, after_us } => anyhow!(
             "nothing was changed, because {error}. The nearest moments for --until are {} and {}",
             format_time(before_us),
             format_time(after_us)
         ),
         error => error.into(),
+    })?;
+    until_us.and_then(|it| describe_shortfall(&plan, it)).into_iter().for_each(print_line);
+    Ok(plan)
+}
+
+/// A log whose newest objects are gone looks just like one that ended then, so only the operator can tell.
+fn describe_shortfall(plan: &RestorePlan, until_us: u64) -> Option<String> {
+    let (earliest_us, _) = plan.moment_range_us()?;
+    let short_ms = until_us.saturating_sub(earliest_us) / 1000;
+    (short_ms > 0).then(|| {
+        format!(
+            "Warning: the backup of some slots ends {} before --until, and lacks any later writes.",
+            format::millis(short_ms)
+        )
     })
 }
 
@@ -279,5 +293,15 @@ mod tests {
         for bad in ["", "2027-03-01T14:30:00", "10m", "-5", "1e30"] {
             assert!(parse_time(bad).is_err(), "{bad}");
         }
+    }
+
+    #[test]
+    fn a_backup_that_ends_before_the_wanted_moment_says_so() {
+        let plan =
+            RestorePlan { moments: vec![(SlotSpan::ALL, 5_000_000)], ..RestorePlan::default() };
+        assert_eq!(describe_shortfall(&plan, 5_000_000), None);
+        assert!(
+            describe_shortfall(&plan, 9_000_000).unwrap().contains("ends 4.0 s before --until")
+        );
     }
 }

@@ -22,7 +22,6 @@ const OBJECTS: [Object; 3] = [Object::LastPart, Object::Manifest, Object::Middle
 /// A cluster whose store has lost an object that the lane of [`KEY`] needs, well after it was stored.
 fn cluster_that_has_lost(object: Object, url: &'static str) -> World {
     let mut world = backed_up_cluster_with(6, |it| it.backup_url = url);
-    world.backup_checked_at = TrueTime::MAX;
     world.stop_clients().unwrap();
     DirectClient::fill_every_lane(&mut world, 60, &"v".repeat(1500));
     world.empty_backup_and_finish_round().unwrap();
@@ -32,6 +31,7 @@ fn cluster_that_has_lost(object: Object, url: &'static str) -> World {
     }
     world.finish_backup_round().unwrap();
 
+    world.backup_checked_at = TrueTime::MAX;
     let catalog = world.catalog();
     let of_key = catalog.checkpoints.iter().filter(|it| it.0.slots.first == 0);
     let (checkpoint, _) = of_key.max_by_key(|it| it.0.rank).unwrap();

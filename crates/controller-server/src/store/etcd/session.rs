@@ -12,6 +12,9 @@ use super::messages::{
     AuthenticateRequest, AuthenticateResponse, KeyRange, RangeResponse, TxnRequest, TxnResponse,
 };
 
+/// Clients of etcd know its errors by their text.
+const LOGINS_ARE_OFF: &str = "etcdserver: authentication is not enabled";
+
 const MAX_RESPONSE_BYTES: usize = 16 << 20;
 
 #[derive(Clone)]
@@ -28,9 +31,16 @@ impl EtcdSession {
         let grpc = Grpc::new(endpoint.connect_lazy()).max_decoding_message_size(MAX_RESPONSE_BYTES);
         let mut session = Self { grpc, token: None };
         if let Some(login) = login {
-            let AuthenticateResponse { token } =
-                session.clone().call("/etcdserverpb.Auth/Authenticate", login).await?;
-            session.token = Some(token.parse()?);
+            match session.clone().call("/etcdserverpb.Auth/Authenticate", login).await {
+                Ok(AuthenticateResponse { token }) => session.token = Some(token.parse()?),
+                // An etcd that has been emptied has lost its users too, and must still get the map back.
+                Err(error) if error.to_string() == LOGINS_ARE_OFF => {
+                    tracing::warn!(
+                        "etcd has no authentication, so anybody may change the map: enable it"
+                    );
+                }
+                Err(error) => return Err(error),
+            }
         }
         Ok(session)
     }

@@ -213,6 +213,15 @@ async fn a_stranger_at_etcds_address_cannot_have_its_chain_searched() {
 }
 
 #[tokio::test]
+async fn a_controller_with_a_login_uses_an_etcd_that_has_lost_its_users() {
+    let (etcd, password) = (etcd(), tempfile::NamedTempFile::new().unwrap());
+    fs::write(&password, "sesame").unwrap();
+    let (urls, password) = (etcd.etcd_urls(), password.path().display());
+    let flags = format!("--etcd {urls} --etcd-user stripewell --etcd-password-file {password}");
+    keeps_the_contract(|| open_with(&flags)).await;
+}
+
+#[tokio::test]
 async fn a_map_of_a_newer_release_is_refused_and_not_overwritten() {
     let etcd = etcd();
     let (mut old, mut new) = (open(&etcd), open(&etcd));
