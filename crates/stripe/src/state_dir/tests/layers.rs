@@ -105,3 +105,30 @@ fn an_heir_that_is_killed_at_any_store_still_has_all_that_its_predecessor_missed
         }
     }
 }
+
+/// Two contents of the first page that have one checksum.
+fn colliding_pages() -> [Vec<u8>; 2] {
+    let (pages, mut seen) = (LanePages::new(GEOMETRY), BTreeMap::new());
+    let page = |number: u64| number.to_le_bytes().repeat(GEOMETRY.page_bytes() / 8);
+    let find_twin = |number| {
+        let checksum = pages.checksum_of(OWNER.place, 0, &page(number));
+        Some([seen.insert(checksum, number)?, number])
+    };
+    (1..).find_map(find_twin).unwrap().map(page)
+}
+
+#[test]
+fn a_restarted_layer_gives_a_changed_page_whose_checksum_has_not_changed() {
+    let ([old, new], (path, mut dir)) = (colliding_pages(), new_dir());
+    let mut lane = MirroredLane::new(&mut dir);
+    lane.change(1000, 0, &old, || true);
+    lane.deliver();
+    let former = lane.replace(PARITY.place, &mut dir);
+    lane.change(1000, 0, &new, || true);
+    lane.deliver();
+    let (history, saved) = (std::mem::take(&mut lane.history), lane.owner.stable());
+    drop((lane, former, dir));
+
+    let returned = return_in(StateDir::open(path.path(), GEOMETRY, BOOT).unwrap(), PARITY.place);
+    assert_eq!(check_against(&history, returned), saved);
+}
