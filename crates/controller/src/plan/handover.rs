@@ -35,7 +35,7 @@ pub(crate) fn hand_over(
             continue;
         }
         let placement = placement.get_or_insert_with(|| Placement::of(&builder.map, input));
-        let Some(heirs) = find_heirs(&places, &builder.map, input, placement) else {
+        let Some(heirs) = find_heirs(&places, builder, input, placement) else {
             reach(RarePath::HandoverDeclined);
             declined.extend(nodes.into_iter().filter(|&node| is_quiet(node)));
             continue;
@@ -104,27 +104,32 @@ fn places_of(nodes: &[NodeId], map: &ClusterMap) -> Vec<(LaneId, NodeId)> {
 /// An heir for each of the `places`, if they can all have one. Only then does `placement` change.
 fn find_heirs(
     places: &[(LaneId, NodeId)],
-    map: &ClusterMap,
+    builder: &MapBuilder,
     input: &PlanInput,
     placement: &mut Placement,
 ) -> Option<Vec<NodeId>> {
+    let map = &builder.map;
     let damaged = input.damaged_stripes();
     let can_spare = |&(lane, _): &(LaneId, NodeId)| {
-        !damaged.contains(&lane.stripe) && can_spare_holder(lane, map, input)
+        !damaged.contains(&lane.stripe) && !builder.left_alone.contains(&lane.stripe) && can_spare_holder(lane, map, input)
     };
     if !places.iter().all(can_spare) {
         return None;
     }
     let mut trial = placement.clone();
     let mut heirs = Vec::new();
+    // A host whose label has been corrected may have two places of a stripe, so each heir must see the earlier ones.
+    let mut planned = BTreeMap::new();
     for &(lane, node) in places {
-        let stripe = map.stripe(lane.stripe);
+        let stripe = planned.entry(lane.stripe).or_insert_with(|| map.stripe(lane.stripe).clone());
         // The other nodes of this host are about to stop, even if they have not said so yet.
         let heir = trial.replacement(lane, stripe).filter(|&heir| {
             !input.is_stopping(heir)
                 && map.members[&heir].profile.host != map.members[&node].profile.host
         })?;
         trial.record_lane(heir, lane, stripe);
+        stripe.layers.extend(stripe.stack(lane.place).pop());
+        stripe.places[usize::from(lane.place)] = Some(builder.new_holder(heir));
         heirs.push(heir);
     }
     *placement = trial;

@@ -1,10 +1,12 @@
 //! Where the recorders of an absent place go.
 //!
 //! A place's changes are lost only with both of its recorders, so each is half a place. A host takes two halves of a
-//! stripe at most, and only if it has nothing else of it. So to lose some hosts costs no more than as many places.
-//! The two are in different racks, so to lose a rack costs none of the changes (`journal/2550`).
+//! stripe at most, and only if it has no place of it. Every pair, and every later heir, must also keep the map's
+//! [rule](cluster::Exposure) that to lose some hosts costs no more than as many places. The two are in different racks,
+//! so to lose a rack costs none of the changes (`journal/2550`).
 
 use cluster::{LaneId, NodeId, Stripe, stable_hash};
+use itertools::Itertools;
 use probes::{Rule, follows_rule};
 
 use super::placement::{MemberLoad, Placement};
@@ -13,58 +15,82 @@ use super::placement::{MemberLoad, Placement};
 const MAX_HALVES_PER_HOST: usize = 2;
 
 impl Placement {
-    /// Both recorders for a place that can have no heir, of which the first is any that it has already. Neither is
+    /// Both recorders for a place that can have no heir, of which the first is any that has been `chosen`. Neither is
     /// the `stand_in`, since a node runs one lane of a place.
     pub(super) fn recorders(
         &self,
         lane: LaneId,
         stripe: &Stripe,
         stand_in: Option<NodeId>,
+        chosen: Option<NodeId>,
     ) -> Option<[NodeId; 2]> {
-        let is_barred_by_rack = self.full_rack_test(lane, stripe);
-        let may_record = |it: &&MemberLoad| {
+        let is_free = self.recorder_test(lane, stripe);
+        let may_record = |it: &MemberLoad| {
             it.living
-                && !it.sheds_lanes
+                && !it.stopping
                 && Some(it.node) != stand_in
-                && is_barred_by_rack(it)
+                && is_free(it)
                 && self.halves_on_host(it, lane, stripe) < MAX_HALVES_PER_HOST
         };
-        let at_home = Vec::from_iter(self.pod_nodes(stripe.pod).filter(may_record));
-        self.best_pair(&at_home, lane, stripe).or_else(|| {
-            self.best_pair(&Vec::from_iter(self.all_nodes().filter(may_record)), lane, stripe)
+        self.search(stripe.pod, may_record, |candidates| {
+            self.best_pair(candidates, chosen, lane, stripe)
         })
     }
 
     fn best_pair(
         &self,
-        candidates: &[&MemberLoad],
+        mut candidates: Vec<&MemberLoad>,
+        chosen: Option<NodeId>,
         lane: LaneId,
         stripe: &Stripe,
     ) -> Option<[NodeId; 2]> {
+        let chosen = chosen.map(|node| self.member_load(node));
+        let is_apart = |one: &MemberLoad, other: &MemberLoad| {
+            (one.host != other.host)
+                && ((one.rack != other.rack) == follows_rule(Rule::RecordersApart))
+        };
+        // To try every pair of one large rack would take long.
+        if follows_rule(Rule::RecordersApart)
+            && candidates.iter().chain(&chosen).map(|it| it.rack).all_equal()
+        {
+            return None;
+        }
         // The stripes of one group follow each other, and a node pays for each peer. But memory matters more.
-        let rank = |it: &&MemberLoad| {
-            (it.pod != stripe.pod, it.recorded_load, stable_hash((lane.stripe, it.node)), it.node)
-        };
-        let chosen = stripe.recording(lane.place).and_then(|it| it.recorders.first());
-        let first = match chosen {
-            Some(recorder) => self.member_load(recorder.node),
-            None => candidates.iter().copied().min_by_key(rank)?,
-        };
-        let is_apart = |it: &&MemberLoad| match follows_rule(Rule::RecordersApart) {
-            true => it.rack != first.rack && it.host != first.host,
-            false => it.rack == first.rack && it.host != first.host,
-        };
-        let second = candidates.iter().copied().filter(is_apart).min_by_key(rank)?;
+        candidates.sort_by_cached_key(|it| {
+            let tiebreak = (stable_hash((lane.stripe, it.node)), it.node);
+            (it.sheds_lanes, it.pod != stripe.pod, it.recorded_load, tiebreak)
+        });
+        let exposure = self.exposure(lane, stripe);
+        let firsts = if chosen.is_some() { chosen.as_slice() } else { &candidates };
+        let mut pairs = firsts.iter().cartesian_product(&candidates);
+        let (first, second) = pairs
+            .find(|(one, other)| is_apart(one, other) && exposure.admits([one.host, other.host]))?;
         Some([first.node, second.node])
     }
 
     /// How many other places of the stripe have changes on the host of `node`.
     pub(super) fn halves_on_host(&self, node: &MemberLoad, lane: LaneId, stripe: &Stripe) -> usize {
-        let running = stripe.recorders().map(|(place, it)| (place, it.node));
-        let ended = stripe.layer_copies().filter(|it| it.recorded.is_some());
-        let halves = running.chain(ended.map(|it| (it.place, it.node)));
-        let on_host = halves
-            .filter(|&(place, it)| place != lane.place && self.member_load(it).host == node.host);
+        let on_host = halves_beside(lane, stripe).filter(|it| self.member_load(it.1).host == node.host);
         on_host.fold(0_u16, |places, (place, _)| places | 1 << place).count_ones() as usize
     }
+
+    /// The hosts that have changes of other places, and so must not hold `lane`.
+    pub(super) fn hosts_barred_by_recordings(&self, lane: LaneId, stripe: &Stripe) -> Vec<usize> {
+        let hosts = halves_beside(lane, stripe).map(|(_, node)| self.member_load(node).host);
+        let mut hosts = Vec::from_iter(hosts);
+        if !hosts.is_empty() {
+            let exposure = self.exposure(lane, stripe);
+            hosts.sort_unstable();
+            hosts.dedup();
+            hosts.retain(|&host| !exposure.admits([host; 2]));
+        }
+        hosts
+    }
+}
+
+/// The place and the node of each copy of a recording, running or ended, of the stripe's other places.
+fn halves_beside(lane: LaneId, stripe: &Stripe) -> impl Iterator<Item = (u8, NodeId)> {
+    let running = stripe.recorders().map(|(place, it)| (place, it.node));
+    let ended = stripe.layer_copies().filter(|it| it.recorded.is_some());
+    running.chain(ended.map(|it| (it.place, it.node))).filter(move |it| it.0 != lane.place)
 }

@@ -107,6 +107,7 @@ impl ControllerProcess {
             self.controller.handle_admin_request(id, request, now);
         }
         self.controller.handle_turn(now);
+        assert_eq!(self.controller.bad_plan_count(), 0, "no controller may plan a malformed map");
         while let Some(output) = self.controller.poll_output() {
             if let ControllerOutput::Send(_, ToNode::Update(update)) = &output {
                 self.announced.extend(match update {

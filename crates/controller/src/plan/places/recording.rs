@@ -19,7 +19,8 @@ impl PlacePlanner<'_> {
         let stripe = self.stripe(lane.stripe);
         if let Some(recording) = stripe.recording(lane.place)
             && (self.builder.map.settings.recording_limit == RecordingLimit::Nothing
-                || recording.recorders.iter().any(|it| self.is_recorder_gone(it.node)))
+                || recording.recorders.iter().any(|it| self.is_recorder_gone(it.node))
+                || self.has_quicker_recorders(lane))
         {
             reach(RarePath::RecordingBrokenOff);
             self.builder.end_recording(lane);
@@ -62,7 +63,35 @@ impl PlacePlanner<'_> {
             return None;
         }
         let (placement, builder) = self.placement();
-        placement.recorders(lane, builder.map.stripe(lane.stripe), stand_in)
+        let stripe = builder.map.stripe(lane.stripe);
+        let chosen = stripe.recording(lane.place).and_then(|it| it.recorders.first());
+        placement.recorders(lane, stripe, stand_in, chosen.map(|it| it.node))
+    }
+
+    /// Whether a place has a slow recorder, and could have a pair with fewer. Every write of the stripe waits for its
+    /// recorders, and to end a recording costs no protection. But a slow recorder is better than none.
+    fn has_quicker_recorders(&mut self, lane: LaneId) -> bool {
+        let stripe = self.stripe(lane.stripe);
+        let recorders = stripe.recorders().filter(|&(place, _)| place == lane.place);
+        let slow_count = recorders.filter(|(_, it)| self.is_slow(it.node)).count();
+        if slow_count == 0 || stripe.layers_of(lane.place).count() + 1 >= MAX_LAYERS {
+            return false;
+        }
+        let (placement, builder) = self.placement();
+        let stand_in = builder.map.holder(lane).map(|it| it.node);
+        let pair = placement.recorders(lane, builder.map.stripe(lane.stripe), stand_in, None);
+        pair.is_some_and(|pair| pair.iter().filter(|&&it| self.is_slow(it)).count() < slow_count)
+    }
+
+    fn is_slow(&self, node: NodeId) -> bool {
+        self.builder.map.members[&node].slowness.is_some()
+    }
+
+    /// Whether the host of `node` has too much of other places to hold `lane`. Since a move to that node began, a
+    /// recording there may have lost its other copy, or a layer may have come back under that host's label.
+    pub(super) fn is_host_taken(&self, node: NodeId, lane: LaneId) -> bool {
+        let host_of = |node| &self.builder.map.members[&node].profile.host;
+        !self.stripe(lane.stripe).exposure_beside(lane.place, host_of).admits([host_of(node); 2])
     }
 
     fn add_recorder(&mut self, lane: LaneId, pair: [NodeId; 2]) {
@@ -74,12 +103,9 @@ impl PlacePlanner<'_> {
         self.placement().0.count_recorder(node, lane);
     }
 
-    /// Every write of the stripe waits for its recorders, and to end a recording costs no protection.
     fn is_recorder_gone(&self, node: NodeId) -> bool {
         match self.input.liveness(node) {
-            Liveness::Living => {
-                self.input.is_stopping(node) || self.builder.map.members[&node].slowness.is_some()
-            }
+            Liveness::Living => self.input.is_stopping(node),
             Liveness::Unknown => false,
             Liveness::Absent { .. } => !self.input.replacements_suspended,
             Liveness::Dead { .. } => true,
