@@ -137,7 +137,9 @@ mod tests {
         assert!(one_recording.admits(['b', 'b']) && one_recording.admits(['b', 'c']));
         for full in [exposure(2, &[['b', 'c'], ['b', 'b']]), exposure(2, &[['b', 'c'], ['c', 'b']])]
         {
-            assert!(!full.admits(['b', 'b']) && !full.admits(['c', 'c']) && !full.admits(['b', 'c']));
+            assert!(
+                !full.admits(['b', 'b']) && !full.admits(['c', 'c']) && !full.admits(['b', 'c'])
+            );
             assert!(full.admits(['d', 'd']) && full.admits(['c', 'd']));
         }
     }

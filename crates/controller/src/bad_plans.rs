@@ -12,7 +12,7 @@ use tracing::error;
 /// The stripes at fault are tried again after this long, since the cause may have passed.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct BadPlans {
     count: u64,
     left_alone: BTreeSet<StripeId>,

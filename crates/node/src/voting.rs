@@ -76,18 +76,17 @@ impl Node {
     pub(crate) fn give_up_votes(&mut self) {
         self.settings.profile.vote_id = self.id.0;
         self.membership.vote = Vote::default();
+        self.holding.void_saved_vote();
         self.save_vote();
     }
 
-    /// The vote is saved before it is answered. If there is no room for it, the answer is still true of this
-    /// process, and the next one finds no vote at all. [save-vote]
+    /// The vote is saved before it is answered, and is not answered if it cannot be saved. [save-vote]
     pub(crate) fn vote(&mut self, proposal: Proposal) -> Option<VoteAnswer> {
         self.take_up_later_saved_map(proposal.base);
         let answer = self.membership.answer(proposal)?;
-        if follows_rule(Rule::SaveVote) {
-            self.save_vote();
-        }
-        Some(answer)
+        let may_answer = !follows_rule(Rule::SaveVote)
+            || self.holding.save_vote(self.settings.profile.vote_id, &self.membership.vote);
+        may_answer.then_some(answer)
     }
 
     /// A node that has kept no lanes starts with no map, so that it may join any cluster. But it may be the last

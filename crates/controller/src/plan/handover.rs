@@ -111,7 +111,9 @@ fn find_heirs(
     let map = &builder.map;
     let damaged = input.damaged_stripes();
     let can_spare = |&(lane, _): &(LaneId, NodeId)| {
-        !damaged.contains(&lane.stripe) && !builder.left_alone.contains(&lane.stripe) && can_spare_holder(lane, map, input)
+        !damaged.contains(&lane.stripe)
+            && !builder.left_alone.contains(&lane.stripe)
+            && can_spare_holder(lane, map, input)
     };
     if !places.iter().all(can_spare) {
         return None;

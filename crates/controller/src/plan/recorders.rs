@@ -70,11 +70,12 @@ impl Placement {
 
     /// How many other places of the stripe have changes on the host of `node`.
     pub(super) fn halves_on_host(&self, node: &MemberLoad, lane: LaneId, stripe: &Stripe) -> usize {
-        let on_host = halves_beside(lane, stripe).filter(|it| self.member_load(it.1).host == node.host);
+        let on_host =
+            halves_beside(lane, stripe).filter(|it| self.member_load(it.1).host == node.host);
         on_host.fold(0_u16, |places, (place, _)| places | 1 << place).count_ones() as usize
     }
 
-    /// The hosts that have changes of other places, and so must not hold `lane`.
+    /// The hosts that have changes of other places, and so must not hold `lane`. [recordings-bar-hosts]
     pub(super) fn hosts_barred_by_recordings(&self, lane: LaneId, stripe: &Stripe) -> Vec<usize> {
         let hosts = halves_beside(lane, stripe).map(|(_, node)| self.member_load(node).host);
         let mut hosts = Vec::from_iter(hosts);
@@ -82,7 +83,9 @@ impl Placement {
             let exposure = self.exposure(lane, stripe);
             hosts.sort_unstable();
             hosts.dedup();
-            hosts.retain(|&host| !exposure.admits([host; 2]));
+            hosts.retain(|&host| {
+                !exposure.admits([host; 2]) && follows_rule(Rule::RecordingsBarHosts)
+            });
         }
         hosts
     }

@@ -123,3 +123,63 @@ fn a_zone_with_one_host_left_counts_for_one_lane_of_each_stripe() {
     assert!(takes_all_writes(&cluster.map()));
     assert_spread(&cluster.map(), 3);
 }
+
+/// Two hosts of the first zone are away, and then one of each other zone for a while. The recorders' hosts are the only
+/// ones that are free for those two hosts' heirs.
+fn pause_hosts_beside_recorders(cluster: &mut TestCluster) {
+    cluster.set([3, 6], Paused);
+    cluster.run(ms(3000));
+    for host in [1, 2] {
+        cluster.set([host], Paused);
+        cluster.run(ms(5000));
+        cluster.set([host], Running);
+        cluster.run(ms(3000));
+    }
+}
+
+/// Whether the two hosts of some recording hold two places of its stripe as well. Each host has one node.
+fn has_heirs_on_both_recorders(map: &ClusterMap) -> bool {
+    map.stripes.iter().any(|stripe| {
+        let has_place = |node| stripe.placed().any(|(_, it)| it.node == node && !it.stand_in);
+        let mut layers = (0..6).flat_map(|place| stripe.stack(place));
+        layers.any(|it| it.twin().is_some_and(|twin| has_place(it.node) && has_place(twin.node)))
+    })
+}
+
+fn nine_hosts_in_three_zones() -> TestCluster {
+    TestCluster::formed(FOUR_TWO, (0..9).map(|n| profile(n, 1, Some(3))))
+}
+
+#[test]
+fn only_one_of_two_recorders_hosts_is_given_a_place() {
+    let mut cluster = nine_hosts_in_three_zones();
+    pause_hosts_beside_recorders(&mut cluster);
+    assert!(!cluster.stored.iter().any(|(_, map)| has_heirs_on_both_recorders(map)));
+    assert!(takes_all_writes(&cluster.map()));
+    cluster.set([3, 6], Running);
+    cluster.settle();
+}
+
+#[test]
+fn a_controller_drops_a_plan_that_breaks_the_maps_rule_and_repairs_the_other_stripes() {
+    let mut cluster = nine_hosts_in_three_zones();
+    cluster.expects_bad_plans = true;
+    probes::plant_bug(Some(probes::Rule::RecordingsBarHosts));
+    pause_hosts_beside_recorders(&mut cluster);
+    assert!(cluster.controllers[0].controller.bad_plan_count() > 0);
+    assert!(!cluster.stored.iter().any(|(_, map)| has_heirs_on_both_recorders(map)));
+    assert!(cluster.ever_away().contains(&2), "the plans were not made again");
+    cluster.set([3, 6], Running);
+    cluster.settle();
+}
+
+#[test]
+fn a_slow_or_draining_host_records_if_its_zone_has_no_other() {
+    let mut cluster = nine_hosts_in_three_zones();
+    cluster.hold_rebuilds(true);
+    let address = cluster.nodes[1].profile.client_address.clone();
+    assert_eq!(cluster.admin_request(AdminRequest::Drain { address }), AdminReply::Done);
+    cluster.set([0, 3, 6], Paused);
+    cluster.run(ms(3000));
+    assert!(takes_all_writes(&cluster.map()));
+}

@@ -169,3 +169,22 @@ fn a_node_may_die_while_the_only_spare_host_of_its_pod_is_stopping() {
     cluster.until("the failover", |it| it.lanes(dying) == 0);
     assert_eq!(cluster.lanes(stopping), 0);
 }
+
+#[test]
+fn a_host_with_two_places_of_a_stripe_hands_them_over_to_two_hosts() {
+    let keeping = |n| NodeProfile { keeps_lanes: true, ..profile(n, 1, None) };
+    let mut cluster = TestCluster::formed(FOUR_TWO, (0..8).map(keeping));
+    cluster.is_relabelled = true;
+    cluster.hold_rebuilds(true);
+    cluster.set([1], ProcessState::Killed);
+    let relabelled = cluster.restart(1);
+    cluster.nodes[relabelled].profile.host = "h0".to_owned();
+    cluster.run(ms(3000));
+    assert!(cluster.status().stripes.iter().any(|it| it.crowded));
+
+    for node in [0, relabelled] {
+        cluster.nodes[node].stop_stage = Some(StopStage::Quiet);
+    }
+    cluster.until("the handover", |it| it.lanes(0) + it.lanes(relabelled) == 0);
+    assert!(cluster.status().stripes.iter().all(|it| !it.crowded));
+}

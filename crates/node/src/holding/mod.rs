@@ -81,6 +81,8 @@ pub struct Holding {
     has_unscrubbed_files: bool,
     /// Whether the state directory had no room for the latest map.
     is_map_unsaved: bool,
+    /// Whether the last try to save the vote has failed, so that the log has said so.
+    is_vote_unsaved: bool,
     /// The last map that this process has written whole.
     whole_map: Option<state_dir::WholeMap>,
     /// Whether a lane has become whole, which the controllers should hear at once.
@@ -118,6 +120,7 @@ impl Holding {
             versions: VersionRange::SUPPORTED,
             has_unscrubbed_files: false,
             is_map_unsaved: false,
+            is_vote_unsaved: false,
             whole_map: None,
             heartbeat_due: false,
             has_new_lane: false,

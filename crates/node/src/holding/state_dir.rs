@@ -147,9 +147,21 @@ impl Holding {
         self.whole_map = (!self.is_map_unsaved).then_some(whole);
     }
 
-    pub fn save_vote(&mut self, vote_id: u64, vote: &Vote) {
-        let Some(dir) = &mut self.state_dir else { return };
-        dir.save_vote(&records::encode_vote(vote_id, vote, self.versions));
+    /// Returns whether the node may answer with this vote.
+    pub fn save_vote(&mut self, vote_id: u64, vote: &Vote) -> bool {
+        let Some(dir) = &mut self.state_dir else { return true };
+        let saved = dir.save_vote(&records::encode_vote(vote_id, vote, self.versions));
+        if let Err(error) = &saved
+            && !self.is_vote_unsaved
+        {
+            tracing::warn!(%error, "cannot write to the state directory, so this node does not vote");
+        }
+        self.is_vote_unsaved = saved.is_err();
+        saved.is_ok()
+    }
+
+    pub fn void_saved_vote(&mut self) {
+        self.state_dir.iter_mut().for_each(StateDir::void_vote);
     }
 
     pub fn saved_vote(&self) -> Option<(u64, Vote)> {
@@ -257,8 +269,13 @@ impl Holding {
     }
 
     /// Call this before anything is sent under a new id, or for a new map.
-    pub(super) fn save_tenancy(&self) {
-        self.state_dir.iter().for_each(|dir| dir.save_tenancy(&self.tenancy.encode()));
+    ///
+    /// No shortage makes it fail. After any other error the node ends here, which leaves the last record true.
+    pub(super) fn save_tenancy(&mut self) {
+        if let Some(dir) = &mut self.state_dir {
+            dir.save_tenancy(&self.tenancy.encode())
+                .expect("a node must record its tenancy before it acts on it");
+        }
     }
 
     /// Notes that the map's lanes have all been begun, unless the files of one still have no room. Returns

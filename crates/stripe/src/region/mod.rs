@@ -1,5 +1,6 @@
 //! Zeroed memory that grows without moving, and returns pages to the kernel when it shrinks.
 
+mod descriptors;
 mod file;
 mod huge;
 mod space;

@@ -6,16 +6,15 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use probes::{RarePath, reach};
-use rustix::fs::{FallocateFlags, Mode, OFlags};
+use rustix::fs::FallocateFlags;
 
 use super::HugePageRequest;
+use super::descriptors::Descriptors;
 
 /// Each cached chunk can split a mapping in three, and a process may have only about 65,000.
 const MAX_CACHED_CHUNKS: usize = 16 << 10;
@@ -43,7 +42,7 @@ struct Shared {
     quota_bytes: AtomicU64,
     reserve: Mutex<Reserve>,
     cached_chunks: AtomicUsize,
-    spare_descriptors: AtomicUsize,
+    descriptors: Descriptors,
     collapser: OnceLock<Box<dyn Fn(HugePageRequest) + Send + Sync>>,
 }
 
@@ -57,8 +56,8 @@ struct Reserve {
 impl Default for Shared {
     fn default() -> Self {
         let (used_bytes, reserve, cached_chunks, collapser) = Default::default();
-        let (quota_bytes, spare_descriptors) = (u64::MAX.into(), usize::MAX.into());
-        Self { used_bytes, quota_bytes, reserve, cached_chunks, spare_descriptors, collapser }
+        let (quota_bytes, descriptors) = (u64::MAX.into(), Descriptors::new(usize::MAX));
+        Self { used_bytes, quota_bytes, reserve, cached_chunks, descriptors, collapser }
     }
 }
 
@@ -66,7 +65,16 @@ impl DirSpace {
     /// The space of a directory whose lanes may keep at most `descriptors` files open. They open the
     /// others only to grow or shrink them.
     pub fn with_descriptors(descriptors: usize) -> Self {
-        Self(Arc::new(Shared { spare_descriptors: descriptors.into(), ..Shared::default() }))
+        Self(Arc::new(Shared { descriptors: Descriptors::new(descriptors), ..Shared::default() }))
+    }
+
+    pub(crate) fn descriptors(&self) -> &Descriptors {
+        &self.0.descriptors
+    }
+
+    /// For tests: acts as if no file could be opened, even with the descriptors that are held back.
+    pub fn refuse_to_open_files(&self, is_refused: bool) {
+        self.0.descriptors.set_refused(is_refused);
     }
 
     /// Has the directory's lanes ask for huge pages. `send` must not wait. Only speed depends on this.
@@ -189,50 +197,6 @@ impl DirSpace {
 
     fn reserve(&self) -> MutexGuard<'_, Reserve> {
         self.0.reserve.lock().expect("a panic ends the node")
-    }
-}
-
-/// The way to a mapped file. A node can have more lanes than it may have open files.
-pub(super) enum FileHandle {
-    /// A file that has no name, or is one of a kind.
-    Fixed(File),
-    /// It takes one of the directory's descriptors.
-    Open(File, DirSpace),
-    Closed {
-        path: PathBuf,
-        inode: u64,
-    },
-}
-
-impl FileHandle {
-    /// Keeps the file open only if the directory has a descriptor to spare.
-    pub fn new(file: File, path: PathBuf, space: &DirSpace) -> io::Result<Self> {
-        let spare = &space.0.spare_descriptors;
-        Ok(match spare.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1)) {
-            Ok(_) => Self::Open(file, space.clone()),
-            Err(_) => Self::Closed { path, inode: file.metadata()?.ino() },
-        })
-    }
-
-    /// Runs `work` on the file. The error is `NotFound` if the file was closed, and has lost its name.
-    pub fn with<T>(&self, work: impl FnOnce(&File) -> T) -> io::Result<T> {
-        match self {
-            Self::Fixed(file) | Self::Open(file, _) => Ok(work(file)),
-            Self::Closed { path, inode } => {
-                let flags = OFlags::RDWR | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-                let file = File::from(rustix::fs::open(path, flags, Mode::empty())?);
-                let is_same = file.metadata()?.ino() == *inode;
-                is_same.then(|| work(&file)).ok_or(io::ErrorKind::NotFound.into())
-            }
-        }
-    }
-}
-
-impl Drop for FileHandle {
-    fn drop(&mut self) {
-        if let Self::Open(_, space) = self {
-            space.0.spare_descriptors.fetch_add(1, Relaxed);
-        }
     }
 }
 

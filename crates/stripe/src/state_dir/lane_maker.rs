@@ -28,7 +28,8 @@ pub(super) struct LaneMaker {
 impl LaneMaker {
     /// Returns `None` while inodes, descriptors or room for the count of commits have run out.
     pub fn try_make(&self) -> io::Result<Option<EmptyLane>> {
-        match self.make().inspect_err(|_| remove_files(&self.stem)) {
+        let make = || self.make().inspect_err(|_| remove_files(&self.stem));
+        match self.space.descriptors().lend_for(make) {
             Err(error) if is_shortage(&error) => Ok(None),
             outcome => outcome.map(Some),
         }

@@ -2,21 +2,20 @@
 //!
 //! A node that finds no vote only loses its say, but one that finds an old vote could break a promise. So the
 //! file is numbered, and the number is kept a second time, like that of a lane's commits. A file that was put
-//! back, or that could not be replaced, is then refused. [count-commits]
+//! back is then refused. [count-commits]
 //!
 //! ```text
 //! | hash: 8 | slot of the count: 4 | count: 8 | the node's record |
 //! ```
 
-use std::fs;
-use std::path::Path;
+use std::{fs, io};
 
 use probes::{Rule, follows_rule};
+use rustix::io::Errno;
 
-use super::{StateDir, read_hashed};
+use super::StateDir;
 
 pub(super) const VOTE_FILE: &str = "vote";
-const VOTE_DRAFT_FILE: &str = "vote-draft";
 
 pub(super) struct VoteFile {
     slot: u32,
@@ -25,8 +24,7 @@ pub(super) struct VoteFile {
 }
 
 impl VoteFile {
-    pub fn read(dir: &Path) -> Option<Self> {
-        let contents = read_hashed(&dir.join(VOTE_FILE))?;
+    pub fn parse(contents: &[u8]) -> Option<Self> {
         let (slot, rest) = contents.split_first_chunk()?;
         let (number, record) = rest.split_first_chunk()?;
         Some(Self {
@@ -38,22 +36,28 @@ impl VoteFile {
 }
 
 impl StateDir {
-    /// Keeps the node's vote. If it cannot be written, the next process finds none.
-    pub fn save_vote(&mut self, record: &[u8]) {
+    /// Keeps the node's vote. After an error the last vote stands, so the node must not answer with this one.
+    ///
+    /// It is no error if the directory is gone. The node is then like one that has none, and its last vote is void.
+    pub fn save_vote(&mut self, record: &[u8]) -> io::Result<()> {
         self.vote_count = self.vote_count.take().or_else(|| self.counts.take_free(&self.space));
-        let Some(count) = &self.vote_count else { return };
+        let count = self.vote_count.as_ref().ok_or(Errno::NOSPC)?;
         let number = count.get().wrapping_add(1);
         let contents = [&count.slot().to_le_bytes()[..], &number.to_le_bytes(), record].concat();
-        // A rename leaves one whole vote, wherever the process is killed.
-        let renamed = self
-            .write_hashed(VOTE_DRAFT_FILE, &contents)
-            .and_then(|()| fs::rename(self.path.join(VOTE_DRAFT_FILE), self.path.join(VOTE_FILE)));
-        if renamed.is_err() {
-            // A full tmpfs may still have room where the last vote is.
-            _ = fs::remove_file(self.path.join(VOTE_DRAFT_FILE));
-            _ = self.write_hashed(VOTE_FILE, &contents);
+        // A full tmpfs may still have room where the last vote is.
+        let written = self
+            .replace_hashed(VOTE_FILE, &contents)
+            .or_else(|_| self.write_hashed(VOTE_FILE, &contents));
+        match written {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => count.set(number),
         }
-        count.set(number);
+        Ok(())
+    }
+
+    /// Has the next process refuse the vote that is saved now. That needs neither room nor a descriptor.
+    pub fn void_vote(&mut self) {
+        self.vote_count.iter().for_each(|count| count.set(count.get().wrapping_add(1)));
     }
 
     /// The bytes last passed to [`Self::save_vote`], unless they are gone, damaged, old or distrusted.
@@ -63,7 +67,7 @@ impl StateDir {
 
     /// Takes the slot that has counted the votes, and removes a vote that is old. The recovered lanes must have taken theirs.
     pub(super) fn open_vote_count(&mut self) {
-        let slot = VoteFile::read(&self.path).map(|file| file.slot);
+        let slot = self.read_vote_file().map(|file| file.slot);
         let taken = slot.and_then(|slot| self.counts.take_recovered(slot, &self.space));
         self.vote_count = taken.map(|(count, _)| count).filter(|it| Some(it.slot()) == slot);
         if let Some((count, file)) = self.vote_count.as_ref().zip(self.latest_vote_file()) {
@@ -72,9 +76,13 @@ impl StateDir {
         _ = fs::remove_file(self.path.join(VOTE_FILE));
     }
 
+    fn read_vote_file(&self) -> Option<VoteFile> {
+        VoteFile::parse(&self.read_hashed(VOTE_FILE)?)
+    }
+
     fn latest_vote_file(&self) -> Option<VoteFile> {
         let count = self.vote_count.as_ref()?;
-        let file = VoteFile::read(&self.path).filter(|file| file.slot == count.slot())?;
+        let file = self.read_vote_file().filter(|file| file.slot == count.slot())?;
         // The file is ahead if its process was killed before it could count the vote, or answer with it.
         let is_latest = file.number == count.get() || file.number == count.get().wrapping_add(1);
         (is_latest || !follows_rule(Rule::CountCommits)).then_some(file)

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use cluster::{ClusterMap, MemberState, NodeProfile, Stripe, StripeId};
+use itertools::Itertools;
 
 use super::Violation;
 
@@ -14,6 +15,7 @@ pub fn check_spread(before: Option<&ClusterMap>, map: &ClusterMap) -> Result<(),
     let hosts_up =
         Vec::from_iter(BTreeSet::from_iter(up.map(|it| (&it.profile.rack, &it.profile.host))));
     for (id, stripe) in map.stripes_with_ids() {
+        check_recorders(id, stripe, map)?;
         let homes = proper_homes(stripe, map);
         let racks = hosts_up.chunk_by(|one, next| one.0 == next.0);
         let places: usize = racks.map(|hosts| hosts.len().min(stripe.code.m.into())).sum();
@@ -26,6 +28,33 @@ pub fn check_spread(before: Option<&ClusterMap>, map: &ClusterMap) -> Result<(),
             if on_host > 1 || (is_in_crowded_rack(home, &homes, stripe) && !may_crowd) {
                 return Err(Violation::BadPlacement(id, home.host.clone()));
             }
+        }
+    }
+    Ok(())
+}
+
+/// Tries every set of up to m hosts of a stripe that has recordings: none may take more places than it has hosts. A
+/// recording that has lost a copy has already met a failure, and is left out.
+fn check_recorders(id: StripeId, stripe: &Stripe, map: &ClusterMap) -> Result<(), Violation> {
+    let places = || 0..stripe.places.len() as u8;
+    if !places().any(|place| stripe.has_been_recorded(place)) {
+        return Ok(());
+    }
+    let host = |node| &map.members[&node].profile.host;
+    let hosts = BTreeSet::from_iter(stripe.nodes().map(host));
+    let stacks = Vec::from_iter(places().map(|place| stripe.stack(place)));
+    for failed in (1..=stripe.code.m.into()).flat_map(|count| hosts.iter().combinations(count)) {
+        let has_failed = |node| failed.contains(&&host(node));
+        let is_lost = |&place: &u8| {
+            let holder = stripe.places[usize::from(place)].filter(|it| !it.stand_in);
+            let mut layers = stacks[usize::from(place)]
+                .iter()
+                .filter(|it| !it.stand_in && it.recorded.is_none_or(|it| it.twin.is_some()));
+            holder.is_some_and(|it| has_failed(it.node))
+                || layers.any(|layer| layer.copies().all(|it| has_failed(it.node)))
+        };
+        if places().filter(is_lost).count() > failed.len() {
+            return Err(Violation::BadPlacement(id, failed.iter().join(" and ")));
         }
     }
     Ok(())

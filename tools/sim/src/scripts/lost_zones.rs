@@ -87,20 +87,62 @@ fn five_hosts_in_each_zone_do_the_same_at_six_and_three() {
     }
 }
 
-/// A host of nine has a place in two stripes of three, and both halves of the absent zone's places in the third.
-#[test]
-fn no_pair_of_hosts_takes_an_outages_writes_with_it() {
+/// Plays a `history`, which returns the hosts that are away. Then destroys two others, and has the absent ones return.
+/// It does so for every pair.
+fn try_every_pair_of_hosts(history: impl Fn(&mut World) -> Vec<ActorId>) {
     let others = [1, 2, 4, 5, 7, 8].map(|it| ActorId::Node(crate::actor::NodeAddress(it)));
     for (index, &one) in others.iter().enumerate() {
         for &other in &others[..index] {
             let mut world = in_three_zones(|_| ());
-            let zone = stop_a_zone(&mut world);
+            let absent = history(&mut world);
             write_all_lanes(&mut world, "outage");
             world.end_all(&[one, other], MachineState::PoweredOff);
-            world.start_all(&zone);
+            world.start_all(&absent);
             world.assert_heals();
             assert_all_lanes_have(&mut world, "outage");
         }
+    }
+}
+
+/// A host of nine has a place in two stripes of three, and both halves of the absent zone's places in the third.
+#[test]
+fn no_pair_of_hosts_takes_an_outages_writes_with_it() {
+    try_every_pair_of_hosts(stop_a_zone);
+}
+
+/// In each living zone, the only host that is free for an heir is the recorder's.
+#[test]
+fn no_pair_of_hosts_does_after_a_long_pause_in_each_living_zone() {
+    try_every_pair_of_hosts(|world| {
+        let holders = world.holders(0..6);
+        let holder_in = |world: &World, rack| {
+            zone(world, rack).into_iter().find(|it| holders.contains(it)).unwrap()
+        };
+        let (mut absent, staying) = (zone(world, 0), holder_in(world, 0));
+        absent.retain(|&it| it != staying);
+        world.end_all(&absent, MachineState::Stopped);
+        world.wait_until(|it| it.map().stripes[0].recorders().count() == 2);
+        for rack in [1, 2] {
+            world.inject(Fault::Pause(vec![holder_in(world, rack)], millis(3000)));
+            world.wait(2500);
+            assert!(world.saves_a_write(), "the pause stops writes");
+            world.wait(2500);
+        }
+        absent
+    });
+}
+
+/// The stripes whose parities are both in the absent zone have only whole holders, and so may move lanes.
+#[test]
+fn no_pair_of_hosts_does_after_a_drain_in_the_outage() {
+    for drained in [1, 4, 7] {
+        try_every_pair_of_hosts(|world| {
+            world.begin_drain(ActorId::Node(crate::actor::NodeAddress(drained)));
+            world.wait_until(|it| it.map().stripes.iter().any(|it| it.incoming.is_some()));
+            let absent = stop_a_zone(world);
+            world.wait(2000);
+            absent
+        });
     }
 }
 

@@ -36,6 +36,7 @@ mod long_requests;
 mod long_scripts;
 mod lost_watches;
 mod lost_zones;
+mod no_descriptors;
 mod overload;
 mod panics;
 mod quick_failovers;

@@ -318,8 +318,8 @@ fn each_record_of_a_later_build_keeps_a_node_from_starting() -> Result<()> {
     let saves: [&dyn Fn(&mut StateDir); 4] = [
         &|dir| dir.save_map(&later).unwrap(),
         &|dir| dir.save_map(&other_lanes).unwrap(),
-        &|dir| dir.save_vote(&later),
-        &|dir| dir.save_tenancy(&[dir.load_tenancy().unwrap(), vec![3, 0]].concat()),
+        &|dir| dir.save_vote(&later).unwrap(),
+        &|dir| dir.save_tenancy(&[dir.load_tenancy().unwrap(), vec![3, 0]].concat()).unwrap(),
     ];
     for save in saves {
         let dir = state_dir_with(&copy_of("0.1.0/folder")?.path().join("state-dir"))?;
