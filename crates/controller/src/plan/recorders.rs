@@ -65,7 +65,25 @@ impl Placement {
         let mut pairs = firsts.iter().cartesian_product(&candidates);
         let (first, second) = pairs
             .find(|(one, other)| is_apart(one, other) && exposure.admits([one.host, other.host]))?;
-        Some([first.node, second.node])
+        let must_swap = chosen.is_none() && self.is_source_for_another_place(first, lane, stripe);
+        Some(if must_swap { [second.node, first.node] } else { [first.node, second.node] })
+    }
+
+    /// Whether a return would take another place's changes from the host of `node`.
+    ///
+    /// Nothing can check a recorder's pages, so damage there passes into the place that takes them in. A return takes the
+    /// first recorder's. So a host is the first for one place only, and its damage costs no more (`journal/4305`).
+    fn is_source_for_another_place(
+        &self,
+        node: &MemberLoad,
+        lane: LaneId,
+        stripe: &Stripe,
+    ) -> bool {
+        let running = stripe.recordings.iter();
+        let running = running.filter_map(|it| Some((it.place, it.recorders.first()?.node)));
+        let ended = stripe.layers.iter().filter(|it| it.recorded.is_some());
+        let mut sources = running.chain(ended.map(|it| (it.place, it.node)));
+        sources.any(|(place, it)| (place != lane.place) && (self.member_load(it).host == node.host))
     }
 
     /// How many other places of the stripe have changes on the host of `node`.

@@ -1,5 +1,7 @@
 //! One zone of three is lost, and the other two have hosts to spare.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use cluster::*;
 use status::Health;
 use stripewell_controller::*;
@@ -61,7 +63,7 @@ fn a_lost_zone_is_recorded_evenly_by_default_and_its_first_host_back_takes_only_
         let map = cluster.map();
         assert!(took < ms(1500) && takes_all_writes(&map), "{took:?}");
         assert_recorders_are_half_places(&map);
-        let mut loads = std::collections::BTreeMap::<NodeId, usize>::new();
+        let mut loads = BTreeMap::<NodeId, usize>::new();
         for (place, recorder) in map.stripes.iter().flat_map(Stripe::recorders) {
             *loads.entry(recorder.node).or_default() += if place < 4 { 1 } else { 2 };
         }
@@ -103,8 +105,7 @@ fn the_living_zones_take_a_lost_zones_lanes_if_asked_and_give_them_back() {
         });
         assert!(ms(10_000) <= took && took < ms(15_000), "{took:?}");
         let map = cluster.map();
-        let has_six_hosts =
-            |it: &Stripe| std::collections::BTreeSet::from_iter(it.nodes()).len() == 6;
+        let has_six_hosts = |it: &Stripe| BTreeSet::from_iter(it.nodes()).len() == 6;
         assert!(takes_all_writes(&map) && map.stripes.iter().all(has_six_hosts));
         assert_eq!(cluster.status().health, Health::Degraded);
 
@@ -178,8 +179,38 @@ fn a_slow_or_draining_host_records_if_its_zone_has_no_other() {
     let mut cluster = nine_hosts_in_three_zones();
     cluster.hold_rebuilds(true);
     let address = cluster.nodes[1].profile.client_address.clone();
-    assert_eq!(cluster.admin_request(AdminRequest::Drain { address }), AdminReply::Done);
+    let reply = cluster.admin_request(AdminRequest::Drain { address });
+    assert!(matches!(reply, AdminReply::Draining { .. }), "{reply:?}");
     cluster.set([0, 3, 6], Paused);
     cluster.run(ms(3000));
     assert!(takes_all_writes(&cluster.map()));
+}
+
+/// Damage to a recorder's pages passes into the place that takes them in.
+#[test]
+fn no_host_gives_a_returning_zone_the_pages_of_two_places() {
+    let outages: [fn(&mut TestCluster); 2] =
+        [pause_hosts_beside_recorders, |it| it.set([0, 3, 6], Paused)];
+    for outage in outages {
+        let mut cluster = nine_hosts_in_three_zones();
+        outage(&mut cluster);
+        cluster.run(ms(3000));
+        cluster.set([0, 3, 6], Running);
+        cluster.settle();
+        let mut places = BTreeMap::<_, BTreeSet<_>>::new();
+        for (id, stripe) in cluster.stored.iter().flat_map(|(_, map)| map.stripes_with_ids()) {
+            let is_taken_in = |layer: &&Layer| {
+                let holder = stripe.places[usize::from(layer.place)];
+                layer.recorded.is_some()
+                    && [0, 3, 6].contains(&stripe.stack(layer.place)[0].node.0)
+                    && holder.is_some_and(|it| it.is_returning())
+            };
+            for layer in stripe.layers.iter().filter(is_taken_in) {
+                let held = stripe.placed().filter(|(_, it)| it.node == layer.node && !it.stand_in);
+                let places = places.entry((id, layer.node)).or_default();
+                places.extend(held.map(|(place, _)| place).chain([layer.place]));
+            }
+        }
+        assert!(!places.is_empty() && places.values().all(|it| it.len() == 1), "{places:?}");
+    }
 }
