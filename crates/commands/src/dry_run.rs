@@ -149,7 +149,7 @@ fn dry_run_command(
         shared.observers.roll_back();
         meter.begin_transaction();
         let mut txn = CommandTxn {
-            marks_script_errors: false,
+            marks_script_errors: Default::default(),
             keys: TypedKeyspace::new(space, &mut shared.observers, meter, None),
             meter,
             reply: ReplyWriter::new(&mut reply, RespVersion::default())

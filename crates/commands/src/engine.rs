@@ -111,6 +111,9 @@ impl CommandEngine {
     /// close at once, so that is left to [`Self::release_closed`].
     pub fn close(&mut self, client: ClientId) {
         let Some(mut session) = self.shared.sessions.remove(&client) else { return };
+        if let Some(link) = &session.gateway_link {
+            self.shared.gateway_links.remove(&(link.id, client));
+        }
         session.watches.marks().handle_close(session.latest_us);
         self.shared.lost_watches.handle_close(client, session.latest_us);
         let observers = &mut self.shared.observers;

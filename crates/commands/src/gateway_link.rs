@@ -17,19 +17,23 @@
 //! - A request with a ticket has the later ones skipped after any error that leaves no receipt. Its first try could
 //!   otherwise run in a second, behind them (journal/2253).
 //! - A read with a ticket gets a receipt too. If its reply is long, that receipt is the refusal [`UNKEPT`].
-//! - `TICKETS` asks for the node's time in microseconds. The reply is null if the cluster's version has no tickets.
+//! - `TICKETS` asks for the node's time in microseconds.
 //! - `VERSION` asks for the version of the node's map. The reply is null if the routes could change without it.
 //! - `SETTLE` gives a ticket's receipt in a slot. If there is none it saves [`UNRUN`], so that no try can run later.
 //! - `SHARE` says that the next request with some ticket is one slot's share of a divided request. It gets a receipt of
 //!   its own, and yet obeys and raises its client's `oldest` and `fence`.
+//! - `OPTIONAL` says that the next request with a ticket needs no receipt if it changes nothing. A stripe that takes no
+//!   writes can then answer it.
 //! - `CLAIM` makes the link the [agent](crate::key_locks) of a client that has hung up, and claims some keys until the
 //!   link ends. It gives the client's rank, and the reply is the agent's ticket. `FOR` says that a link's next requests
 //!   are that client's.
 //! - `OWED` asks which nodes have yet to get a message that this one has answered. `GAP` has such nodes close their
-//!   subscribers, before they get any later message of this one (journal/2250).
+//!   subscribers to the user's channels, before they get any later message of this one (journal/2250).
 //! - `STAMP` gives the [`PublisherStamp`] of the messages that the next request publishes. After the word `QUIET`, that
 //!   request is rolled back and refused if it would publish any.
 //! - Every user may read the map, and send the gateway's own pings.
+//!
+//! Any user can declare a link. So each verb acts only within that user's rights, and takes no longer than a `GET`.
 
 use std::collections::BTreeSet;
 
@@ -83,24 +87,12 @@ pub enum Refusal {
 impl Refusal {
     /// The refusal that the code of `error` names, if any.
     pub fn of(error: &[u8]) -> Option<Self> {
-        Some(match error.split(|byte| matches!(byte, b' ' | b':')).next()? {
-            b"MOVED" => Self::Moved,
-            b"ASK" => Self::Ask,
-            b"TRYAGAIN" | b"CLUSTERDOWN" | b"NOREPLICAS" => Self::Unavailable,
-            b"NOSCRIPT" => Self::NoScript,
-            b"SKIPPED" => Self::Skipped,
-            b"LONGREQUEST" => Self::LongRequest,
-            b"LEAVING" => Self::Leaving,
-            b"WATCHDOUBT" => Self::WatchInDoubt,
-            b"UNDECLARED" => Self::Undeclared,
-            b"UNKEPT" => Self::Unkept,
-            _ => return None,
-        })
+        crate::error_code::ErrorCode::of(error)?.refusal
     }
 }
 
 /// The random number by which a gateway has declared a link.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct GatewayLinkId(pub i64);
 
 impl GatewayLinkId {
@@ -130,6 +122,8 @@ pub struct GatewayLink {
     pub is_quiet: bool,
     /// The client and the number of the last `SHARE`.
     pub share: Option<(u64, u64)>,
+    /// Whether `OPTIONAL` has been sent since the last request with a ticket.
+    pub is_receipt_optional: bool,
     /// Whether it carries the requests of several clients.
     pub is_shared: bool,
     /// If `MARK` has been sent since the last `WATCH` or `EXEC`, a time by which its client had connected.

@@ -40,6 +40,7 @@ mod dropped_request;
 mod dry_run;
 mod engine;
 mod entry_reply;
+mod error_code;
 mod failure;
 mod fork_link;
 mod fork_outcome;
@@ -108,6 +109,7 @@ pub use dispatch::StepResult;
 pub use dropped_request::DroppedRequest;
 pub use dry_run::{DryRunCursor, DryRunFn};
 pub use engine::CommandEngine;
+pub use error_code::{Fate, ScriptErrorMarks};
 pub use failure::{CROSS_SLOT, NOTHING_POPPED, refused_exec_error};
 pub use forwarding::{Forwardable, ForwardedLogin, MAX_FORWARDED_REPLY_BYTES};
 pub use gateway_link::{
@@ -132,15 +134,11 @@ pub use pubsub::{
 };
 pub use refusal::RefusalTerms;
 pub use relayed_reads::{ReaderPlace, RelayedRead};
-pub use request::leaves_no_receipt;
 pub use route::{Route, route, written_keys};
 pub use screening::ScreeningResult;
 pub use script_source::MAX_SCRIPT_BYTES;
 pub use settings::{CommandSettings, MAX_REQUEST_BYTES, REDIS_VERSION, RequestLimits};
 pub use slot::{slot_of, tag_of};
-pub use ticket::{
-    AHEAD_PREFIX, DONE, FORGOTTEN_PREFIX, INVALID_TICKET, SUPERSEDED, TICKET_VERSION,
-    TICKETS_NEED_UPGRADE, Ticket,
-};
+pub use ticket::{AHEAD_PREFIX, DONE, FORGOTTEN_PREFIX, INVALID_TICKET, SUPERSEDED, Ticket};
 pub use tracking::{InvalidationTracker, NULL_INVALIDATION};
 pub use unusual::Unusual;

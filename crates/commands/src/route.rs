@@ -45,7 +45,7 @@ pub fn route(args: RequestArgs<'_>) -> Result<Route, String> {
     let is_in = |category| command.categories.contains(category);
     let has_effects = command.has_flag(CommandFlag::Write)
         || is_in(Category::Scripting)
-        || is_in(Category::PubSub);
+        || (is_in(Category::PubSub) && !command.name.starts_with("pubsub"));
     let asks_to_block =
         || !is_in(Category::Stream) || args.iter().any(|word| word.is_keyword("block"));
     Ok(Route {

@@ -5,6 +5,8 @@ use std::rc::Rc;
 
 use resp::{ReplyWriter, RequestArgs};
 
+use crate::arg::ArgExt;
+
 /// With a lower threshold than this, an operator wants to see `Fast` commands too.
 const SLOWEST_FAST_COMMAND_US: u64 = 1000;
 const MAX_WORDS: usize = 32;
@@ -85,6 +87,24 @@ impl SlowCommand {
     }
 }
 
+/// How many of a request's first words are sure to hold no password. Even a command that fails here may carry one.
+fn public_word_count(args: RequestArgs<'_>) -> usize {
+    let is = |index, name| args.get(index).is_some_and(|word: &[u8]| word.is_keyword(name));
+    let is_secret_setting = |word: &[u8]| {
+        let name = word[..word.len().min(MAX_WORD_BYTES)].to_ascii_lowercase();
+        name.ends_with(b"pass") || name.ends_with(b"auth")
+    };
+    if ["auth", "hello", "once", "migrate"].into_iter().any(|name| is(0, name)) {
+        1
+    } else if is(0, "acl") && is(1, "setuser") {
+        3
+    } else if is(0, "config") && is(1, "set") {
+        args.iter().take(MAX_WORDS).position(is_secret_setting).map_or(args.len(), |at| at + 1)
+    } else {
+        args.len()
+    }
+}
+
 fn truncate_words(args: RequestArgs<'_>) -> Vec<Vec<u8>> {
     let shorten = |word: &[u8]| match word.split_at_checked(MAX_WORD_BYTES) {
         None | Some((_, [])) => word.to_vec(),
@@ -93,9 +113,32 @@ fn truncate_words(args: RequestArgs<'_>) -> Vec<Vec<u8>> {
         }
     };
     let mut words: Vec<_> = args.iter().take(MAX_WORDS).map(shorten).collect();
+    words.iter_mut().skip(public_word_count(args)).for_each(|word| *word = b"(redacted)".to_vec());
     if args.len() > MAX_WORDS {
         words[MAX_WORDS - 1] =
             format!("... ({} more arguments)", args.len() - MAX_WORDS + 1).into();
     }
     words
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_password_is_kept() {
+        for (request, shown) in [
+            ("ACL SETUSER shop >secret", "ACL SETUSER shop (redacted)"),
+            (
+                "CONFIG SET timeout 1 RequirePass secret",
+                "CONFIG SET timeout 1 RequirePass (redacted)",
+            ),
+            ("CONFIG SET timeout 1", "CONFIG SET timeout 1"),
+            ("ONCE t AUTH secret", "ONCE (redacted) (redacted) (redacted)"),
+        ] {
+            let mut args = resp::OwnedArgs::default();
+            request.split(' ').for_each(|word| args.push(word.as_bytes()));
+            assert_eq!(truncate_words(args.as_args()).join(&b' '), shown.as_bytes());
+        }
+    }
 }

@@ -1,10 +1,6 @@
 //! The ticket of a request in `ONCE ticket command ...`, as its client has written it, and the errors about tickets.
 
-use cluster::wire::ProtocolVersion;
 use wide::u8x16;
-
-/// The first cluster version at which a lane may be given receipts.
-pub const TICKET_VERSION: ProtocolVersion = cluster::ClusterSettings::TICKET_VERSION;
 
 /// The error of a request that has no receipt, but may have had one. A number that the lane would take follows.
 pub const FORGOTTEN_PREFIX: &str = "UNCERTAIN forgotten ";
@@ -17,10 +13,12 @@ pub const SUPERSEDED: &str =
 pub const DONE: &str = "DONE this request has run, but its reply was too long to keep";
 /// The error of a malformed ticket.
 pub const INVALID_TICKET: &str = "ERR invalid ticket: write client.number.oldest.fence[.watch...], each as 1 to 16 \
-                                  hexadecimal digits, with fence < number and oldest <= number";
-/// The error of a ticket in a cluster that may still go back to a release without them.
-pub const TICKETS_NEED_UPGRADE: &str = "ERR tickets need cluster version 4: once every node and controller runs this \
-                                        release, run `stripewell set cluster-version 4`";
+                                  hexadecimal digits, with fence < number, oldest <= number and at most 10,000 watches";
+/// The error of a ticket that cannot be its request's.
+pub const REUSED_TICKET: &str =
+    "ERR invalid ticket: it has been sent with another request; nothing was changed";
+/// A connection may have no more watches, and so a ticket may name no more.
+pub const MAX_WATCHES: usize = 10_000;
 
 /// `client.number.oldest.fence[.watch...]`, in hexadecimal. The first two are the same in every try of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,8 +81,10 @@ impl<'a> Ticket<'a> {
         let (oldest, rest) = take_next_number(rest)?;
         let (fence, watches) = take_next_number(rest)?;
         let mut rest = watches;
+        let mut count = 0;
         while !rest.is_empty() {
-            rest = take_next_number(rest)?.1;
+            rest = take_next_number(rest).filter(|_| count < MAX_WATCHES)?.1;
+            count += 1;
         }
         let ticket = Self { client, number, oldest, fence, watches };
         (oldest <= number && fence < number).then_some(ticket)

@@ -21,9 +21,7 @@ pub(crate) fn follow_replaced_lanes(
         let owner = after.owner(range.lane);
         owner.whole && owner.origin == version
     });
-    if (begins_restore || begins_import || accepts_loss)
-        && new.cluster_version >= ClusterSettings::TICKET_VERSION
-        && follows_rule(Rule::LossShutsOutTickets)
+    if (begins_restore || begins_import || accepts_loss) && follows_rule(Rule::LossShutsOutTickets)
     {
         after.settings.ticket_floor_us = unix_us().max(old.ticket_floor_us);
     }

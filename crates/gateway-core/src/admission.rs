@@ -1,7 +1,10 @@
 //! Takes new clients in, and bounds those that have yet to log in.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::rc::Rc;
+use std::task::Poll;
 use std::time::Duration;
 
 use tokio::sync::oneshot;
@@ -52,7 +55,12 @@ impl Admission {
         let (login, session) = (self.logins.clone(), self.sessions.clone());
         let (own_nodes, short_way) = (nodes.clone(), self.short_way.clone());
         nodes.spawner.spawn(async move {
-            serve(socket, origin, own_nodes, short_way, displaced, login).await;
+            let mut serving = pin!(serve(socket, origin, own_nodes, short_way, displaced, login));
+            // A panic drops the session, which closes its socket.
+            poll_fn(|context| {
+                containment::contain(|| serving.as_mut().poll(context)).unwrap_or(Poll::Ready(None))
+            })
+            .await;
             drop(session);
         });
     }

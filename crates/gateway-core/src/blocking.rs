@@ -50,7 +50,7 @@ pub async fn run(
     };
     let part = Part {
         wait_limit,
-        ticket,
+        ticket: ticket.filter(|_| !route.is_repeatable).map(|it| it.for_part(false)),
         ..Part::of(route, args, request, &caller.nodes.gateway.scripts)
     };
     caller.call(part, Via::Blocking).await
@@ -91,9 +91,6 @@ fn first_id<'r>(reply: &RespReply<'r>) -> Option<&'r [u8]> {
 
 /// A pop that finds nothing saves a receipt all the same, so an idle worker only reads.
 async fn is_absent(caller: &mut Caller, key: &[u8]) -> bool {
-    if !caller.nodes.ticket_clock.is_set() {
-        return false;
-    }
     let look = Part::new(Some(slot_of(key)), frames::request(&[b"EXISTS", key]), true);
     let reply = caller.call(look, Via::Shared).await;
     caller.account.set(Holding::Replies, 0);

@@ -41,6 +41,8 @@ const MAP_AGE_AFTER_MOVE: Duration = Duration::from_millis(100);
 pub const WRITE_PATIENCE: Duration = Duration::from_millis(100);
 /// The same for a blocking pop, whose element would be lost if it has been popped already.
 const POP_PATIENCE: Duration = Duration::from_secs(1);
+/// A try that has ended within this time need not be taken off a blocking command's timeout.
+const BRIEF_TRY: Duration = Duration::from_millis(500);
 /// One try carries no more bodies of scripts once they take this much. The next try brings others.
 const MAX_BODY_BYTES_PER_TRY: usize = 1 << 20;
 
@@ -301,7 +303,7 @@ impl Caller {
 
     async fn try_until_answered(&mut self, parts: &mut [Part], via: Via) {
         let mut schedule = RetrySchedule::new(parts.len(), via == Via::Blocking);
-        let (mut retry, mut is_retry, mut pace) = (Retry::Now, false, Pace::Batched);
+        let (mut retry, mut tried_at, mut pace) = (Retry::Now, None, Pace::Batched);
         while retry != Retry::Never {
             if retry == Retry::AfterRefresh {
                 // The wait has ended in a fault, and its client may have gone on long ago.
@@ -321,15 +323,18 @@ impl Caller {
                 self.must_close |= refuse_messages(parts);
             }
             let began = self.nodes.clock.now();
-            if is_retry && let [Part { request, wait_limit: Some(limit), .. }] = parts {
+            // A node lets only the same bytes through after its `ASK`.
+            if let Some(last_began) = tried_at.replace(began)
+                && !(parts[0].is_asking() && began - last_began < BRIEF_TRY)
+                && let [Part { request, wait_limit: Some(limit), .. }] = parts
+            {
                 *request = limit.shorten(request, began);
             }
-            is_retry = true;
             if retry == Retry::Unordered {
                 pace = Pace::Unordered;
                 parts.iter_mut().for_each(Part::release_read);
             }
-            let indexes = choose_parts(parts, pace, self.nodes.ticket_clock.is_set());
+            let indexes = choose_parts(parts, pace);
             let has_held_back = indexes.len() < parts.iter().filter(|part| part.is_open()).count();
             self.try_once(parts, indexes, via, pace != Pace::Unordered).await;
             let is_pending = |part: &Part| {
@@ -398,7 +403,6 @@ impl Caller {
             // A node lets only the same bytes through after its `ASK`.
             let is_kept = is_kept || part.is_asking() || part.has_clients_ticket();
             if part.takes_ticket && !is_kept {
-                let offset_us = offset_us.filter(|_| part.next != NextTry::WithoutTicket);
                 part.ticket = offset_us.map(|offset_us| self.tickets.issue(offset_us, clock.now()));
             }
         }

@@ -123,15 +123,13 @@ impl Deliveries {
     }
 
     async fn ask(&self, nodes: &Rc<Nodes>, pool: &Rc<LinkPool>) {
-        let (answered, link) = (self.answered.get(), nodes.shared_link(&self.node, pool));
+        let (answered, link) = (self.answered.get(), nodes.question_link(&self.node, pool));
         let Replies { replies, failure } = link.ask(&["STRIPEWELL", "GATEWAY", "OWED"]).await;
         let is_replaced = link.process().is_some_and(|process| process != self.process);
         if is_replaced || matches!(failure, Some(LinkFailure::NodeGone)) {
             return self.has_ended.set(true);
         }
-        // A node of 0.3.0 does not know the question, and is taken to owe nothing.
-        let is_answer = |reply: &&Bytes| !frames::is_error(reply) || reply.starts_with(b"-ERR");
-        if let Some(reply) = replies.first().filter(is_answer)
+        if let Some(reply) = replies.first().filter(|reply| !frames::is_error(reply))
             && answered >= self.accounted.get()
         {
             let reply = frames::parse(reply);

@@ -403,7 +403,11 @@ impl LinkState {
 
     #[inline]
     fn send(&self, write: impl FnOnce(&mut Vec<u8>), waiter: Waiter) {
-        write(&mut self.unsent.borrow_mut());
+        // A panic in `write` ends only its session, and must not leave half a request among those of others.
+        let mut unsent = self.unsent.borrow_mut();
+        let start = unsent.len();
+        let mut unsent = scopeguard::guard_on_unwind(&mut *unsent, |it| it.truncate(start));
+        write(&mut unsent);
         self.waiting.borrow_mut().push_back(waiter);
         if self.unsent_waiters.replace(self.unsent_waiters.get() + 1) == 0 {
             self.has_unsent.notify_one();

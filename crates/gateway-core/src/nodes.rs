@@ -46,7 +46,9 @@ const ASKED_NODES: usize = 3;
 /// A login counts as checked for this long, so a password that is withdrawn works for that much longer.
 const LOGIN_LIFETIME: Duration = Duration::from_secs(1);
 
-/// A node of release 0.3.0 answers neither of these with a number above 1.
+/// How often a gateway that writes asks for the time.
+const CLOCK_INTERVAL: Duration = Duration::from_secs(60);
+
 const ASK_VERSION: &[&str] = &["STRIPEWELL", "GATEWAY", "VERSION"];
 const ASK_TIME: &[&str] = &["STRIPEWELL", "GATEWAY", "TICKETS"];
 
@@ -90,6 +92,8 @@ pub struct LinkPool {
     links: RefCell<FxHashMap<Address, Vec<Rc<Link>>>>,
     /// For some nodes, idle links that are not shared.
     spares: RefCell<FxHashMap<Address, Vec<Rc<Link>>>>,
+    /// The links for the gateway's own questions. Their answers hold for all users, so they carry no client's request.
+    question_links: RefCell<FxHashMap<Address, Rc<Link>>>,
     /// Whether the identity's user takes any password, as of the last check that could tell.
     is_open_user: Cell<Option<bool>>,
     /// When the identity was last tried on a new link, and with what outcome.
@@ -254,6 +258,7 @@ impl Nodes {
                 identity: identity.clone(),
                 links: RefCell::default(),
                 spares: RefCell::default(),
+                question_links: RefCell::default(),
                 is_open_user: Cell::default(),
                 last_check: RefCell::default(),
                 check: SharedQuestion::default(),
@@ -281,6 +286,19 @@ impl Nodes {
         }
     }
 
+    /// The link on which the gateway asks `address` what holds for all its clients.
+    pub fn question_link(self: &Rc<Self>, address: &Address, pool: &Rc<LinkPool>) -> Rc<Link> {
+        let (mut links, now) = (pool.question_links.borrow_mut(), self.clock.now());
+        // After a cut, the kernel would send again on an old link only much later.
+        let is_sound =
+            |link: &&Rc<Link>| link.is_usable() && link.silence(now) < SUSPICIOUS_SILENCE;
+        links.get(address).filter(is_sound).cloned().unwrap_or_else(|| {
+            let link = self.open_link(address, pool, LinkUse::Own);
+            links.insert(address.clone(), link.clone());
+            link
+        })
+    }
+
     /// A link for a request that may take long. Give it back with [`LinkPool::keep_spare`].
     pub fn unshared_link(self: &Rc<Self>, address: &Address, pool: &Rc<LinkPool>) -> Rc<Link> {
         let spare = pool
@@ -298,6 +316,7 @@ impl Nodes {
         loop {
             self.clock.sleep(SPARE_REVIEW_INTERVAL).await;
             for pool in self.pools.borrow().values() {
+                pool.question_links.borrow_mut().retain(|_, link| link.is_usable());
                 pool.spares
                     .borrow_mut()
                     .values_mut()
@@ -349,9 +368,9 @@ impl Nodes {
         ))
     }
 
-    /// What to add to the time for a ticket at `node`. There is none while the cluster takes no tickets.
+    /// What to add to the time for a ticket at `node`. There is none until a node has told the time.
     pub fn ticket_offset_at(self: &Rc<Self>, node: &Address, pool: &Rc<LinkPool>) -> Option<u64> {
-        self.check_in_background(pool, self.ticket_clock.question_interval());
+        self.check_in_background(pool, CLOCK_INTERVAL);
         self.ticket_clock.offset_at(node)
     }
 
@@ -384,7 +403,7 @@ impl Nodes {
     async fn has_current_map(self: &Rc<Self>, pool: &Rc<LinkPool>) -> bool {
         let Some(known) = self.map_version.get() else { return false };
         let questions = [ASK_VERSION, ASK_TIME];
-        let replies = self.ask_any(&questions, |address| self.shared_link(address, pool)).await;
+        let replies = self.ask_any(&questions, |address| self.question_link(address, pool)).await;
         let Ok([version, time]) = replies.as_deref() else { return false };
         let is_current = frames::parse(version).as_integer() == Some(known);
         if is_current {
@@ -395,7 +414,9 @@ impl Nodes {
 
     fn handle_time(&self, reply: &[u8]) {
         let unix_us = frames::parse(reply).as_integer().and_then(|it| u64::try_from(it).ok());
-        self.ticket_clock.handle_answer(unix_us.filter(|it| *it > 1), self.clock.now());
+        if let Some(unix_us) = unix_us {
+            self.ticket_clock.handle_answer(unix_us, self.clock.now());
+        }
     }
 
     /// Returns once a reading of the map has ended that began after this call. Many callers share one.
@@ -423,12 +444,12 @@ impl Nodes {
         let began = self.clock.now();
         // The version comes first, so that the slots are no older.
         let questions = [ASK_VERSION, &["CLUSTER", "SLOTS"], ASK_TIME];
-        let replies = self.ask_any(&questions, |address| self.shared_link(address, pool)).await;
+        let replies = self.ask_any(&questions, |address| self.question_link(address, pool)).await;
         self.refreshed_at.set(Some(began));
         let Ok([version, slots, time]) = replies.as_deref() else { return };
         let Some(owners) = parse_owners(slots) else { return };
         self.handle_time(time);
-        self.map_version.set(frames::parse(version).as_integer().filter(|it| *it > 1));
+        self.map_version.set(frames::parse(version).as_integer());
         let mut runs = owners.clone();
         runs.dedup();
         self.masters.replace(BTreeSet::from_iter(runs.into_iter().flatten()).into_iter().collect());
@@ -465,12 +486,10 @@ impl Nodes {
     fn is_silent(&self, address: &Address) -> bool {
         let (pools, now) = (self.pools.borrow(), self.clock.now());
         pools.values().any(|pool| {
-            let links = pool.links.borrow();
-            links
-                .get(address)
-                .into_iter()
-                .flatten()
-                .any(|link| link.silence(now) >= SUSPICIOUS_SILENCE)
+            let (shared, for_questions) = (pool.links.borrow(), pool.question_links.borrow());
+            let mut links =
+                shared.get(address).into_iter().flatten().chain(for_questions.get(address));
+            links.any(|link| link.silence(now) >= SUSPICIOUS_SILENCE)
         })
     }
 }

@@ -70,9 +70,8 @@ impl Predecessors {
 ///
 /// Messages of two nodes have no order, and a script may turn out to publish in any try. So a message waits for every
 /// earlier part of another slot that [it must follow](Part::precedes_messages).
-pub fn choose_parts(parts: &mut [Part], pace: Pace, has_tickets: bool) -> Vec<usize> {
-    let waits_for_reads =
-        |part: &Part| has_tickets && part.takes_ticket && follows_rule(Rule::GatewayReadsFirst);
+pub fn choose_parts(parts: &mut [Part], pace: Pace) -> Vec<usize> {
+    let waits_for_reads = |part: &Part| part.takes_ticket && follows_rule(Rule::GatewayReadsFirst);
     let may_hold = pace == Pace::OneInEachSlot
         || parts.iter().skip(1).any(|part| part.has_message)
         || parts.iter().skip_while(|part| !part.is_repeatable).any(waits_for_reads);
@@ -166,9 +165,8 @@ mod tests {
         };
         let pairs = (0..3).flat_map(|slot| [part(slot, true), part(slot, false)]);
         let mut parts = Vec::from_iter(pairs.chain([part(0, true), part(9, false), part(9, true)]));
-        assert_eq!(choose_parts(&mut parts, Pace::Batched, false).len(), parts.len());
         for expected in [&[0, 2, 4, 7, 8][..], &[1, 3, 5, 6]] {
-            let chosen = choose_parts(&mut parts, Pace::Batched, true);
+            let chosen = choose_parts(&mut parts, Pace::Batched);
             assert_eq!(chosen, expected);
             chosen.into_iter().for_each(|index| parts[index].next = NextTry::None);
         }

@@ -144,9 +144,9 @@ pub enum NextTry {
     Asking(Address),
     /// At the owner, once the map has been read again.
     Later,
-    /// At the owner, with no ticket unless it is in doubt. A stripe that takes no writes can save no receipt, but still
-    /// answers a script or a pop that changes nothing.
-    WithoutTicket,
+    /// At the owner, which may save no receipt for it if it changes nothing. A stripe that takes no writes can save
+    /// none, but still answers such a script or pop.
+    ReceiptOptional,
     /// Wherever the refused part goes that it has been skipped for.
     Behind,
     /// With the script's body, if the gateway has that.
@@ -314,6 +314,7 @@ impl Part {
             + usize::from(self.marked_since.is_some())
             + usize::from(self.ticket.as_ref().is_some_and(|it| it.is_share))
             + usize::from(self.is_asking())
+            + usize::from(self.is_receipt_optional())
     }
 
     /// Appends the requests that go before its own in a try at `now`.
@@ -328,6 +329,9 @@ impl Part {
         if let Some(ticket) = self.ticket.as_ref().filter(|it| it.is_share) {
             requests.extend(ticket.share_request());
         }
+        if self.is_receipt_optional() {
+            requests.extend(frames::gateway_request("OPTIONAL", &[]));
+        }
         if self.is_asking() {
             requests.extend(ASKING);
         }
@@ -335,10 +339,21 @@ impl Part {
 
     /// Takes all the replies to one try.
     pub fn handle_replies(&mut self, replies: &[Bytes]) -> Option<Lesson> {
-        let replies = &replies[self.preface_count()..];
+        let (preface, replies) = replies.split_at(self.preface_count());
+        let was_optional = self.is_receipt_optional();
         self.reply = replies.last().expect("a part has a reply").clone();
         self.next = NextTry::None;
+        // Without its `SHARE`, the reply may be the receipt of another share.
+        if self.ticket.as_ref().is_some_and(|it| it.is_share)
+            && preface.iter().any(frames::is_error)
+            && !frames::is_error(&self.reply)
+        {
+            return self.handle_lost_step();
+        }
         let lesson = self.handle_own_replies(replies);
+        if was_optional && self.next == NextTry::ReceiptOptional {
+            self.next = NextTry::Later;
+        }
         if !self.has_receipt() || self.next != NextTry::None {
             return lesson;
         }
@@ -420,7 +435,7 @@ impl Part {
         let accepted = is_eval.then_some(Lesson::ScriptAccepted);
         let Some(error) = error_in(&reply) else { return accepted };
         if let Some(own) = error.strip_prefix(SCRIPT_ERROR_PREFIX.as_bytes()) {
-            self.reply = [b"-", own, b"\r\n"].concat().into();
+            self.take_scripts_error(own);
             return accepted;
         }
         // The user may run only the scripts that others have loaded, and the node has lost this one.
@@ -448,15 +463,17 @@ impl Part {
                     && self.has_receipt()
                     && !self.is_in_doubt
                     && !self.has_clients_ticket();
-                self.next = if is_for_receipt { NextTry::WithoutTicket } else { NextTry::Later };
+                self.next = if is_for_receipt { NextTry::ReceiptOptional } else { NextTry::Later };
                 return Some(Lesson::Unavailable { is_leaving: false });
             }
             Refusal::Leaving => {
                 self.end(NO_NODE, NextTry::Later);
                 return Some(Lesson::Unavailable { is_leaving: true });
             }
-            Refusal::NoScript if self.kind == PartKind::Eval => {}
-            Refusal::NoScript => self.next = NextTry::WithScript,
+            Refusal::NoScript if matches!(self.kind, PartKind::EvalSha { .. }) => {
+                self.next = NextTry::WithScript
+            }
+            Refusal::NoScript => {}
             Refusal::WatchInDoubt => {
                 self.may_have_lost_watch = true;
                 self.end(LOST_WATCH_ERROR, NextTry::Later);
@@ -574,7 +591,7 @@ pub fn plan_next_try(parts: &mut [Part], has_body: impl Fn(&Part) -> bool) -> Sk
                 Skipping::BehindRefusal
             });
             part.next = earlier.unwrap_or(NextTry::AtOwner);
-            if part.next == NextTry::WithoutTicket {
+            if part.next == NextTry::ReceiptOptional {
                 part.release_read();
             }
         }

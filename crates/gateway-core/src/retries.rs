@@ -63,7 +63,8 @@ impl RetrySchedule {
             return Retry::Never;
         }
         let is_refused = parts.iter().any(|part| {
-            part.next == NextTry::Later || (self.is_blocking && part.next == NextTry::WithoutTicket)
+            part.next == NextTry::Later
+                || (self.is_blocking && part.next == NextTry::ReceiptOptional)
         });
         let has_advanced = open_count < std::mem::replace(&mut self.open_count, open_count);
         let has_waited = self.is_blocking && report.ended - report.began > SURE_WAIT_TIME;

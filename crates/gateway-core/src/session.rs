@@ -433,7 +433,6 @@ impl Session {
         let is_plain = !commands.transaction.is_open()
             && !self.subscriber.as_ref().is_some_and(Subscriber::is_restricted);
         let (input, mut used) = (io.input(), 0);
-        let has_tickets = self.nodes.ticket_clock.is_set();
         let mut has_met_ticket = false;
         let mut loads = SlotLoads::new(!wave.had_long_reply);
         let next = loop {
@@ -509,7 +508,7 @@ impl Session {
             let parts = &mut wave.parts[part_count..];
             share_ticket(ticket.as_ref(), parts);
             parts.iter().for_each(|part| wave.predecessors.add(part));
-            let is_full = has_tickets && !loads.add(parts);
+            let is_full = !loads.add(parts);
             wave.requests.push((joining, wave.parts.len() - part_count));
             if is_full {
                 break NextStep::RunWave;

@@ -227,7 +227,7 @@ impl LentClient {
         Some(())
     }
 
-    /// The write's ticket, if the cluster takes tickets. It returns nothing if the write needs the session.
+    /// The write's ticket, once a node has told the time. It returns nothing if the write needs the session.
     fn admit_write(
         &self,
         (request, route, args): (&[u8], &Route, RequestArgs<'_>),

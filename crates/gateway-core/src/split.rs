@@ -2,7 +2,7 @@
 //! joined. Every key's part is atomic, and the whole is not.
 
 use bytes::Bytes;
-use commands::{FORGOTTEN_PREFIX, Route, slot_of};
+use commands::{Fate, Route, SUPERSEDED, slot_of};
 use resp::RequestArgs;
 use rustc_hash::FxHashMap;
 
@@ -115,8 +115,9 @@ pub fn split(
 /// Gives the `parts` of one request the ticket that their client has sent with it.
 pub fn share_ticket(ticket: Option<&PartTicket>, parts: &mut [Part]) {
     let (Some(ticket), is_divided) = (ticket, parts.len() > 1) else { return };
-    for part in parts.iter_mut().filter(|part| !part.is_repeatable) {
-        part.ticket.insert(ticket.clone()).is_share = is_divided;
+    // What a transaction reads beside its writes is part of the reply that every try must get.
+    if parts.iter().any(|part| !part.is_repeatable) {
+        parts.iter_mut().for_each(|part| part.ticket = Some(ticket.for_part(is_divided)));
     }
 }
 
@@ -148,11 +149,10 @@ impl Joining {
 /// The error for a request of which some parts have failed. A refusal says that nothing was changed, so it stands
 /// only if no part has written.
 pub fn first_error(parts: &[Part]) -> Option<Bytes> {
-    let failed = parts.iter().find(|part| frames::is_error(&part.reply))?;
-    let may_have_run = |error: &[u8]| {
-        error.starts_with(b"DONE")
-            || (error.starts_with(b"UNCERTAIN") && !error.starts_with(FORGOTTEN_PREFIX.as_bytes()))
-    };
+    // `SUPERSEDED` says that no try has run, which a share with any other refusal may have.
+    let failed = (parts.iter().filter(|part| frames::is_error(&part.reply)))
+        .min_by_key(|part| error_in(&part.reply) == Some(SUPERSEDED.as_bytes()))?;
+    let may_have_run = |error: &[u8]| matches!(Fate::of(error), Fate::Done | Fate::Unknown);
     let may_have_written =
         |part: &Part| !part.is_repeatable && error_in(&part.reply).is_none_or(may_have_run);
     if !parts.iter().any(may_have_written) {

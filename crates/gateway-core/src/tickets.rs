@@ -17,11 +17,10 @@ use crate::nodes::Address;
 
 /// An offset that is this close to the nodes' is kept, since its successor would be a new client in every lane.
 const TOLERATED_ERROR_US: u64 = 2_000_000;
+/// The refusals of one round of tries arrive within this time.
+const ROUND_US: u64 = 100_000;
 /// What a node's refusal has taught holds for this long.
 const CORRECTION_LIFETIME: Duration = Duration::from_secs(60);
-/// How often a gateway that writes asks for the time, and how often while the cluster has no tickets.
-const CLOCK_INTERVAL: Duration = Duration::from_secs(60);
-const UPGRADE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The ticket of one part.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -57,13 +56,18 @@ impl PartTicket {
         frames::gateway_request("SHARE", &[self.client.cast_signed(), self.number.cast_signed()])
     }
 
+    /// The ticket for one of the parts of its request. Only a transaction that is whole can have watches.
+    pub fn for_part(&self, is_share: bool) -> Self {
+        Self { watches: Vec::new(), is_share, ..*self }
+    }
+
     pub fn names_watch(&self) -> bool {
         !self.watches.is_empty()
     }
 
     /// Names a watch that no link can have. The transaction then gets an earlier try's reply, or else null for good.
     pub fn name_lost_watch(&mut self) {
-        self.watches.push(0);
+        self.watches = vec![0];
     }
 
     /// Appends `request`, with the ticket before its command.
@@ -135,7 +139,7 @@ impl TicketIssuer {
 /// What one thread knows of the nodes' time of day.
 #[derive(Default)]
 pub struct TicketClock {
-    /// There is none while the cluster's version has no tickets.
+    /// There is none until the first answer, which comes with the first map.
     offset_us: Cell<Option<u64>>,
     /// By the last three answers. Their median counts, so that one wrong clock misleads nobody.
     samples: Cell<Option<[u64; 3]>>,
@@ -144,22 +148,15 @@ pub struct TicketClock {
 }
 
 impl TicketClock {
-    /// Whether the cluster takes tickets.
+    /// Whether any node has told the time.
     pub fn is_set(&self) -> bool {
         self.offset_us.get().is_some()
     }
 
-    /// How old the last answer may be.
-    pub fn question_interval(&self) -> Duration {
-        if self.is_set() { CLOCK_INTERVAL } else { UPGRADE_INTERVAL }
-    }
-
-    /// A node has told its time, or that it takes no tickets.
-    pub fn handle_answer(&self, unix_us: Option<u64>, now: MonoTime) {
+    /// A node has told its time.
+    pub fn handle_answer(&self, unix_us: u64, now: MonoTime) {
         self.corrections.borrow_mut().retain(|_, (_, at)| now - *at < CORRECTION_LIFETIME);
-        let Some(sample) = unix_us.map(|it| it.wrapping_sub(now.0)) else {
-            return self.offset_us.set(None);
-        };
+        let sample = unix_us.wrapping_sub(now.0);
         let [_, older, old] = self.samples.get().unwrap_or([sample; 3]);
         let mut samples = [older, old, sample];
         self.samples.set(Some(samples));
@@ -173,12 +170,11 @@ impl TicketClock {
         let Some(offset_us) = self.offset_at(node) else { return };
         // The other refusals of the same round must not each begin a new client.
         let lead_us = now.0.wrapping_add(offset_us).checked_sub(accepted);
-        if lead_us.is_none_or(|lead_us| lead_us > TOLERATED_ERROR_US) {
+        if lead_us.is_none_or(|lead_us| lead_us > ROUND_US) {
             self.corrections.borrow_mut().insert(node.clone(), (accepted.wrapping_sub(now.0), now));
         }
     }
 
-    /// There is none while the cluster takes no tickets.
     pub fn offset_at(&self, node: &Address) -> Option<u64> {
         let offset_us = self.offset_us.get()?;
         Some(self.corrections.borrow().get(node).map_or(offset_us, |(corrected, _)| *corrected))
@@ -204,12 +200,10 @@ mod tests {
         let (clock, now) = (TicketClock::default(), MonoTime(1000));
         let (wrong, right) = (Address::from("a:1"), Address::from("b:1"));
         for unix_us in [TIME_US, TIME_US / 2, TIME_US + 5] {
-            clock.handle_answer(Some(unix_us), now);
+            clock.handle_answer(unix_us, now);
         }
         clock.handle_refusal(&wrong, TIME_US / 2, now);
         assert_eq!(clock.offset_at(&right), Some(TIME_US - 1000));
         assert_eq!(clock.offset_at(&wrong), Some(TIME_US / 2 - 1000));
-        clock.handle_answer(None, now);
-        assert_eq!(clock.offset_at(&wrong), None);
     }
 }

@@ -465,7 +465,9 @@ impl Watch {
         if !transaction.is_open() && !frames::is_error(&transaction.reply) {
             caller.restore_own_link(link);
         }
-        if transaction.is_open() {
+        // A program begins again after null, and would not learn that the stripe takes no writes.
+        let is_refused = transaction.reply.starts_with(b"-NOREPLICAS") && !transaction.is_in_doubt;
+        if transaction.is_open() && !is_refused {
             return fail_without_watch(caller, transaction).await;
         }
         transaction.reply

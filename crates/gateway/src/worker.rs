@@ -43,6 +43,7 @@ pub fn run(
     process: Arc<GatewayProcess>,
     arrivals: mpsc::Receiver<TcpStream>,
 ) -> anyhow::Result<()> {
+    containment::set_enabled(true);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         let seed = runtime::process::random();

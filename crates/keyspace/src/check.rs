@@ -73,6 +73,10 @@ impl HashTable<'_> {
                     false => receipts.find_latest(placed.slot.id())?,
                 };
                 assert_eq!(found.map(|it| it.offset), Some(placed.offset), "each slot is found");
+                if placed.slot.is_earlier() {
+                    let found = receipts.find_reply(placed.slot.id())?.map(|it| it.offset);
+                    assert_eq!(found, Some(placed.offset), "a ticket has one receipt or note");
+                }
             }
             for span in receipts.blocks_of(bucket)? {
                 let block = receipts.heap.block(span.end)?;

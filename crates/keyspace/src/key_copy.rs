@@ -50,7 +50,7 @@ enum CopyStep {
     /// A sorted set has lost this range.
     #[serde(with = "wire::AddedVariant::<3>")]
     Trim(TrimmedRange),
-    /// Something of the source's receipts. This step has no key, and goes to every target.
+    /// Something of the source's receipts. This step has no key.
     #[serde(with = "wire::AddedVariant::<4>")]
     Receipt(ReceiptCopy),
 }
@@ -66,7 +66,12 @@ impl KeyCopy {
         Self { key: Vec::new(), step: CopyStep::Receipt(copy) }
     }
 
-    /// Whether this is such a step, which every target needs.
+    /// What such a step carries.
+    pub fn receipt(&self) -> Option<&ReceiptCopy> {
+        if let CopyStep::Receipt(copy) = &self.step { Some(copy) } else { None }
+    }
+
+    /// Whether this is such a step.
     pub fn is_receipt(&self) -> bool {
         matches!(self.step, CopyStep::Receipt(_))
     }

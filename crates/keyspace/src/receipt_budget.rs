@@ -46,6 +46,8 @@ pub struct ReceiptBudget {
     reports: BTreeMap<(u16, u16), (LaneReport, u64)>,
     total: LaneReport,
     ticks: u64,
+    /// How many data lanes the node had at the last tick. One with no table does not report, but may soon want its share.
+    data_lanes: usize,
 }
 
 impl Default for ReceiptBudget {
@@ -57,11 +59,18 @@ impl Default for ReceiptBudget {
 impl ReceiptBudget {
     /// The budget of a node whose receipts may take at least so much.
     pub fn new(least: ReceiptBytes) -> Self {
-        Self { least, reports: BTreeMap::new(), total: LaneReport::default(), ticks: 0 }
+        Self {
+            least,
+            reports: BTreeMap::new(),
+            total: LaneReport::default(),
+            ticks: 0,
+            data_lanes: 0,
+        }
     }
 
     /// Call this whenever every lane is due for maintenance.
-    pub fn tick(&mut self) {
+    pub fn tick(&mut self, data_lanes: usize) {
+        self.data_lanes = data_lanes;
         self.ticks += 1;
         let is_old = |_: &_, (_, tick): &mut (_, u64)| *tick + REPORT_LIFETIME_TICKS < self.ticks;
         self.reports.extract_if(.., is_old).for_each(|(_, (old, _))| self.total.subtract(old));
@@ -75,7 +84,7 @@ impl ReceiptBudget {
         let by_others = self.total.taken;
         self.total.taken = by_others.combine(report.taken, u64::strict_add);
         self.total.record_bytes += report.record_bytes;
-        let lanes = self.reports.len() as u64;
+        let lanes = self.reports.len().max(self.data_lanes) as u64;
         self.whole()
             .combine(by_others, |whole, taken| whole.saturating_sub(taken).max(whole / lanes))
     }

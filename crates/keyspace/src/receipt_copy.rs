@@ -1,10 +1,14 @@
 //! Keeping a copy of a lane's receipts in other lanes. As for keys, the source logs only which have changed.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 
 use crate::memory::TxnAbort;
 use crate::operations::Keyspace;
-use crate::receipt_layout::{ClientMarks, ReceiptFloors, ReceiptId, Slot, StoredReply};
+use crate::receipt_layout::{
+    ClientMarks, ReceiptFloors, ReceiptId, ReceiptOrigin, Slot, StoredReply,
+};
 use crate::receipts::{Receipt, ReceiptTable, ReceiptUpdate};
 
 /// What one lane knows of one ticket, or its floors. Applying it only adds to what another lane knows, so copies
@@ -25,6 +29,11 @@ enum CopiedContent {
         marks: Option<(u64, bool, u64)>,
         reply: CopiedReply,
         pinned_until_s: u32,
+        #[serde(with = "wire::AddedField::<5>")]
+        origin: ReceiptOrigin,
+        /// Whether the request is for another lane's keys, so that an absent reply says nothing of it.
+        #[serde(with = "wire::AddedField::<5>")]
+        is_foreign: bool,
     },
     Floors {
         common: u64,
@@ -53,6 +62,28 @@ impl ReceiptCopy {
     /// Whether this says that a request has not run. A later copy must then tell what has become of it.
     pub fn is_waiting(&self) -> bool {
         matches!(self.content, CopiedContent::Ticket { reply: CopiedReply::Waiting, .. })
+    }
+
+    /// What a lane with these hash slots needs of the copy. A receipt or a note follows its request's keys, and marks go
+    /// wherever their client may have been.
+    pub fn for_lane(&self, hash_slots: RangeInclusive<u16>) -> Option<Self> {
+        match self.content {
+            CopiedContent::Ticket { client, number, marks, origin, .. }
+                if origin.hash_slot.is_some_and(|it| !hash_slots.contains(&it)) =>
+            {
+                let content = CopiedContent::Ticket {
+                    client,
+                    number,
+                    marks: Some(marks.filter(|_| !origin.is_only_hash_slot)?),
+                    reply: CopiedReply::Absent,
+                    pinned_until_s: 0,
+                    origin,
+                    is_foreign: true,
+                };
+                Some(Self { now_us: self.now_us, content })
+            }
+            _ => Some(self.clone()),
+        }
     }
 
     /// About how much there is to send.
@@ -89,10 +120,27 @@ impl Keyspace<'_> {
         let table = ReceiptTable::open(&mut heap, now_us)?;
         let latest = table.find_latest(id)?.map(|it| it.slot);
         let all_marks = latest.map(|slot| slot.marks()).unwrap_or_default();
-        let is_needed = |slot: &Slot| !table.is_needless(slot, all_marks);
-        let marks = (latest.filter(|slot| slot.id() == id && is_needed(slot)))
-            .map(|_| (all_marks.kept_from, all_marks.is_forced, all_marks.fence));
+        let latest = match latest {
+            Some(slot) if !table.is_needless(&slot, all_marks) || table.guards_note(&slot)? => {
+                latest
+            }
+            _ => None,
+        };
+        // A note must reach one lane only, and never without its client's marks.
+        let can_follow = |note: &Slot| {
+            let hash_slot = note.origin().hash_slot;
+            let goes_along = |it: ReceiptOrigin| !it.is_only_hash_slot || it.hash_slot == hash_slot;
+            hash_slot.is_some() && latest.is_some_and(|it| goes_along(it.origin()))
+        };
+        let is_needed = |slot: &Slot| {
+            !table.is_needless(slot, all_marks) && (!slot.is_note() || can_follow(slot))
+        };
         let slot = table.find_reply(id)?.map(|it| it.slot).filter(is_needed);
+        let own_latest = latest.filter(|slot| slot.id() == id);
+        let marks = own_latest.map(|_| (all_marks.kept_from, all_marks.is_forced, all_marks.fence));
+        let origins = slot.iter().chain(&own_latest).map(Slot::origin);
+        let origin = origins.reduce(ReceiptOrigin::joined_by).unwrap_or_default();
+        let is_foreign = origin.hash_slot.is_some_and(|it| !table.heap.slots().contains(&it));
         let reply = match slot.map(|it| it.reply()) {
             None => CopiedReply::Absent,
             Some(StoredReply::Waiting) => CopiedReply::Waiting,
@@ -100,7 +148,15 @@ impl Keyspace<'_> {
         };
         let (ReceiptId { client, number }, pinned_until_s) =
             (id, slot.map_or(0, |it| it.pinned_until_s()));
-        let content = CopiedContent::Ticket { client, number, marks, reply, pinned_until_s };
+        let content = CopiedContent::Ticket {
+            client,
+            number,
+            marks,
+            reply,
+            pinned_until_s,
+            origin,
+            is_foreign,
+        };
         Ok(ReceiptCopy { now_us, content })
     }
 
@@ -120,14 +176,26 @@ impl Keyspace<'_> {
                 table.root.floors.merge(ReceiptFloors { common, fast, fast_clients }, copy.now_us);
                 Ok(())
             }
-            CopiedContent::Ticket { client, number, marks, ref reply, pinned_until_s } => {
+            CopiedContent::Ticket {
+                client,
+                number,
+                marks,
+                ref reply,
+                pinned_until_s,
+                origin,
+                is_foreign,
+            } => {
                 let id = ReceiptId { client, number };
-                let known = table.find_reply(id)?.map(|it| it.slot.reply());
+                let has_receipt = table.find_reply(id)?.is_some_and(|it| !it.slot.is_note());
+                // The request has run, or may have and has been forgotten. A note that comes is renewed.
+                if !is_foreign {
+                    table.forget_note(id)?;
+                }
                 let receipt = match reply {
-                    _ if known.is_some_and(|it| it != StoredReply::Waiting) => None,
-                    // The request may have run, and have been forgotten.
-                    CopiedReply::Absent => table.forget_waiting(id).map(|()| None)?,
-                    CopiedReply::Waiting => Some(Receipt::Waiting),
+                    _ if has_receipt => None,
+                    CopiedReply::Absent => None,
+                    // A source of release 0.4.0 sends its notes to every target.
+                    CopiedReply::Waiting => origin.hash_slot.map(|_| Receipt::Waiting),
                     CopiedReply::Dropped => Some(Receipt::Done),
                     CopiedReply::Kept(reply) => Some(Receipt::Reply(reply)),
                 };
@@ -143,6 +211,7 @@ impl Keyspace<'_> {
                     .update(ReceiptUpdate {
                         id,
                         marks,
+                        origin,
                         receipt,
                         pinned_until_s,
                         frees_memory: false,

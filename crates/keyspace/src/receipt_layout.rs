@@ -7,7 +7,11 @@
 //! bucket    | slot: 48 | ... | first hash: 4 | depth: 4            | size: 4 | tag |
 //! reply     | client: 8 | number: 8 | a reply too long for its slot | size: 4 | tag |
 //! ```
+//!
+//! A slot's last three bytes hold its [`ReceiptOrigin`], as far as its reply leaves them free. A reader that does not
+//! know this ignores them, and zeros say that nothing is known.
 
+use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 
 use crate::header::WATCH_MARKS_OFFSET;
@@ -26,6 +30,9 @@ pub const REPLY_HEAD_BYTES: u32 = size_of::<ReceiptId>() as u32;
 pub const LINE_END: &[u8] = b"\r\n";
 /// This is enough for any integer, and for the id of a stream's entry.
 pub const INLINE_REPLY_BYTES: usize = 22;
+/// Where the two parts of an origin lie among those bytes.
+const HASH_SLOT_OFFSET: usize = INLINE_REPLY_BYTES - 3;
+const USER_OFFSET: usize = INLINE_REPLY_BYTES - 1;
 
 /// Clients are divided by their hashes into so many classes, for the floors.
 pub const CLIENT_CLASSES: usize = u64::BITS as usize;
@@ -191,8 +198,41 @@ impl ClientMarks {
     #[inline]
     pub fn merged(self, other: Self) -> Self {
         let rank = |marks: Self| (marks.kept_from, !marks.is_forced);
-        let higher = if rank(other) > rank(self) { other } else { self };
-        Self { fence: self.fence.max(other.fence), ..higher }
+        let (lower, higher) = if rank(other) > rank(self) { (self, other) } else { (other, self) };
+        // A note outlasts a forced mark, so what its client has said must live on in the fence.
+        let hides_oldest = higher.is_forced && !lower.is_forced;
+        let passed = if hides_oldest { lower.kept_from.saturating_sub(1) } else { 0 };
+        Self { fence: self.fence.max(other.fence).max(passed), ..higher }
+    }
+}
+
+/// Where a request has come from. A receipt is valid without this, but is then copied to every target of a reshape.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReceiptOrigin {
+    /// A short hash of the user's name, by which a full table is shared out. It is 0 for `default`.
+    pub user: u8,
+    /// The hash slot of the request's keys.
+    pub hash_slot: Option<u16>,
+    /// Whether the client's marks matter in that hash slot alone, since the lane has seen the client in no other.
+    pub is_only_hash_slot: bool,
+}
+
+impl ReceiptOrigin {
+    const KNOWN_BIT: u16 = 1 << 15;
+    const ONLY_BIT: u16 = 1 << 14;
+
+    /// The longest reply that a slot holds beside this origin's user.
+    #[inline]
+    pub(crate) fn inline_reply_bytes(self) -> usize {
+        if self.user == 0 { INLINE_REPLY_BYTES } else { USER_OFFSET }
+    }
+
+    /// This origin, for a slot that also has the marks which came from `other`.
+    #[inline]
+    pub(crate) fn joined_by(self, other: Self) -> Self {
+        let is_only_hash_slot =
+            self.is_only_hash_slot && other.is_only_hash_slot && self.hash_slot == other.hash_slot;
+        Self { is_only_hash_slot, ..self }
     }
 }
 
@@ -250,34 +290,86 @@ impl Slot {
 
     /// Marks that are over an hour below the number are rounded up, which only makes the lane forget more.
     #[inline]
-    pub fn latest(id: ReceiptId, marks: ClientMarks, reply: StoredReply) -> Self {
+    pub fn latest(
+        id: ReceiptId,
+        marks: ClientMarks,
+        reply: StoredReply,
+        origin: ReceiptOrigin,
+    ) -> Self {
         let lag = |mark: u64| u32::try_from(id.number.saturating_sub(mark)).unwrap_or(u32::MAX);
         let details = [lag(marks.kept_from), lag(marks.fence)];
         let is_forced = marks.is_forced || details[0] == u32::MAX;
         let role = if is_forced { Self::LATEST_WITH_FORCED_MARK } else { Self::LATEST };
-        Self { client: id.client, number: id.number, details, role, ..Self::unused() }.with(reply)
+        Self { client: id.client, number: id.number, details, role, ..Self::unused() }
+            .holding(reply, origin)
     }
 
     #[inline]
-    pub fn earlier(id: ReceiptId, pinned_until_s: u32, reply: StoredReply) -> Self {
+    pub fn earlier(
+        id: ReceiptId,
+        pinned_until_s: u32,
+        reply: StoredReply,
+        origin: ReceiptOrigin,
+    ) -> Self {
         let (details, role) = ([pinned_until_s, 0], Self::EARLIER);
-        Self { client: id.client, number: id.number, details, role, ..Self::unused() }.with(reply)
+        Self { client: id.client, number: id.number, details, role, ..Self::unused() }
+            .holding(reply, origin)
+    }
+
+    /// The same slot with another reply.
+    pub fn with(self, stored: StoredReply) -> Self {
+        self.holding(stored, self.origin())
     }
 
     #[inline]
-    pub fn with(self, stored: StoredReply) -> Self {
+    pub fn holding(self, stored: StoredReply, origin: ReceiptOrigin) -> Self {
         let mut reply = [0; INLINE_REPLY_BYTES];
         let reply_form = match stored {
             StoredReply::Absent => Self::ABSENT,
             StoredReply::Waiting => Self::WAITING,
             StoredReply::Dropped => Self::DROPPED,
-            StoredReply::Inline(reply, reply_form) => return Self { reply, reply_form, ..self },
+            StoredReply::Inline(bytes, length) => {
+                reply = bytes;
+                length
+            }
             StoredReply::Block { start, size } => {
                 reply[..8].copy_from_slice([start, size].as_bytes());
                 Self::BLOCK
             }
         };
-        Self { reply, reply_form, ..self }
+        let mut slot = Self { reply, reply_form, ..self };
+        if slot.leaves_free(USER_OFFSET) {
+            slot.reply[USER_OFFSET] = origin.user;
+        }
+        if slot.leaves_free(HASH_SLOT_OFFSET) {
+            let only_bit = if origin.is_only_hash_slot { ReceiptOrigin::ONLY_BIT } else { 0 };
+            let word = origin.hash_slot.map_or(0, |it| it | ReceiptOrigin::KNOWN_BIT | only_bit);
+            slot.reply[HASH_SLOT_OFFSET..USER_OFFSET].copy_from_slice(&word.to_le_bytes());
+        }
+        slot
+    }
+
+    /// Whether the reply ends before this offset.
+    #[inline]
+    fn leaves_free(&self, offset: usize) -> bool {
+        usize::from(self.reply_form) <= offset || self.reply_form >= Self::ABSENT
+    }
+
+    #[inline]
+    pub fn user(&self) -> u8 {
+        if self.leaves_free(USER_OFFSET) { self.reply[USER_OFFSET] } else { 0 }
+    }
+
+    #[inline]
+    pub fn origin(&self) -> ReceiptOrigin {
+        let bytes = [self.reply[HASH_SLOT_OFFSET], self.reply[HASH_SLOT_OFFSET + 1]];
+        let word = if self.leaves_free(HASH_SLOT_OFFSET) { u16::from_le_bytes(bytes) } else { 0 };
+        ReceiptOrigin {
+            user: self.user(),
+            hash_slot: (word & ReceiptOrigin::KNOWN_BIT != 0)
+                .then_some(word % ReceiptOrigin::ONLY_BIT),
+            is_only_hash_slot: word & ReceiptOrigin::ONLY_BIT != 0,
+        }
     }
 
     #[inline]
@@ -296,8 +388,19 @@ impl Slot {
     }
 
     #[inline]
+    pub fn is_latest(&self) -> bool {
+        self.is_used() && !self.is_earlier()
+    }
+
+    #[inline]
     pub fn is_latest_of(&self, client: u64) -> bool {
-        self.client == client && self.is_used() && !self.is_earlier()
+        self.client == client && self.is_latest()
+    }
+
+    /// Whether the slot only says that its request has not run.
+    #[inline]
+    pub fn is_note(&self) -> bool {
+        self.reply_form == Self::WAITING
     }
 
     pub fn hash(&self) -> u32 {

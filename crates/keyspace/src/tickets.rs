@@ -11,19 +11,43 @@ use crate::used_numbers::UsedNumbers;
 /// All receipts count as one key with this hash, so that a write which changes no other key is still a write.
 const RECEIPTS_HASH: u64 = 1;
 
+/// The lane has no room for a receipt whose number is still to come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NumberAhead {
+    /// A number that the lane would take.
+    pub accepted: u64,
+}
+
+#[inline]
+fn update_of_marks(ticket: &LaneTicket) -> ReceiptUpdate<'static> {
+    let LaneTicket { id, oldest, fence, origin, .. } = *ticket;
+    assert!(oldest <= id.number && fence < id.number, "a ticket is above its own marks");
+    let marks = ClientMarks { kept_from: oldest, is_forced: false, fence };
+    ReceiptUpdate { id, marks, origin, receipt: None, pinned_until_s: 0, frees_memory: true }
+}
+
+#[inline]
+fn save(
+    table: &mut ReceiptTable<'_, '_>,
+    update: ReceiptUpdate<'_>,
+) -> Result<Result<(), NumberAhead>, TxnAbort> {
+    let accepted = table.horizon().saturating_add(1);
+    let is_saved = table.has_room_for_lead_of(update.id)? && table.update(update)?;
+    Ok(if is_saved { Ok(()) } else { Err(NumberAhead { accepted }) })
+}
+
 impl Keyspace<'_> {
-    /// What the lane knows of a ticket. Numbers up to `shut_out_to` count as forgotten, unless they have receipts.
+    /// What the lane knows of a ticket.
     ///
     /// Any answer that keeps the request from running waits until the lane has saved all that it knows.
     #[inline]
     pub fn ticket_status(
         &mut self,
-        id: ReceiptId,
-        shut_out_to: u64,
+        ticket: &LaneTicket,
         now_us: u64,
     ) -> Result<TicketStatus, TxnAbort> {
         let mut heap = self.open()?.heap;
-        let status = ReceiptTable::open(&mut heap, now_us)?.status(id, shut_out_to)?;
+        let status = ReceiptTable::open(&mut heap, now_us)?.status(ticket)?;
         self.raw_bytes_at_ticket = heap.header.raw_bytes;
         if status != TicketStatus::Fresh && probes::follows_rule(probes::Rule::RepeatWaits) {
             self.depend_on_all();
@@ -31,42 +55,62 @@ impl Keyspace<'_> {
         Ok(status)
     }
 
-    /// Remembers a request whose status is fresh or waiting. The receipt of one that has waited long `is_pinned`: it lasts
-    /// from now, and not from its number.
+    /// Whether a fresh request that has to wait should save [`Receipt::Waiting`] now.
+    pub fn ticket_calls_for_note(
+        &mut self,
+        ticket: &LaneTicket,
+        now_us: u64,
+    ) -> Result<bool, TxnAbort> {
+        Ok(ReceiptTable::open(&mut self.open()?.heap, now_us)?.calls_for_note(ticket))
+    }
+
+    /// Call this before a request is told that it is superseded. That then holds after a reshape too.
+    pub fn keep_superseded(&mut self, ticket: &LaneTicket, now_us: u64) -> Result<(), TxnAbort> {
+        let narrow = ReceiptTable::open(&mut self.open()?.heap, 0)?.find_narrow_marks(ticket)?;
+        let Some(latest) = narrow else { return Ok(()) };
+        let origin = latest.slot.origin().joined_by(ticket.origin);
+        let slot = latest.slot.holding(latest.slot.reply(), origin);
+        self.change_receipts(now_us, |table| table.write_slot(latest.offset, slot))
+    }
+
+    /// Remembers a request whose status is fresh or waiting. A receipt that `is_pinned` lasts from now, and not from its
+    /// number. That of a waiting request must be.
     ///
-    /// Returns false if the table is full and the number is ahead of the clock. The transaction must then be rolled back.
+    /// Fails softly if the table is full and the number is ahead of the clock. The transaction must then be rolled back.
     #[inline]
     pub fn save_receipt(
         &mut self,
-        ticket: LaneTicket,
+        ticket: &LaneTicket,
         receipt: Receipt<'_>,
         is_pinned: bool,
         now_us: u64,
-    ) -> Result<bool, TxnAbort> {
-        let LaneTicket { id, oldest, fence } = ticket;
-        assert!(oldest <= id.number && fence < id.number, "a ticket is above its own marks");
+    ) -> Result<Result<(), NumberAhead>, TxnAbort> {
         assert!(is_pinned || receipt != Receipt::Waiting, "only a pinned receipt waits");
-        let until_s = ((now_us + RECEIPT_RETENTION_US) / 1_000_000) as u32;
         let raw_bytes_before = self.raw_bytes_at_ticket;
         self.change_receipts(now_us, |table| {
-            table.update(ReceiptUpdate {
-                id,
-                marks: ClientMarks { kept_from: oldest, is_forced: false, fence },
+            table.heed(ticket);
+            let until_s = ((table.now_us + RECEIPT_RETENTION_US) / 1_000_000) as u32;
+            let update = ReceiptUpdate {
                 receipt: Some(receipt),
                 pinned_until_s: if is_pinned { until_s } else { 0 },
                 frees_memory: table.heap.header.raw_bytes < raw_bytes_before,
-            })
+                ..update_of_marks(ticket)
+            };
+            save(table, update)
         })
     }
 
     /// The same for a ticket's `oldest` and `fence` alone. It follows the saving of a receipt, which has decided
     /// whether a full lane refuses the request.
-    pub fn save_marks(&mut self, ticket: LaneTicket, now_us: u64) -> Result<bool, TxnAbort> {
-        let LaneTicket { id, oldest, fence } = ticket;
-        let marks = ClientMarks { kept_from: oldest, is_forced: false, fence };
-        let update =
-            ReceiptUpdate { id, marks, receipt: None, pinned_until_s: 0, frees_memory: true };
-        self.change_receipts(now_us, |table| table.update(update))
+    pub fn save_marks(
+        &mut self,
+        ticket: &LaneTicket,
+        now_us: u64,
+    ) -> Result<Result<(), NumberAhead>, TxnAbort> {
+        self.change_receipts(now_us, |table| {
+            table.heed(ticket);
+            save(table, update_of_marks(ticket))
+        })
     }
 
     /// Has the pages decoded that the receipt of a client's request will use.

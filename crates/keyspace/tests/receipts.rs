@@ -1,11 +1,14 @@
 //! The table of receipts: no ticket runs twice, whatever is forgotten, and a healthy client is never refused.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
+use fastrand::Rng;
 use stripewell_keyspace::{
     ChangeLog, FreeMap, KeyChange, KeyCopy, KeyEntry, Keyspace, LaneTicket, MaintenanceBacklog,
     MaintenanceState, PlainMemory, RECEIPT_RETENTION_US, Receipt, ReceiptBudget, ReceiptBytes,
-    ReceiptId, Superblock, TicketStatus, TxnAbort, TxnMemory, UsedNumbers, ValueKind,
+    ReceiptId, ReceiptOrigin, Superblock, TicketStatus, TxnAbort, TxnMemory, UsedNumbers,
+    ValueKind,
 };
 
 const SEED: u64 = 7;
@@ -17,15 +20,21 @@ struct Lane {
     memory: PlainMemory,
     maintenance: MaintenanceState,
     now_us: u64,
+    hash_slots: RangeInclusive<u16>,
 }
 
 fn ticket(client: u64, number: u64, oldest: u64, fence: u64) -> LaneTicket {
-    LaneTicket { id: ReceiptId::new("default", client, number, SEED), oldest, fence }
+    let id = ReceiptId::new("default", client, number, SEED);
+    LaneTicket { id, oldest, fence, origin: ReceiptOrigin::default(), shut_out_to: 0 }
 }
 
 /// The ticket of a client that waits for nothing else.
 fn lone(client: u64, number: u64) -> LaneTicket {
     ticket(client, number, number, 0)
+}
+
+fn in_slot(hash_slot: u16, ticket: LaneTicket) -> LaneTicket {
+    LaneTicket { origin: ReceiptOrigin::new("default", SEED, hash_slot, true), ..ticket }
 }
 
 fn reply(length: usize, number: u64) -> Vec<u8> {
@@ -38,7 +47,12 @@ fn answered(reply: &[u8]) -> TicketStatus {
 
 impl Lane {
     fn new() -> Self {
-        Self { memory: Default::default(), maintenance: Default::default(), now_us: START_US }
+        Self {
+            memory: Default::default(),
+            maintenance: Default::default(),
+            now_us: START_US,
+            hash_slots: 0..=99,
+        }
     }
 
     fn with_small_budget() -> Self {
@@ -60,7 +74,7 @@ impl Lane {
     }
 
     fn run_at<T>(&mut self, now_ms: u64, work: impl FnOnce(&mut Keyspace<'_>) -> T) -> T {
-        let superblock = Superblock::new(0..=99, SEED);
+        let superblock = Superblock::new(self.hash_slots.clone(), SEED);
         let outcome = work(&mut Keyspace::new(&mut self.memory, superblock, now_ms));
         self.memory.commit();
         outcome
@@ -68,14 +82,14 @@ impl Lane {
 
     fn status(&mut self, ticket: LaneTicket) -> TicketStatus {
         let now_us = self.now_us;
-        self.run(|keys| keys.ticket_status(ticket.id, 0, now_us).unwrap())
+        self.run(|keys| keys.ticket_status(&ticket, now_us).unwrap())
     }
 
     /// Returns whether the lane has taken the ticket.
     fn save(&mut self, ticket: LaneTicket, receipt: Receipt<'_>, is_pinned: bool) -> bool {
-        let (superblock, now_us) = (Superblock::new(0..=99, SEED), self.now_us);
+        let (superblock, now_us) = (Superblock::new(self.hash_slots.clone(), SEED), self.now_us);
         let mut keys = Keyspace::new(&mut self.memory, superblock, now_us / 1000);
-        let is_taken = keys.save_receipt(ticket, receipt, is_pinned, now_us) == Ok(true);
+        let is_taken = keys.save_receipt(&ticket, receipt, is_pinned, now_us) == Ok(Ok(()));
         if is_taken {
             self.memory.commit()
         } else {
@@ -112,6 +126,34 @@ impl Lane {
         let copy = KeyCopy::of_receipt(self.run(|keys| keys.copy_receipt(id).unwrap()));
         target.run_at(0, |keys| keys.apply_copy(&copy).unwrap());
     }
+}
+
+/// The lanes that a reshape makes of `sources`. Each has one of the `ranges` of hash slots.
+fn reshape(sources: &mut [Lane], ranges: &[RangeInclusive<u16>], random: &mut Rng) -> Vec<Lane> {
+    let (mut copies, mut floors, now_us) = (Vec::new(), Vec::new(), sources[0].now_us);
+    for source in sources {
+        let mut cursor = Some(0);
+        while let Some(next) = cursor {
+            let ids;
+            (ids, cursor) = source.run(|keys| keys.list_receipts(next).unwrap());
+            copies.extend(
+                ids.into_iter().map(|id| source.run(|keys| keys.copy_receipt(id).unwrap())),
+            );
+        }
+        floors.extend(source.run(|keys| keys.copy_receipt_floors().unwrap()));
+    }
+    copies.retain(|copy| !copy.is_empty());
+    random.shuffle(&mut copies);
+    copies.extend(floors);
+    let target = |range: &RangeInclusive<u16>| {
+        let mut lane = Lane { now_us, hash_slots: range.clone(), ..Lane::new() };
+        for copy in copies.iter().filter_map(|copy| copy.for_lane(range.clone())) {
+            lane.run_at(0, |keys| keys.apply_copy(&KeyCopy::of_receipt(copy)).unwrap());
+        }
+        lane.run(|keys| keys.check().unwrap());
+        lane
+    };
+    ranges.iter().map(target).collect()
 }
 
 /// A reshape of the lane, which takes a step now and then.
@@ -165,7 +207,7 @@ fn run_model(seed: u64, is_harsh: bool) {
             let most_lag_us = [1, 50_000, 50 * SECOND_US][random.usize(..3)];
             let oldest = number - random.u64(..most_lag_us);
             let fence = if random.u8(..8) == 0 { number - random.u64(1..50_000) } else { 0 };
-            sent.push((client, ticket(client, number, oldest, fence), None));
+            sent.push((client, in_slot(7, ticket(client, number, oldest, fence)), None));
         }
         let most_age = sent.len().min([2, 20, 2000][random.usize(..3)]);
         let age = random.usize(..most_age);
@@ -264,8 +306,8 @@ fn a_flood_is_bounded_and_shuts_out_no_other_client() {
             }
         }
         assert!(lane.receipt_bytes() < 270 << 10);
-        // One client's flood costs only that client its receipts.
-        assert_eq!(lane.status(waiting) == answered(b":1\r\n"), rank == 0);
+        // Only a flood of many clients, of the same user and with the right time, costs others their receipts.
+        assert_eq!(lane.status(waiting) == answered(b":1\r\n"), rank != 1);
     }
 }
 
@@ -368,8 +410,8 @@ fn the_lanes_of_a_node_share_one_budget_and_give_it_back() {
     };
     let write = |keys: &mut Keyspace<'_>, client, now_us| {
         let ticket = lone(client, now_us);
-        assert!(keys.save_receipt(ticket, Receipt::Reply(&long), false, now_us).unwrap());
-        assert_eq!(keys.ticket_status(ticket.id, 0, now_us), Ok(answered(&long)));
+        assert!(keys.save_receipt(&ticket, Receipt::Reply(&long), false, now_us).unwrap().is_ok());
+        assert_eq!(keys.ticket_status(&ticket, now_us), Ok(answered(&long)));
     };
     for client in 0..4000 {
         run(client as u16 % 80, START_US, &|keys| write(keys, client, START_US + client));
@@ -422,13 +464,13 @@ fn a_lane_with_no_memory_for_a_table_runs_only_a_write_that_makes_room() {
     let entry = KeyEntry { kind: ValueKind::String, expires_at_ms: None, value: b"value" };
     lane.run(|keys| ["one", "two"].map(|key| keys.put(key, entry).unwrap()));
     lane.memory.limit = Some(lane.memory.length());
-    for (number, removes, outcome) in [(1, false, Err(TxnAbort::Full)), (2, true, Ok(true))] {
+    for (number, removes, outcome) in [(1, false, Err(TxnAbort::Full)), (2, true, Ok(Ok(())))] {
         let ticket = lone(1, START_US - 9 + number);
         lane.run(|keys| {
-            assert_eq!(keys.ticket_status(ticket.id, 0, START_US), Ok(TicketStatus::Fresh));
+            assert_eq!(keys.ticket_status(&ticket, START_US), Ok(TicketStatus::Fresh));
             assert!(!removes || keys.remove("one") == Ok(true));
             assert_eq!(
-                keys.save_receipt(ticket, Receipt::Reply(b":1\r\n"), false, START_US),
+                keys.save_receipt(&ticket, Receipt::Reply(b":1\r\n"), false, START_US),
                 outcome
             );
         });
@@ -492,4 +534,194 @@ fn the_golden_lane_is_read_as_its_receipts() {
     assert_eq!(lane.status(lone(51, START_US + 51)), TicketStatus::Answered(None));
     let floor = START_US + SECOND_US;
     assert_eq!(lane.status(lone(98, floor)), TicketStatus::Forgotten { floor });
+}
+
+const HALVES: [RangeInclusive<u16>; 2] = [0..=49, 50..=99];
+
+/// So many clients of `user` each write once, with numbers that are `lead_us` ahead.
+fn flood(lane: &mut Lane, user: &str, count: u64, lead_us: u64, reply: &[u8]) {
+    for _ in 0..count {
+        lane.now_us += 1;
+        let origin = ReceiptOrigin::new(user, SEED, *lane.hash_slots.start(), true);
+        let ticket = LaneTicket { origin, ..lone(lane.now_us, lane.now_us + lead_us) };
+        if lane.status(ticket) == TicketStatus::Fresh {
+            lane.save(ticket, Receipt::Reply(reply), false);
+        }
+    }
+}
+
+/// Clients send any ticket to any slot, with any marks, while the lanes are split, merged, filled and compacted. Only
+/// the tickets that keep to one slot are promised anything. But no key may come to harm.
+#[test]
+fn clients_that_break_every_rule_damage_no_lane() {
+    for seed in 0..150 {
+        let random = &mut Rng::with_seed(seed);
+        probes::shrink_bounds(random.bool());
+        let (mut lanes, mut sent) = (vec![Lane::new()], Vec::<(LaneTicket, bool, bool)>::new());
+        let mut values = BTreeMap::<u8, Vec<u8>>::new();
+        for step in 0..2500 {
+            let now_us = lanes[0].now_us + random.u64(1..[100, 10_000, 300_000][seed as usize % 3]);
+            lanes.iter_mut().for_each(|lane| lane.now_us = now_us);
+            if sent.is_empty() || random.u8(..3) == 0 {
+                let (client, span_us) =
+                    (random.u64(..[4, 400][seed as usize % 2]), 1 << random.u32(..28));
+                let number =
+                    (now_us + random.u64(..span_us) - random.u64(..span_us)) / 4096 * 4096 + step;
+                let [oldest, fence] = [0, 1].map(|least| {
+                    let span_us = 2 << random.u32(..34);
+                    number - random.u64(least..span_us)
+                });
+                let user = ["default", "shop", "lobby"][client as usize % 3];
+                let origin = ReceiptOrigin::new(user, SEED, random.u16(..100), random.bool());
+                let ticket = LaneTicket { origin, ..ticket(client, number, oldest, fence) };
+                sent.push((ticket, random.bool(), false));
+            }
+            let most_age = sent.len().min([2, 20, 2000][random.usize(..3)]);
+            let index = sent.len() - 1 - random.usize(..most_age);
+            let (ticket, strays, has_run) = &mut sent[index];
+            if *strays {
+                ticket.origin.hash_slot = Some(random.u16(..100));
+            }
+            let hash_slot = ticket.origin.hash_slot.unwrap();
+            let lane = lanes.iter_mut().find(|it| it.hash_slots.contains(&hash_slot)).unwrap();
+            if let status @ (TicketStatus::Fresh | TicketStatus::Waiting { .. }) =
+                lane.status(*ticket)
+            {
+                assert!(*strays || !*has_run, "seed {seed}: a ticket runs twice");
+                let (reply, waits) =
+                    (reply(random.usize(3..[25, 3000][step as usize % 2]), step), random.bool());
+                let receipt = if waits { Receipt::Waiting } else { Receipt::Reply(&reply) };
+                let is_pinned = waits || status != TicketStatus::Fresh || random.u8(..9) == 0;
+                *has_run |= lane.save(*ticket, receipt, is_pinned) && !waits;
+            }
+            match random.u16(..1000) {
+                0..200 => {
+                    let (key, value) = (random.u8(..), vec![step as u8; random.usize(..9000)]);
+                    let entry =
+                        KeyEntry { kind: ValueKind::String, expires_at_ms: None, value: &value };
+                    lanes[0].run(|keys| keys.put(&[key], entry).unwrap());
+                    values.insert(key, value);
+                }
+                200..500 => lanes.iter_mut().for_each(|lane| _ = lane.maintain()),
+                500..510 => lane.run(|keys| keys.check().unwrap()),
+                510..516 => {
+                    assert_has_values(&mut lanes[0], &std::mem::take(&mut values));
+                    let ranges = if lanes.len() == 1 { &HALVES[..] } else { &[0..=99] };
+                    lanes = reshape(&mut lanes, ranges, random);
+                }
+                _ => {}
+            }
+        }
+        lanes.iter_mut().for_each(Lane::settle);
+        assert_has_values(&mut lanes[0], &values);
+    }
+    probes::shrink_bounds(false);
+}
+
+fn assert_has_values(lane: &mut Lane, values: &BTreeMap<u8, Vec<u8>>) {
+    for (key, value) in values {
+        assert!(lane.run(|keys| keys.get(&[*key]).unwrap().is_some_and(|it| it.value == value)));
+    }
+    lane.run(|keys| keys.check().unwrap());
+}
+
+#[test]
+fn a_note_follows_its_slot_and_does_not_come_back_in_a_merge() {
+    let (mut lanes, pop, random) =
+        (vec![Lane::new()], in_slot(70, lone(1, START_US)), &mut Rng::with_seed(0));
+    assert!(lanes[0].save(pop, Receipt::Waiting, true));
+    flood(&mut lanes[0], "default", 100_000, 0, b"+OK\r\n");
+    for ranges in [&HALVES[..], &[0..=99], &HALVES] {
+        lanes = reshape(&mut lanes, ranges, random);
+        assert!(matches!(lanes.last_mut().unwrap().status(pop), TicketStatus::Waiting { .. }));
+    }
+    assert!(lanes[1].save(pop, Receipt::Reply(b"+job\r\n"), true));
+    lanes[1].run(|keys| keys.clear().unwrap());
+    let merged = &mut reshape(&mut lanes, &[0..=99], random)[0];
+    assert!(matches!(merged.status(pop), TicketStatus::Forgotten { .. }));
+}
+
+#[test]
+fn a_note_does_not_outlast_the_fence_that_has_passed_it() {
+    let (mut lane, pop) = (Lane::with_small_budget(), lone(1, START_US));
+    assert!(lane.save(pop, Receipt::Waiting, true));
+    lane.write(ticket(1, START_US + 1, START_US - 1, START_US), b":1\r\n");
+    assert_eq!(lane.status(pop), TicketStatus::Superseded);
+    flood(&mut lane, "default", 20_000, 0, b"+OK\r\n");
+    assert!(matches!(lane.status(pop), TicketStatus::Forgotten { .. }));
+}
+
+#[test]
+fn a_split_divides_the_receipts_and_keeps_each_fence_wherever_its_client_has_been() {
+    let (mut lane, long) = (Lane::new(), reply(1000, 1));
+    let tickets =
+        Vec::from_iter((0..2000).map(|it| in_slot(it as u16 % 100, lone(it, START_US - it))));
+    tickets.iter().for_each(|ticket| lane.write(*ticket, &long));
+    let late = |client| in_slot(1, lone(client, START_US - 9));
+    lane.write(in_slot(1, lone(5000, START_US - 1)), b":1\r\n");
+    for client in [5000, 5001] {
+        lane.write(in_slot(99, lone(client, START_US)), b":1\r\n");
+    }
+    lane.run(|keys| keys.keep_superseded(&late(5001), START_US).unwrap());
+    let bytes = lane.receipt_bytes();
+    let mut halves = reshape(&mut [lane], &HALVES, &mut Rng::with_seed(0));
+    assert!(halves.iter_mut().map(Lane::receipt_bytes).sum::<u64>() < bytes * 21 / 20);
+    for (rank, ticket) in tickets.into_iter().enumerate() {
+        assert_eq!(halves[rank % 100 / 50].status(ticket), answered(&long));
+    }
+    assert!([5000, 5001].iter().all(|&it| halves[0].status(late(it)) == TicketStatus::Superseded));
+}
+
+#[test]
+fn one_user_s_flood_costs_another_no_receipt_and_no_new_ticket() {
+    for (lead_us, length) in [(0, 3), (0, 22), (0, 2000), (SECOND_US / 2, 3), (149 * SECOND_US, 3)]
+    {
+        let (mut lane, long) = (Lane::new(), reply(500, 1));
+        let own = Vec::from_iter((0..3000).map(|client| lone(client, START_US - client)));
+        own.iter().for_each(|ticket| lane.write(*ticket, &long));
+        flood(&mut lane, "shop", 120_000, lead_us, &reply(length, 1));
+        (1..590).for_each(|step| flood(&mut lane, "shop", 1, step * SECOND_US / 4, b"+OK\r\n"));
+        lane.settle();
+        for client in 5000..5100 {
+            let fresh = lone(client, lane.now_us);
+            lane.write(fresh, b":1\r\n");
+            assert_eq!(lane.status(fresh), answered(b":1\r\n"));
+        }
+        assert!(
+            own.iter().all(|ticket| lane.status(*ticket) == answered(&long)),
+            "{lead_us} {length}"
+        );
+    }
+}
+
+#[test]
+fn every_client_may_take_the_number_that_a_refusal_names() {
+    let mut lane = Lane { now_us: START_US + 86_400 * SECOND_US, ..Lane::with_small_budget() };
+    flood(&mut lane, "default", 30, 0, b"+OK\r\n");
+    lane.now_us = START_US;
+    lane.run(|keys| keys.clear().unwrap());
+    for client in 0..20_000 {
+        let number = match lane.status(lone(client, START_US + client % 2 * 90_000 * SECOND_US + 1))
+        {
+            TicketStatus::Forgotten { floor } => floor + 1,
+            TicketStatus::Ahead { accepted } => accepted,
+            _ => continue,
+        };
+        lane.write(lone(client, number), b"+OK\r\n");
+    }
+}
+
+#[test]
+fn lanes_that_fill_one_after_another_stay_within_twice_the_budget() {
+    let mut budget = ReceiptBudget::new(ReceiptBytes { buckets: 256 << 10, replies: 0 });
+    budget.tick(24);
+    let (mut budget, mut bytes) = (Some(budget), 0);
+    for slot in 0..24 {
+        let mut lane = Lane { hash_slots: slot..=slot, ..Lane::new() };
+        lane.memory.receipt_budget = budget.take();
+        flood(&mut lane, "default", 6000, 0, b"+OK\r\n");
+        bytes += lane.receipt_bytes();
+        budget = lane.memory.receipt_budget.take();
+    }
+    assert!(bytes < 520 << 10, "{bytes}");
 }

@@ -543,7 +543,9 @@ fn look_back_through_an_old_log(delay_ms: u64, start: usize) -> Option<String> {
     world.wait(10);
     restorer();
     let outcome = catch_panic(|| reader.ask(&mut world, &["GET", &key]));
-    outcome.iter().filter(|it| !it.starts_with("-TRYAGAIN")).for_each(|it| assert_is_2_or_4(it));
+    // An owner that has noticed the old log gives its lane up, and an heir may be named within the read's wait.
+    let is_refusal = |it: &&String| it.starts_with("-TRYAGAIN") || it.starts_with("-MOVED");
+    outcome.iter().filter(|it| !is_refusal(it)).for_each(|it| assert_is_2_or_4(it));
     restart_if_stopped(&mut world, reader.owner, &outcome);
     assert_is_2_or_4(&read_at_last(&mut world, &key));
     outcome.err()

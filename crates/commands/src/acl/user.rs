@@ -70,6 +70,17 @@ impl AclUser {
         self.is_unrestricted || self.all_rights().any(|rights| rights.may_run(id))
     }
 
+    pub(crate) fn may_read_all_keys(&self) -> bool {
+        let mut patterns = self.all_rights().flat_map(|rights| &rights.key_patterns);
+        patterns.any(|it| it.glob == "*" && it.access != KeyAccess::Write)
+    }
+
+    /// The patterns of the channels that the user may use with one of the commands that have these `ids`.
+    pub(crate) fn channels_for(&self, ids: &[CommandId]) -> Vec<String> {
+        let allowing = self.all_rights().filter(|rights| ids.iter().any(|&id| rights.may_run(id)));
+        allowing.flat_map(|rights| rights.channel_patterns.iter().cloned()).collect()
+    }
+
     /// Whether the user's rights cover all of a client's subscriptions.
     pub fn may_keep_topics(&self, subscriptions: &Subscriptions, client: ClientId) -> bool {
         let may_listen_to = |kind, name: &[u8]| {

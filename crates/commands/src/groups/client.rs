@@ -117,7 +117,8 @@ fn reply(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
 pub fn withhold_reply(session: &mut ClientSession, out: &mut Vec<u8>, start: usize) {
     let is_error = out.get(start) == Some(&b'-');
     let is_change = session.latest_command.ends_with("subscribe") && session.queue.is_none();
-    session.has_withheld_refusal = is_error && crate::leaves_no_receipt(&out[start + 1..]);
+    session.has_withheld_refusal =
+        is_error && crate::Fate::of(&out[start + 1..]).leaves_no_receipt();
     if is_error || !is_change {
         out.truncate(start);
     }

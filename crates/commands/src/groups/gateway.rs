@@ -6,8 +6,9 @@ use cluster::{HashSlot, MonoTime, NodeId};
 use resp::RequestArgs;
 
 use super::COMMAND_TABLE;
-use crate::acl::{AclUser, DenialContext};
+use crate::acl::DenialContext;
 use crate::arg::ArgExt;
+use crate::error_code::Fate;
 use crate::failure::{CommandFailure, CommandResult, SYNTAX, fail};
 use crate::gateway_link::{GatewayLink, GatewayLinkId, PublisherStamp, Refusal, UNRUN};
 use crate::key_locks::GatewayClient;
@@ -15,10 +16,10 @@ use crate::meter::TRIAL_US;
 use crate::observers::TxnObservers;
 use crate::pubsub::PubSubAction;
 use crate::request::{
-    ClientSession, CommandFlag, CommandHandler, CommandSpec, MultiQueue, RequestContext,
-    RequestTicket, authorize, leaves_no_receipt,
+    ClientId, ClientSession, CommandFlag, CommandHandler, CommandSpec, MultiQueue, RequestContext,
+    RequestTicket, authorize,
 };
-use crate::ticket::{INVALID_TICKET, TICKET_VERSION, Ticket};
+use crate::ticket::{INVALID_TICKET, Ticket};
 
 /// A command's costly runs for gateways may take one part in so many of the time, before it must leave shared links.
 const COSTLY_SHARE: u64 = 10;
@@ -42,6 +43,7 @@ pub fn gateway(context: &mut RequestContext, args: RequestArgs) -> CommandResult
             let id = GatewayLinkId(args[3].integer()?);
             let link = GatewayLink { id, is_shared, ..GatewayLink::default() };
             session.gateway_link = Some(link.into());
+            context.shared.gateway_links.insert((id, client));
             context.reply.simple(context.host.id().to_string());
             return Ok(());
         }
@@ -90,17 +92,9 @@ pub fn gateway(context: &mut RequestContext, args: RequestArgs) -> CommandResult
             nodes.into_iter().for_each(|node| context.reply.integer(node.0.cast_signed()));
             return Ok(());
         }
+        (Some(link), 3) if verb.is_keyword("optional") => link.is_receipt_optional = true,
         (Some(_), 4..MAX_GAP_WORDS) if verb.is_keyword("gap") => {
-            let may_publish = |user: &AclUser| {
-                let commands = [&b"publish"[..], b"spublish"].map(|name| COMMAND_TABLE.find(name));
-                commands.into_iter().flatten().any(|command| user.rights.may_run(command.id))
-            };
-            if !session.user.as_deref().is_some_and(may_publish) {
-                return fail("NOPERM only a user who may publish can have subscribers closed");
-            }
-            for node in args.skip(3).iter() {
-                context.host.tell_of_gap(NodeId(node.integer()?.cast_unsigned()));
-            }
+            tell_of_gap(context, args.skip(3))?
         }
         // With a halted stripe, the routes may be a standstill's, which has no version of its own.
         (Some(_), 3) if verb.is_keyword("version") => {
@@ -111,11 +105,7 @@ pub fn gateway(context: &mut RequestContext, args: RequestArgs) -> CommandResult
             return Ok(());
         }
         (Some(_), 3) if verb.is_keyword("tickets") => {
-            match context.host.map().is_some_and(|it| it.settings.cluster_version >= TICKET_VERSION)
-            {
-                true => context.reply.integer(context.now_us.cast_signed()),
-                false => context.reply.null(),
-            }
+            context.reply.integer(context.now_us.cast_signed());
             return Ok(());
         }
         (Some(link), 5..) if verb.is_keyword("claim") && !link.is_shared => {
@@ -137,16 +127,28 @@ pub fn gateway(context: &mut RequestContext, args: RequestArgs) -> CommandResult
     Ok(())
 }
 
+/// The user's messages cannot have been on a channel that it may not publish on.
+fn tell_of_gap(context: &mut RequestContext, nodes: RequestArgs) -> CommandResult {
+    let commands = [&b"publish"[..], b"spublish"].map(|name| COMMAND_TABLE.find(name));
+    let ids = Vec::from_iter(commands.into_iter().flatten().map(|command| command.id));
+    let patterns = context.session().user.as_ref().map(|user| user.channels_for(&ids));
+    let Some(patterns) = patterns.filter(|it| !it.is_empty()) else {
+        return fail("NOPERM only a user who may publish can have subscribers closed");
+    };
+    for node in nodes.iter() {
+        context.host.tell_of_gap(NodeId(node.integer()?.cast_unsigned()), &patterns);
+    }
+    Ok(())
+}
+
 fn settle(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     let ticket = Ticket::parse(&args[3]).ok_or(INVALID_TICKET)?.without_watches();
     let slot = u16::try_from(args[4].integer()?).ok().filter(|it| *it < HashSlot::COUNT);
-    context.ticket = Some(RequestTicket {
-        ticket,
-        is_blocking: false,
-        is_read: false,
-        slot: None,
-        is_settled: false,
-    });
+    let mut writes = COMMAND_TABLE.all_with_subcommands().filter(|command| command.may_write());
+    if !context.session().user.as_ref().is_some_and(|user| writes.any(|it| user.may_run(it.id))) {
+        return fail("NOPERM only a user who may write has receipts");
+    }
+    context.ticket = Some(RequestTicket::new(ticket));
     context.transact_once(Some(HashSlot(slot.ok_or(SYNTAX)?)), |_| fail(UNRUN))
 }
 
@@ -177,9 +179,8 @@ fn time_ago(age_ms: &[u8], now: MonoTime) -> CommandResult<MonoTime> {
 
 /// The gateway has given a link up, but its reset may be lost, or behind requests that have yet to run.
 fn close_link(context: &mut RequestContext, id: GatewayLinkId) {
-    let is_it =
-        |session: &ClientSession| session.gateway_link.as_ref().is_some_and(|link| link.id == id);
-    if let Some((&client, _)) = context.shared.sessions.iter().find(|(_, session)| is_it(session)) {
+    let links = context.shared.gateway_links.range((id, ClientId(0))..=(id, ClientId(u64::MAX)));
+    if let Some(client) = links.map(|&(_, client)| client).next() {
         context.shared.kill(client);
     }
 }
@@ -202,9 +203,14 @@ pub fn begin_gateway_request(
 ) -> bool {
     let is_quiet = context.session().gateway_link.as_ref().is_some_and(|link| link.is_quiet);
     context.shared.observers.pubsub.is_quiet = is_quiet;
+    // A preface belongs to the next request, which may be for another slot and run.
+    let is_preface = || {
+        command.name == "asking"
+            || (command.name == "stripewell|gateway" && !args[2].is_keyword("settle"))
+    };
     context.session().gateway_link.as_ref().is_some_and(|link| {
         !link.refused_slots.is_empty()
-            && command.name != "asking"
+            && !is_preface()
             && command.slot(args).is_ok_and(|slot| link.refused_slots.contains(&slot))
     })
 }
@@ -262,6 +268,7 @@ pub fn handle_outcome_for_gateway(
     if args[0].is_keyword("watch") || args[0].is_keyword("exec") {
         link.marked_client_since = None;
     }
+    link.is_receipt_optional &= ticket.is_none();
     link.batch_left = link.batch_left.saturating_sub(1);
     if link.batch_left == 0 {
         link.refused_slots.clear();
@@ -269,7 +276,7 @@ pub fn handle_outcome_for_gateway(
     }
     let may_come_again = |error: &[u8]| match Refusal::of(error) {
         Some(refusal) => refusal != Refusal::Skipped,
-        None => ticket.is_some() && leaves_no_receipt(error),
+        None => ticket.is_some() && Fate::of(error).leaves_no_receipt(),
     };
     let declared_slot = || COMMAND_TABLE.resolve(args).and_then(|command| command.slot(args)).ok();
     if error.is_some_and(|it| may_come_again(it.as_bytes()))

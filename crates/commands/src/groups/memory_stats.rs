@@ -24,14 +24,18 @@ pub fn memory_stats(context: &mut RequestContext, _: RequestArgs) -> CommandResu
     ];
     let ratios = [("dataset.percentage", 100 * memory.records), ("fragmentation", memory.resident)];
 
+    // A prefix may be most of a key's name.
+    let may_see_names = context.session().user.as_ref().is_some_and(|it| it.may_read_all_keys());
+    let prefixes = if may_see_names { &key_survey.prefixes[..] } else { &[] };
+
     let reply = &mut context.reply;
     reply.map(counts.len() + ratios.len() + 1);
     counts.into_iter().for_each(|(name, count)| reply.key(name).integer(count as i64));
     for (name, part) in ratios {
         reply.key(name).double(&format!("{:.2}", part as f64 / total.max(1) as f64));
     }
-    reply.key("prefixes").map(key_survey.prefixes.len());
-    for usage in &key_survey.prefixes {
+    reply.key("prefixes").map(prefixes.len());
+    for usage in prefixes {
         reply.key(&usage.prefix).integer(usage.bytes as i64);
     }
     Ok(())

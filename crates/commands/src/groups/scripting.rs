@@ -4,8 +4,9 @@ use resp::RequestArgs;
 
 use super::introspection::help;
 use crate::arg::ArgExt;
+use crate::error_code::ScriptErrorMarks;
 use crate::failure::{CommandFailure, CommandResult, exceed, fail};
-use crate::gateway_link::SCRIPT_ERROR_PREFIX;
+use crate::gateway_link::{SCRIPT_ERROR_PREFIX, UNDECLARED};
 use crate::request::CommandFlag::{NoMulti, NoScript, Read};
 use crate::request::{CommandSpec, CommandTxn, KeySpec, RequestContext, container, data, node};
 use crate::script_runner::{self, ScriptCall};
@@ -79,24 +80,30 @@ fn evalsha(txn: &mut CommandTxn, args: RequestArgs, access: ScriptAccess) -> Com
     run(digest, parse_call(args, access)?, txn)
 }
 
-/// A script can write, and then fail in the very words of a node's refusal. So a gateway is told whose words they are.
+/// A script can write, and then fail in the very words of a node's refusal. So a gateway, or a client with a ticket,
+/// is told whose words they are.
 fn run(digest: ScriptDigest, call: ScriptCall<'_>, txn: &mut CommandTxn) -> CommandResult {
-    if !txn.marks_script_errors || !txn.scripts.borrow().has(digest) {
+    let marks = txn.marks_script_errors;
+    if marks == ScriptErrorMarks::None || !txn.scripts.borrow().has(digest) {
         return script_runner::run(digest, call, txn);
     }
     let start = txn.reply.mark();
     match script_runner::run(digest, call, txn) {
         Ok(()) => {
             if let [b'-', error @ ..] = txn.reply.written_since(start) {
-                let marked = [b"-", SCRIPT_ERROR_PREFIX.as_bytes(), error].concat();
+                let marked = [b"-", marks.prefix_of(error).as_bytes(), error].concat();
                 txn.reply.rewind(start);
                 txn.reply.raw(&marked);
             }
             Ok(())
         }
-        Err(CommandFailure::Reply(error)) => fail(format!("{SCRIPT_ERROR_PREFIX}{error}")),
+        Err(CommandFailure::Reply(error)) => {
+            fail(format!("{}{error}", marks.prefix_of(error.as_bytes())))
+        }
         // No script can catch or forge that refusal.
-        Err(CommandFailure::LimitExceeded(error)) if error != crate::gateway_link::UNDECLARED => {
+        Err(CommandFailure::LimitExceeded(error))
+            if marks == ScriptErrorMarks::All && error != UNDECLARED =>
+        {
             exceed(format!("{SCRIPT_ERROR_PREFIX}{error}"))
         }
         Err(failure) => Err(failure),

@@ -50,7 +50,7 @@ pub struct Program {
     access: AccessControl,
     table: &'static CommandTable,
     protocol: RespVersion,
-    marks_script_errors: bool,
+    marks_script_errors: crate::ScriptErrorMarks,
     now_us: u64,
     random_seed: u64,
 }

@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 use super::message::TopicKind;
 use super::topics::{TopicMatch, TopicName, TopicTable};
 use crate::client_id::ClientId;
+use crate::glob::GlobPattern;
 
 /// About what a subscription takes in its client's own list, beside its name.
 const SUBSCRIPTION_BYTES: usize = 48;
@@ -91,6 +92,30 @@ impl Subscriptions {
             };
             TopicKind::ALL.into_iter().any(has_any)
         })
+    }
+
+    /// The clients that could get a message on a channel which matches `pattern`. A subscription's own pattern counts
+    /// unless the two differ before their first wildcards.
+    pub fn subscribers_within(&self, pattern: &[u8]) -> BTreeSet<ClientId> {
+        let prefix = GlobPattern::literal_prefix(pattern);
+        let may_match = |kind, name: &[u8]| match kind {
+            TopicKind::Pattern => {
+                let own = GlobPattern::literal_prefix(name);
+                own.starts_with(prefix) || prefix.starts_with(own)
+            }
+            _ => GlobPattern::new(pattern)
+                .and_then(|glob| glob.matches_within(name, |_| Ok(())))
+                .unwrap_or(true),
+        };
+        let mut clients = BTreeSet::new();
+        for kind in TopicKind::ALL {
+            let from = if kind == TopicKind::Pattern { &[] } else { prefix };
+            for (name, _) in self.table.names(kind, from).filter(|it| may_match(kind, it.0)) {
+                let members = self.table.members(kind, name).iter();
+                clients.extend(members.filter(|&&client| self.has(client, kind, name)));
+            }
+        }
+        clients
     }
 
     /// Whether a client has this subscription.

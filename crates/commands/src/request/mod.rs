@@ -16,7 +16,7 @@ mod spec;
 mod table;
 
 pub use context::{ClientPause, CommandTxn, RequestContext, SharedState};
-pub use once::{RequestTicket, leaves_no_receipt};
+pub use once::RequestTicket;
 pub use rights::{authorize, missing_right};
 pub use session::{ClientSession, MultiQueue, QueueSummary, ReplyMode};
 pub use spec::{

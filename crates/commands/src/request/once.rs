@@ -4,48 +4,36 @@
 //! that its lane's receipt has. A request that changes keys saves its receipt in the same transaction, by
 //! [`RequestContext::transact_once`]. Any other answer is saved afterwards, by [`RequestContext::settle_ticket`].
 
-use cluster::HashSlot;
-use keyspace::{LaneTicket, RECEIPT_RETENTION_US, Receipt, ReceiptId, TicketStatus};
+use cluster::{HashSlot, ProtocolVersion};
+use keyspace::{
+    LaneTicket, NumberAhead, RECEIPT_RETENTION_US, Receipt, ReceiptId, ReceiptOrigin, TicketStatus,
+};
 use probes::{RarePath, Rule, follows_rule, reach};
-use resp::ReplyWriter;
+use resp::{ReplyFramer, ReplyWriter};
 
 use super::receipt_channels::{take_gaps, with_channels};
 use super::{CommandTxn, RequestContext};
+use crate::error_code::{Fate, ScriptErrorMarks};
 use crate::failure::{CommandFailure, CommandResult, exceed, fail};
-use crate::gateway_link::{MAX_KEPT_READ_BYTES, UNKEPT};
+use crate::gateway_link::{MAX_KEPT_READ_BYTES, SCRIPT_ERROR_PREFIX, UNDECLARED, UNKEPT, UNRUN};
+use crate::meter::RequestMeter;
 use crate::script_source::NO_SCRIPT;
-use crate::ticket::{
-    AHEAD_PREFIX, DONE, FORGOTTEN_PREFIX, SUPERSEDED, TICKET_VERSION, TICKETS_NEED_UPGRADE, Ticket,
-};
+use crate::ticket::{AHEAD_PREFIX, DONE, FORGOTTEN_PREFIX, REUSED_TICKET, SUPERSEDED, Ticket};
+use crate::typed_keyspace::TypedKeyspace;
 
-/// A blocked request notes in its lane that it has not run, once its ticket or its last such note is this old.
-const WAITING_NOTE_INTERVAL_US: u64 = RECEIPT_RETENTION_US / 8;
+/// A blocked request renews its note in its lane once that is this old.
+const NOTE_RENEWAL_US: u64 = RECEIPT_RETENTION_US / 8;
+/// A lane takes a receipt's age from its number. That is too far from the truth once the number is this old.
+const LATE_RUN_US: u64 = 1_000_000;
+/// A reply of at most so many bytes is never dropped for its age.
+const SHORT_REPLY_BYTES: usize = 23;
+/// From this cluster version on, every node keeps track of the hash slots in which a client has been.
+const NARROW_MARKS_VERSION: ProtocolVersion = ProtocolVersion(5);
 /// A receipt changes at most this many bytes besides its reply's, if its table has to grow.
 const TABLE_CHANGE_BYTES: usize = 96 << 10;
 
 /// Spreads the shares of a divided request over the clients' numbers.
 const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
-
-/// The errors that say nothing of a request's earlier tries, and leave no receipt.
-const REFUSALS: &[&str] = &[
-    "MOVED ",
-    "ASK ",
-    "TRYAGAIN ",
-    "CLUSTERDOWN ",
-    "NOREPLICAS ",
-    "LOADING ",
-    "OVERLOADED ",
-    "OOM ",
-    "NOSCRIPT ",
-    "NOPERM ",
-    "EXECABORT ",
-    "UNCERTAIN ",
-    "SKIPPED ",
-    "LONGREQUEST ",
-    "LEAVING ",
-    crate::gateway_link::UNDECLARED,
-    crate::gateway_link::WATCH_IN_DOUBT,
-];
 
 /// The ticket of the running request.
 #[derive(Clone, Copy)]
@@ -55,10 +43,37 @@ pub struct RequestTicket<'a> {
     pub is_blocking: bool,
     /// Whether it only reads, so that its reply is worth keeping only if that is short.
     pub is_read: bool,
+    pub is_script: bool,
     /// The slot in which the request has looked for its receipt.
     pub slot: Option<HashSlot>,
     /// Whether the request's answer agrees with its receipt, or needs none.
     pub is_settled: bool,
+    /// Whether that answer is the reply of an earlier try.
+    pub is_repeat: bool,
+}
+
+impl<'a> RequestTicket<'a> {
+    /// The ticket of a plain write that has yet to run.
+    #[inline]
+    pub fn new(ticket: Ticket<'a>) -> Self {
+        Self {
+            ticket,
+            is_blocking: false,
+            is_read: false,
+            is_script: false,
+            slot: None,
+            is_settled: false,
+            is_repeat: false,
+        }
+    }
+}
+
+/// How a transaction has left its request's ticket.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Settlement {
+    Open,
+    Settled,
+    Repeated,
 }
 
 /// The work of a request. It returns whether its reply is the request's answer. If not, it has changed no key.
@@ -72,7 +87,9 @@ struct Redemption {
     whole: Option<LaneTicket>,
     is_blocking: bool,
     is_read: bool,
-    shut_out_to: u64,
+    is_script: bool,
+    /// Whether a request that changes nothing needs no receipt.
+    is_optional: bool,
     /// Where the request's reply begins.
     start: usize,
 }
@@ -132,18 +149,18 @@ impl RequestContext<'_> {
     fn redeem(&mut self, slot: HashSlot, start: usize, work: Work<'_>) -> CommandResult {
         let own = self.ticket.as_mut().expect("the caller has looked");
         own.slot = Some(slot);
-        let RequestTicket { ticket, is_blocking, is_read, .. } = *own;
+        let RequestTicket { ticket, is_blocking, is_read, is_script, .. } = *own;
         self.lane_of(slot)?;
         let map = self.host.map().expect("a slot has a lane only in a map");
-        if map.settings.cluster_version < TICKET_VERSION {
-            self.mark_ticket_settled();
-            return fail(TICKETS_NEED_UPGRADE);
-        }
         let session = &self.shared.sessions[&self.client];
+        let may_narrow_marks = map.settings.cluster_version >= NARROW_MARKS_VERSION;
+        let origin = ReceiptOrigin::new(session.user_name(), map.seed, slot.0, may_narrow_marks);
         let ticket_of = |client| LaneTicket {
             id: ReceiptId::new(session.user_name(), client, ticket.number, map.seed),
             oldest: ticket.oldest,
             fence: ticket.fence,
+            origin,
+            shut_out_to: map.settings.ticket_floor_us,
         };
         let share = session.gateway_link.as_ref().and_then(|link| link.share);
         let (ticket, whole) = if share == Some((ticket.client, ticket.number)) {
@@ -157,18 +174,21 @@ impl RequestContext<'_> {
             whole,
             is_blocking,
             is_read,
-            shut_out_to: map.settings.ticket_floor_us,
+            is_script,
+            is_optional: session.gateway_link.as_ref().is_some_and(|it| it.is_receipt_optional),
             start,
         };
         // A repeat must see the receipt of a first try that has yet to be saved, and wait for it.
         self.host.forbid_look_back();
-        let mut is_settled = false;
+        let mut settlement = Settlement::Open;
         let outcome = self.transact(Some(slot), |txn| {
-            is_settled = false;
-            redemption.run(txn, work, &mut is_settled)
+            settlement = Settlement::Open;
+            redemption.run(txn, work, &mut settlement)
         });
-        if is_settled && is_answer_or_refusal(&outcome) {
-            self.mark_ticket_settled();
+        if settlement != Settlement::Open && is_answer_or_refusal(&outcome) {
+            let own = self.ticket.as_mut().expect("the caller has looked");
+            own.is_settled = true;
+            own.is_repeat = settlement == Settlement::Repeated;
         }
         outcome
     }
@@ -182,24 +202,23 @@ impl RequestContext<'_> {
 
 impl Redemption {
     #[inline(always)]
-    fn run(self, txn: &mut CommandTxn, work: Work<'_>, is_settled: &mut bool) -> CommandResult {
-        let number = self.ticket.id.number;
-        let noted_at_us =
-            match txn.keys.drafts().ticket_status(self.ticket.id, self.shut_out_to, txn.now_us)? {
-                TicketStatus::Fresh => None,
-                TicketStatus::Waiting { until_s } => {
-                    Some((u64::from(until_s) * 1_000_000).saturating_sub(RECEIPT_RETENTION_US))
-                }
-                status => {
-                    *is_settled = true;
-                    return self.answer_without_running(txn, status);
-                }
-            };
-        if let Some(whole) = self.whole {
-            let status = txn.keys.drafts().ticket_status(whole.id, self.shut_out_to, txn.now_us)?;
+    fn run(
+        &self,
+        txn: &mut CommandTxn,
+        work: Work<'_>,
+        settlement: &mut Settlement,
+    ) -> CommandResult {
+        let noted_at_us = match txn.keys.drafts().ticket_status(&self.ticket, txn.now_us)? {
+            TicketStatus::Fresh => None,
+            TicketStatus::Waiting { until_s } => {
+                Some((u64::from(until_s) * 1_000_000).saturating_sub(RECEIPT_RETENTION_US))
+            }
+            status => return self.answer_without_running(txn, &self.ticket, status, settlement),
+        };
+        if let Some(whole) = &self.whole {
+            let status = txn.keys.drafts().ticket_status(whole, txn.now_us)?;
             if status != TicketStatus::Fresh {
-                *is_settled = true;
-                return self.answer_without_running(txn, status);
+                return self.answer_without_running(txn, whole, status, settlement);
             }
         }
         let mut outcome = work(txn);
@@ -207,6 +226,14 @@ impl Redemption {
         {
             txn.reply.rewind(self.start);
             outcome = fail(UNKEPT);
+        }
+        if self.is_optional
+            && txn.keys.drafts().transaction_size().changed_bytes == 0
+            && !txn.keys.observers.pubsub.has_uncommitted()
+        {
+            *settlement =
+                if let Ok(false) = outcome { Settlement::Open } else { Settlement::Settled };
+            return outcome.map(drop);
         }
         let mut error = Vec::new();
         let receipt = match &outcome {
@@ -218,8 +245,7 @@ impl Redemption {
                 Receipt::Reply(txn.reply.written_since(self.start))
             }
             Ok(false) => {
-                let age_us = txn.now_us.saturating_sub(noted_at_us.unwrap_or(number));
-                if !self.is_blocking || age_us < WAITING_NOTE_INTERVAL_US {
+                if !self.is_blocking || !self.is_note_due(txn, noted_at_us)? {
                     return Ok(());
                 }
                 reach(RarePath::WaitingNoted);
@@ -237,20 +263,41 @@ impl Redemption {
             }
             Err(_) => return outcome.map(drop),
         };
-        *is_settled = receipt != Receipt::Waiting;
+        if receipt != Receipt::Waiting {
+            *settlement = Settlement::Settled;
+        }
+        self.save((&mut txn.keys, txn.meter), txn.now_us, receipt, noted_at_us.is_some())?;
+        outcome.map(drop)
+    }
+
+    fn is_note_due(&self, txn: &mut CommandTxn, noted_at_us: Option<u64>) -> CommandResult<bool> {
+        Ok(match noted_at_us {
+            Some(noted_at_us) => txn.now_us.saturating_sub(noted_at_us) >= NOTE_RENEWAL_US,
+            None => txn.keys.drafts().ticket_calls_for_note(&self.ticket, txn.now_us)?,
+        })
+    }
+
+    #[inline(always)]
+    fn save(
+        &self,
+        (keys, meter): (&mut TypedKeyspace, &RequestMeter),
+        now_us: u64,
+        receipt: Receipt<'_>,
+        has_note: bool,
+    ) -> CommandResult {
         let kept;
         let receipt = match receipt {
-            Receipt::Reply(reply) if txn.keys.observers.pubsub.has_uncommitted() => {
-                kept = with_channels(txn.keys.observers.pubsub.uncommitted(), reply);
+            Receipt::Reply(reply) if keys.observers.pubsub.has_uncommitted() => {
+                kept = with_channels(keys.observers.pubsub.uncommitted(), reply);
                 Receipt::Reply(&kept)
             }
             receipt => receipt,
         };
-        let space = txn.keys.drafts();
+        let space = keys.drafts();
         let receipt = match receipt {
             Receipt::Reply(reply)
                 if reply.len() > TABLE_CHANGE_BYTES / 8
-                    && !txn.meter.may_change(
+                    && !meter.may_change(
                         space.transaction_size().changed_bytes + reply.len() + TABLE_CHANGE_BYTES,
                     ) =>
             {
@@ -258,41 +305,73 @@ impl Redemption {
             }
             receipt => receipt,
         };
-        let is_pinned = receipt == Receipt::Waiting || noted_at_us.is_some();
-        let now_us = txn.now_us.max(self.shut_out_to);
+        let is_late = now_us.saturating_sub(self.ticket.id.number) > LATE_RUN_US;
+        let is_pinned = match receipt {
+            Receipt::Reply(reply) => has_note || (is_late && reply.len() > SHORT_REPLY_BYTES),
+            Receipt::Done => has_note,
+            Receipt::Waiting => true,
+        };
+        let refuse = |NumberAhead { accepted }| exceed(ahead_error(accepted));
         // [save-receipts]
-        if follows_rule(Rule::SaveReceipts)
-            && !space.save_receipt(self.ticket, receipt, is_pinned, now_us)?
-        {
-            return exceed(ahead_error(now_us));
+        if follows_rule(Rule::SaveReceipts) {
+            space.save_receipt(&self.ticket, receipt, is_pinned, now_us)?.or_else(refuse)?;
         }
-        if let Some(whole) = self.whole
-            && !space.save_marks(whole, now_us)?
-        {
-            return exceed(ahead_error(now_us));
+        match &self.whole {
+            Some(whole) => space.save_marks(whole, now_us)?.or_else(refuse),
+            None => Ok(()),
         }
-        outcome.map(drop)
     }
 
-    #[cold]
-    fn answer_without_running(self, txn: &mut CommandTxn, status: TicketStatus) -> CommandResult {
-        match status {
+    /// Answers with an earlier try's reply. That try may have been any command, on any kind of connection.
+    fn repeat(&self, txn: &mut CommandTxn, mut reply: Vec<u8>) -> CommandResult {
+        reach(RarePath::RepeatAnswered);
+        let pubsub = &mut txn.keys.observers.pubsub;
+        // [repeat-tells-of-gap]
+        for gap in take_gaps(&mut reply) {
+            if pubsub.is_quiet {
+                return exceed(UNDECLARED);
+            } else if follows_rule(Rule::RepeatTellsOfGap) {
+                pubsub.stage(gap);
+            }
+        }
+        // A transaction with `UNSUBSCRIBE` can have several replies. The others would go to this connection's next
+        // requests, which may be those of other clients.
+        if !ReplyFramer::default().next(&reply).is_ok_and(|length| length == Some(reply.len())) {
+            return fail(DONE);
+        }
+        if let Some(error) = reply.strip_prefix(b"-").and_then(|it| it.strip_suffix(b"\r\n")) {
             // As a failure, it has the rest of its batch skipped in this try too.
-            TicketStatus::Answered(Some(reply)) if is_unkept(&reply) => fail(UNKEPT),
-            TicketStatus::Answered(Some(mut reply)) => {
-                reach(RarePath::RepeatAnswered);
-                let pubsub = &mut txn.keys.observers.pubsub;
-                // [repeat-tells-of-gap]
-                for gap in take_gaps(&mut reply) {
-                    if pubsub.is_quiet {
-                        return exceed(crate::gateway_link::UNDECLARED);
-                    } else if follows_rule(Rule::RepeatTellsOfGap) {
-                        pubsub.stage(gap);
-                    }
-                }
-                txn.reply.rewind(self.start);
-                txn.reply.raw_owned(reply);
-                txn.meter.check_reply(&txn.reply)
+            if error == UNKEPT.as_bytes() && !self.is_script {
+                return fail(UNKEPT);
+            }
+            let marks =
+                if self.is_script { txn.marks_script_errors } else { ScriptErrorMarks::Ambiguous };
+            let is_scripts = self.is_script && error != UNRUN.as_bytes();
+            let own = error.strip_prefix(SCRIPT_ERROR_PREFIX.as_bytes());
+            if let Some(own) = own.or(is_scripts.then_some(error)) {
+                reply = marks.reply_of(own);
+            }
+        }
+        txn.keys.observers.tracker.record_unknown_reads();
+        txn.reply.rewind(self.start);
+        txn.reply.raw_owned(reply);
+        txn.meter.check_reply(&txn.reply)
+    }
+
+    /// `ticket` is the one that has this `status`.
+    #[cold]
+    fn answer_without_running(
+        &self,
+        txn: &mut CommandTxn,
+        ticket: &LaneTicket,
+        status: TicketStatus,
+        settlement: &mut Settlement,
+    ) -> CommandResult {
+        *settlement = Settlement::Settled;
+        match status {
+            TicketStatus::Answered(Some(reply)) => {
+                *settlement = Settlement::Repeated;
+                self.repeat(txn, reply)
             }
             TicketStatus::Answered(None) => fail(DONE),
             TicketStatus::Forgotten { floor } => {
@@ -305,35 +384,26 @@ impl Redemption {
             }
             TicketStatus::Superseded => {
                 reach(RarePath::TicketSuperseded);
+                txn.keys.drafts().keep_superseded(ticket, txn.now_us)?;
                 fail(SUPERSEDED)
             }
             TicketStatus::Ahead { accepted } => fail(ahead_error(accepted)),
-            TicketStatus::Fresh | TicketStatus::Waiting { .. } => {
-                unreachable!("such a request runs")
-            }
+            // The ticket of a divided request has no note of its own.
+            TicketStatus::Waiting { .. } => fail(REUSED_TICKET),
+            TicketStatus::Fresh => unreachable!("such a request runs"),
         }
     }
-}
-
-fn is_unkept(reply: &[u8]) -> bool {
-    reply.strip_prefix(b"-").is_some_and(|error| error.trim_ascii_end() == UNKEPT.as_bytes())
 }
 
 fn ahead_error(accepted: u64) -> String {
     format!("{AHEAD_PREFIX}{accepted:x} take a ticket's number from TIME; nothing was changed")
 }
 
-/// Whether an error of a node's own is one that no receipt backs, and so says nothing of a request's earlier tries.
-pub fn leaves_no_receipt(error: &[u8]) -> bool {
-    let about_tickets = [AHEAD_PREFIX, SUPERSEDED, TICKETS_NEED_UPGRADE];
-    REFUSALS.iter().chain(&about_tickets).any(|code| error.starts_with(code.as_bytes()))
-}
-
 fn is_answer(outcome: &CommandResult) -> bool {
     match outcome {
         Ok(()) => true,
         Err(CommandFailure::Reply(error) | CommandFailure::LimitExceeded(error)) => {
-            !REFUSALS.iter().chain([&AHEAD_PREFIX]).any(|code| error.starts_with(code))
+            !Fate::of(error.as_bytes()).leaves_no_receipt()
         }
         Err(CommandFailure::Abort(_) | CommandFailure::Wait | CommandFailure::Yield) => false,
     }

@@ -326,7 +326,8 @@ impl CommandSpec {
 
     /// As in Redis, `MONITOR` leaves operators' commands out. It leaves out Stripewell's own too.
     pub fn is_shown_to_monitors(&self) -> bool {
-        !self.categories.contains(Category::Admin) && !self.name.starts_with("stripewell|")
+        let is_own = self.name.starts_with("stripewell|") || self.name == "once";
+        !self.categories.contains(Category::Admin) && !is_own
     }
 
     /// Whether a ticket makes any difference to the command.

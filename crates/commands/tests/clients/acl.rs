@@ -311,3 +311,13 @@ fn a_user_that_may_not_scan_may_not_scan_the_cluster_either() {
     let mut clients = with_users("user default on nopass ~* +@all -scan");
     assert_contains(clients.ask("clusterscan 0"), "NOPERM");
 }
+
+#[test]
+fn only_a_user_that_may_read_all_keys_sees_their_prefixes() {
+    let rules = "user default on nopass %R~* +@all\nuser shop on >x ~cart:* +@all\n";
+    let clients = &mut TestClients::with_users(UserTable::new(Some(rules), &[]).unwrap());
+    let usage = cluster::PrefixUsage { prefix: "patient:ada".into(), ..Default::default() };
+    clients.host.stats.key_survey.prefixes.push(usage);
+    assert!(clients.ask("MEMORY STATS").contains("patient:ada"));
+    assert!(!clients.ask("AUTH shop x;MEMORY STATS").contains("patient:ada"));
+}

@@ -14,6 +14,7 @@ mod dump;
 mod far_expiries;
 mod fixture;
 mod garbage;
+mod gateway_links;
 mod host;
 mod large_removals;
 mod limits;

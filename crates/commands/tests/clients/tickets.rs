@@ -1,23 +1,23 @@
 //! `ONCE`: a request with a ticket runs at most once, and every try gets the same answer.
 
-use cluster::{NodeId, ProtocolVersion};
+use cluster::NodeId;
 use resp::encode_request;
 use stripewell_commands::{StepResult, UserTable};
 
 use crate::fixture::{TestClients, assert_contains};
 use crate::host::HostFault;
 
-const START_US: u64 = 1_800_000_000_000_000;
+pub const START_US: u64 = 1_800_000_000_000_000;
 
 /// `ONCE` and a ticket whose numbers count from the host's first time.
-fn once_with(client: u64, number: u64, oldest: u64, fence: u64, watches: &[u64]) -> String {
+pub fn once_with(client: u64, number: u64, oldest: u64, fence: u64, watches: &[u64]) -> String {
     let numbers = [number, oldest, fence].into_iter().chain(watches.iter().copied());
     let fields = String::from_iter(numbers.map(|it| format!(".{:x}", START_US + it)));
     format!("ONCE {client:x}{fields}")
 }
 
 /// The same for a client that still waits for all its requests.
-fn once(number: u64) -> String {
+pub fn once(number: u64) -> String {
     once_with(1, number, 0, 0, &[])
 }
 
@@ -90,13 +90,19 @@ fn a_refusal_leaves_no_receipt() {
 #[test]
 fn a_script_cannot_pass_its_own_error_off_as_a_refusal() {
     let clients = &mut TestClients::new();
-    for (number, error) in
-        (1..).zip(["TRYAGAIN later", "NOSCRIPT No matching script. Please use EVAL."])
-    {
+    let errors = [
+        "TRYAGAIN later",
+        "NOSCRIPT No matching script. Please use EVAL.",
+        "SUPERSEDED by a newer order",
+        "SCRIPTERROR x",
+    ];
+    for (number, error) in (1..).zip(errors) {
         let script = format!("redis.call('incr', KEYS[1]) return redis.error_reply('{error}')");
-        assert_eq!(ask_twice(clients, &format!("{} EVAL \"{script}\" 1 n", once(number))), error);
+        let reply = ask_twice(clients, &format!("{} EVAL \"{script}\" 1 n", once(number)));
+        assert_eq!(reply, format!("SCRIPTERROR {error}"));
+        assert_eq!(clients.ask(&format!("EVAL \"{script}\" 1 other")), error);
     }
-    assert_eq!(clients.ask("GET n"), "2");
+    assert_eq!(clients.ask("GET n"), "4");
 }
 
 #[test]
@@ -288,11 +294,102 @@ fn a_bad_ticket_gets_a_clear_error_and_changes_nothing() {
     let ahead = clients.ask(&format!("{} INCR n", once(3_600_000_000)));
     assert_contains(ahead, &format!("ERR ticket ahead {:x} ", START_US + 1));
     assert_contains(clients.ask("ONCE 1.ffffffffffffffff.0.0 INCR n"), "ERR ticket ahead");
-    clients.host.map.as_mut().unwrap().settings.cluster_version = ProtocolVersion(3);
-    assert_contains(
-        clients.ask(&format!("{} INCR n", once(1))),
-        "ERR tickets need cluster version 4",
-    );
+    let with_watches = |count| format!("{} INCR n", once_with(1, 1, 0, 0, &vec![1; count]));
+    let long = clients.send(&Vec::from_iter(with_watches(10_001).split(' ')));
+    assert_contains(long, "at most 10,000 watches");
     assert_eq!(clients.ask(&format!("{} GET n", once(1))), "nil");
     assert!(clients.host.lanes.values().all(|lane| lane.bytes().is_empty()));
+}
+
+#[test]
+fn a_repeat_is_exactly_one_reply() {
+    let clients = &mut TestClients::new();
+    clients.ask("MULTI;SET k 1;UNSUBSCRIBE a b;INCR k");
+    clients.exchange(0, format!("{} EXEC\r\n", once(1)).as_bytes());
+    let repeat = clients.exchange(1, format!("{} SET k 1\r\n", once(1)).as_bytes());
+    assert_eq!(repeat, format!("-{}\r\n", stripewell_commands::DONE).as_bytes());
+}
+
+#[test]
+fn a_repeated_transaction_changes_its_own_connection_too() {
+    let clients = &mut TestClients::new();
+    ask_twice(clients, &format!("MULTI;INCR n;CLIENT SETNAME worker;{} EXEC", once(1)));
+    assert_eq!(clients.other_asks("CLIENT GETNAME"), "worker");
+    ask_twice(clients, &format!("MULTI;INCR n;SUBSCRIBE news;{} EXEC", once(2)));
+    assert!(clients.ids.iter().all(|&id| clients.clients.subscriptions().is_subscriber(id)));
+}
+
+#[test]
+fn a_repeat_has_a_tracking_client_drop_its_cache() {
+    let clients = &mut TestClients::new();
+    let request = format!("MULTI;GET price;{} EXEC", once(1));
+    clients.other_asks(&format!("SET price old;{request}"));
+    assert_eq!(clients.ask(&format!("HELLO 3;CLIENT TRACKING on;{request}")), "[old]");
+    assert_eq!(clients.invalidated(), ["nil"]);
+}
+
+#[test]
+fn a_transaction_is_refused_if_only_a_missing_script_could_tell_its_slot() {
+    let clients = &mut TestClients::new();
+    let script = "\"return redis.call('incr', 'n')\"";
+    let digest = clients.ask(&format!("SCRIPT LOAD {script}"));
+    for (number, watches) in [(2, &[][..]), (3, &[1])] {
+        let exec = format!("MULTI;EVALSHA {digest} 0;{} EXEC", once_with(1, number, 0, 0, watches));
+        let first = clients.ask(&format!("{} WATCH n;{exec}", once(1)));
+        assert!(clients.ask(&format!("SCRIPT FLUSH;{exec}")).starts_with("NOSCRIPT"));
+        assert_eq!(clients.ask(&format!("SCRIPT LOAD {script};{exec}")), first);
+    }
+    let loading =
+        format!("SCRIPT FLUSH;MULTI;SCRIPT LOAD {script};EVALSHA {digest} 0;{} EXEC", once(4));
+    assert_eq!(clients.ask(&loading), format!("[{digest} 3]"));
+}
+
+/// The first client begins to wait, or looks again.
+#[track_caller]
+fn wait_with(clients: &mut TestClients, request: &str) {
+    let (id, request) = (clients.ids[0], format!("{request}\r\n"));
+    let step = clients.clients.step(id, request.as_bytes(), &mut clients.host, &mut Vec::new());
+    assert_eq!(step, StepResult::Waiting);
+}
+
+/// So many clients each write once in the slot of `jobs`, and a microsecond passes each time.
+fn flood(clients: &mut TestClients, count: u64) {
+    for _ in 0..count {
+        clients.host.unix_us += 1;
+        let number = clients.host.unix_us - START_US;
+        clients.other_asks(&format!(
+            "{} INCR {{jobs}}n",
+            once_with(number + 9, number, number, 0, &[])
+        ));
+    }
+}
+
+#[test]
+fn a_full_table_does_not_forget_a_pop_that_waits() {
+    let (clients, request) = (&mut TestClients::new(), format!("{} BLPOP jobs 0", once(1)));
+    wait_with(clients, &request);
+    clients.host.unix_us += 1_100_000;
+    wait_with(clients, &request);
+    flood(clients, 100_000);
+    assert_contains(
+        clients.other_asks(&format!("{} INCR {{jobs}}n", once_with(2, 1, 0, 0, &[]))),
+        "forgotten",
+    );
+    wait_with(clients, &request);
+    clients.other_asks("RPUSH jobs a b");
+    assert_eq!(ask_twice(clients, &request), "[jobs a]");
+}
+
+#[test]
+fn a_long_reply_is_as_old_as_its_run_and_not_as_its_number() {
+    let (clients, job) = (&mut TestClients::new(), "x".repeat(100_000));
+    let pop = |client, number| format!("{} LPOP jobs", once_with(client, number, number, 0, &[]));
+    clients.host.unix_us += 11_000_000;
+    for client in 0..100 {
+        clients.send(&["RPUSH", "jobs", &job]);
+        let is_late = client == 60;
+        clients.ask(&pop(client, if is_late { 1 } else { 10_500_000 + client }));
+    }
+    assert_contains(clients.ask(&pop(0, 10_500_000)), "DONE");
+    assert!(clients.ask(&pop(60, 1)) == job);
 }

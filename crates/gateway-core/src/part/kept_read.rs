@@ -47,7 +47,7 @@ pub fn release_refused_reads(parts: &mut [Part]) {
             skipped_slots.insert(part.slot);
             part.reply = frames::error(UNSETTLED);
         }
-        let is_refused = matches!(part.next, NextTry::GivenUp | NextTry::WithoutTicket);
+        let is_refused = matches!(part.next, NextTry::GivenUp | NextTry::ReceiptOptional);
         if is_unkept || is_refused || part.needs_own_link {
             part.release_read();
         }
@@ -66,7 +66,7 @@ impl Part {
     pub fn release_read(&mut self) {
         if self.is_kept_read && !self.is_in_doubt && (self.next != NextTry::None) {
             self.end_keeping();
-            if matches!(self.next, NextTry::GivenUp | NextTry::WithoutTicket) {
+            if matches!(self.next, NextTry::GivenUp | NextTry::ReceiptOptional) {
                 self.next = NextTry::AtOwner;
             }
         }

@@ -6,8 +6,8 @@
 
 use bytes::Bytes;
 use commands::{
-    AHEAD_PREFIX, FORGOTTEN_PREFIX, LOST_WATCH_ERROR, SCRIPT_ERROR_PREFIX, TICKETS_NEED_UPGRADE,
-    UNRUN, leaves_no_receipt,
+    AHEAD_PREFIX, FORGOTTEN_PREFIX, Fate, LOST_WATCH_ERROR, SCRIPT_ERROR_PREFIX, ScriptErrorMarks,
+    UNRUN,
 };
 
 use super::{Lesson, NextTry, Part, PartKind, UNCERTAIN};
@@ -29,6 +29,21 @@ impl Part {
 
     pub fn is_settling(&self) -> bool {
         self.refusal.is_some()
+    }
+
+    /// Whether its next try needs no receipt if it changes nothing. No other try may be on its way then.
+    pub(super) fn is_receipt_optional(&self) -> bool {
+        self.next == NextTry::ReceiptOptional
+            && self.has_receipt()
+            && !self.is_in_doubt
+            && !self.has_clients_ticket()
+    }
+
+    /// Makes a script's `error` the reply, as a node would give it to the gateway's client.
+    pub(super) fn take_scripts_error(&mut self, error: &[u8]) {
+        let has_ticket = self.has_clients_ticket();
+        let marks = if has_ticket { ScriptErrorMarks::Ambiguous } else { ScriptErrorMarks::None };
+        self.reply = marks.reply_of(error).into();
     }
 
     /// Appends `request`, which is the part's own or stands for it, with the ticket before its last command.
@@ -56,7 +71,7 @@ impl Part {
             self.is_in_doubt = false;
             self.next = NextTry::GivenUp;
         } else if let Some(own) = error.strip_prefix(SCRIPT_ERROR_PREFIX.as_bytes()) {
-            self.reply = [b"-", own, b"\r\n"].concat().into();
+            self.take_scripts_error(own);
         } else {
             return self.handle_error(&reply);
         }
@@ -65,7 +80,8 @@ impl Part {
 
     /// Takes the `reply` that would have ended a part with no ticket.
     pub(super) fn handle_reply_to_ticket(&mut self, reply: &Bytes) -> Option<Lesson> {
-        let Some(error) = error_in(reply).filter(|error| leaves_no_receipt(error)) else {
+        let Some(error) = error_in(reply).filter(|error| Fate::of(error).leaves_no_receipt())
+        else {
             self.is_in_doubt = false;
             return None;
         };
@@ -77,10 +93,7 @@ impl Part {
             }
             return (!self.has_clients_ticket()).then_some(Lesson::AcceptedNumber(accepted));
         }
-        if error == TICKETS_NEED_UPGRADE.as_bytes() && !self.has_clients_ticket() {
-            // The node has yet to hear of the new version.
-            self.end(BAD_NUMBER, NextTry::Later);
-        } else if error == LOST_WATCH_ERROR.as_bytes() {
+        if error == LOST_WATCH_ERROR.as_bytes() {
             self.is_in_doubt = false;
         } else if error.starts_with(b"UNCERTAIN") || self.is_settling() {
             self.is_in_doubt = true;

@@ -146,3 +146,76 @@ fn a_read_that_has_overtaken_a_long_one_runs_again_behind_it() {
     plan_next_try(&mut parts, |_| false);
     assert_eq!(parts.map(|part| part.is_open()), [true, true, false]);
 }
+
+fn ticketed(part: Part, is_clients: bool) -> Part {
+    let mut ticket = PartTicket::of_client(b"1.2.2.0").unwrap();
+    ticket.is_clients = is_clients;
+    Part { ticket: Some(ticket), takes_ticket: true, ..part }
+}
+
+fn write_in(slot: u16) -> Part {
+    Part::new(Some(HashSlot(slot)), Bytes::new(), false)
+}
+
+#[test]
+fn only_a_digest_is_sent_again_with_its_script() {
+    let mut parts = [ticketed(Part::transaction(Some(HashSlot(1)), &[&write_in(1)]), true)];
+    parts[0].handle_replies(&[frames::OK, frames::QUEUED, frames::error("NOSCRIPT x")]);
+    plan_next_try(&mut parts, |_| panic!("a transaction has no digest"));
+    assert_eq!((parts[0].is_open(), &parts[0].reply), (false, &frames::error("NOSCRIPT x")));
+}
+
+#[test]
+fn a_client_with_a_ticket_is_told_that_a_refusal_is_its_script_s() {
+    for (error, is_clients, is_marked) in
+        [("SUPERSEDED", true, true), ("SUPERSEDED", false, false), ("ERR no gold", true, false)]
+    {
+        let mut part = ticketed(Part { kind: PartKind::Eval, ..write_in(1) }, is_clients);
+        let marked = frames::error(&format!("{SCRIPT_ERROR_PREFIX}{error}"));
+        part.handle_replies(std::slice::from_ref(&marked));
+        assert_eq!(part.reply, if is_marked { marked } else { frames::error(error) });
+    }
+}
+
+#[test]
+fn a_write_that_is_tried_in_a_refusing_stripe_can_always_be_settled() {
+    let (mut part, refusal) = (ticketed(write_in(1), false), frames::error("NOREPLICAS x"));
+    for next in [NextTry::ReceiptOptional, NextTry::Later, NextTry::ReceiptOptional] {
+        let replies = [frames::OK, refusal.clone()];
+        part.handle_replies(&replies[2 - part.reply_count()..]);
+        assert_eq!(part.next, next);
+    }
+    part.handle_failure(LinkFailure::Lost);
+    assert!(part.is_open() && part.is_in_doubt && part.reply_count() == 1);
+}
+
+#[test]
+fn every_share_has_its_client_s_ticket_and_is_superseded_only_with_all_others() {
+    let ticket = PartTicket::of_client(b"1.2.2.0.1").unwrap();
+    let mut parts = [write_in(1), Part { is_repeatable: true, ..write_in(2) }, write_in(3)];
+    crate::split::share_ticket(Some(&ticket), &mut parts);
+    let mut tickets = parts.iter().map(|part| part.ticket.as_ref().unwrap());
+    assert!(tickets.all(|it| it.is_share && !it.names_watch()));
+    for (part, error) in parts.iter_mut().zip([commands::SUPERSEDED, commands::SUPERSEDED, "OOM x"])
+    {
+        part.reply = frames::error(error);
+    }
+    assert_eq!(crate::split::first_error(&parts), Some(frames::error("OOM x")));
+}
+
+#[test]
+fn a_question_about_channels_leaves_a_transaction_its_ticket() {
+    let part = |words: &[&str]| {
+        let request = frames::request(words);
+        frames::with_args(&request, |args| {
+            Part::of(
+                &commands::route(args).unwrap(),
+                args,
+                request.clone(),
+                &ScriptBodies::default(),
+            )
+        })
+    };
+    let (write, question) = (part(&["INCR", "n"]), part(&["PUBSUB", "NUMSUB", "news"]));
+    assert!(Part::transaction(write.slot, &[&write, &question]).takes_ticket);
+}

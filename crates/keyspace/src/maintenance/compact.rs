@@ -199,7 +199,7 @@ impl HashTable<'_> {
             BlockContent::Receipts { part, .. } => {
                 let moved = self.heap.relocate(span, hole, side)?;
                 let mut receipts = ReceiptTable::open(&mut self.heap, 0)?;
-                receipts.handle_move(part, moved)?;
+                receipts.handle_move(part, span, moved)?;
                 return receipts.close();
             }
             BlockContent::Dictionary { slot, .. } => DictionaryEntry::offset(slot),

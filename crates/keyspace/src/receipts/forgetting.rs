@@ -16,8 +16,9 @@ use crate::used_numbers::UsedNumbers;
 
 /// A flush reads all of a lane's buckets, so they never take more than this. That holds about 45,000 receipts.
 const MAX_BUCKET_BYTES: u64 = 4 << 20;
-/// A node that is short of room drops the long replies that are this old. Their repeats would have come by then.
-const REPLY_PATIENCE_US: u64 = 10_000_000;
+/// A node that is short of room drops the long replies that are this old. Their repeats would have come within
+/// 10 s, and an age may be overstated by a second.
+const REPLY_PATIENCE_US: u64 = 11_000_000;
 /// One search for long replies to drop looks at this many buckets at most.
 const BUCKETS_SEARCHED_FOR_ROOM: u32 = 64;
 /// It drops at least one part in this many of what it finds, so that few requests have to search.
@@ -26,21 +27,46 @@ const DROPPED_SHARE: u64 = 8;
 const FLOOR_STEP_US: u64 = 1_000_000;
 /// A client with so many slots in a full bucket loses one of them before any other client does.
 const HOARDED_SLOTS: usize = 3;
+/// A bucket has at most so many clients whose numbers are still to come, since it cannot forget those.
+const MAX_CLIENTS_AHEAD: usize = SLOTS_PER_BUCKET / 2;
 /// Two buckets are merged if they have at most this many slots in use between them.
 const MERGED_SLOTS: usize = SLOTS_PER_BUCKET / 4;
 
 impl ReceiptTable<'_, '_> {
     #[inline]
-    fn is_pinned(&self, slot: &Slot) -> bool {
+    pub(super) fn is_pinned(&self, slot: &Slot) -> bool {
         u64::from(slot.pinned_until_s()) * 1_000_000 > self.now_us
     }
 
-    /// Whether the lane or the client, which has these marks, has no use for `slot`.
+    /// Whether a floor makes it safe to forget `slot`.
+    #[inline]
+    fn is_covered(&self, slot: &Slot) -> bool {
+        slot.id().number <= self.root.floors.common && !self.is_pinned(slot)
+    }
+
+    /// Whether the lane or the client, which has these marks, has no use for `slot`. A young receipt is of use even
+    /// under the floor, which another user's flood may have raised.
     #[inline]
     pub fn is_needless(&self, slot: &Slot, marks: ClientMarks) -> bool {
         let (number, is_pinned) = (slot.id().number, self.is_pinned(slot));
-        (number <= self.root.floors.common && !is_pinned)
+        let is_old = number < (self.now_us + FLOOR_STEP_US).saturating_sub(RECEIPT_RETENTION_US);
+        (is_old && self.is_covered(slot))
             || (number < marks.kept_from && slot.is_earlier() && !(marks.is_forced && is_pinned))
+    }
+
+    /// Whether `slot` has the marks of a client that still waits, with its latest request or with its oldest.
+    #[inline]
+    pub fn guards_note(&self, slot: &Slot) -> Result<bool, TxnAbort> {
+        if !slot.is_latest() {
+            return Ok(false);
+        }
+        let (id, ClientMarks { kept_from, fence, .. }) = (slot.id(), slot.marks());
+        let waits = |number| {
+            let note = self.find_note(ReceiptId { number, ..id })?;
+            Ok::<_, TxnAbort>(note.is_some_and(|it| self.is_pinned(&it.slot)))
+        };
+        Ok((slot.reply() == StoredReply::Absent && waits(id.number)?)
+            || (fence < kept_from && kept_from < id.number && waits(kept_from)?))
     }
 
     /// Covers a receipt that is about to be forgotten. [forgetting-raises-floor]
@@ -50,28 +76,53 @@ impl ReceiptTable<'_, '_> {
         }
     }
 
-    /// The same for a receipt that is not its client's latest, at no cost to other clients.
-    pub(super) fn force_mark(&mut self, id: ReceiptId) -> Result<(), TxnAbort> {
+    /// The same for any slot. One that is not its client's latest costs other clients nothing.
+    pub(super) fn cover(&mut self, forgotten: &Slot) -> Result<(), TxnAbort> {
+        if forgotten.is_note() || !follows_rule(Rule::ForgettingRaisesFloor) {
+            return Ok(());
+        }
+        let id = forgotten.id();
         let latest = self.find_latest(id)?.filter(|it| it.slot.id().number > id.number);
         let Some(PlacedSlot { offset, slot }) = latest else {
             self.raise_floor(id);
             return Ok(());
         };
-        if !follows_rule(Rule::ForgettingRaisesFloor) {
-            return Ok(());
-        }
         let forced = ClientMarks { kept_from: id.number + 1, is_forced: true, fence: 0 };
-        self.write_slot(offset, Slot::latest(slot.id(), slot.marks().merged(forced), slot.reply()))
+        let origin = slot.origin().joined_by(forgotten.origin());
+        self.write_slot(
+            offset,
+            Slot::latest(slot.id(), slot.marks().merged(forced), slot.reply(), origin),
+        )
     }
 
-    /// Finds a free slot for `id` in the bucket of `hash`, or makes one. Returns where it is, unless `id` is the one
-    /// that is best forgotten. `marks` are those of its client.
+    /// Whether the table may keep the receipt of `id`. One whose number is still to come cannot be forgotten, so
+    /// such receipts must leave room for others.
+    #[inline]
+    pub fn has_room_for_lead_of(&mut self, id: ReceiptId) -> Result<bool, TxnAbort> {
+        while id.number > self.tolerated_number() && self.root.has_table() {
+            let (bucket, horizon) = (self.bucket_of(id.latest_hash())?, self.horizon());
+            let is_ahead = |slot: &&Slot| {
+                slot.id().number > horizon && slot.is_latest() && slot.id().client != id.client
+            };
+            if self.slots(bucket)?.iter().filter(is_ahead).count() < MAX_CLIENTS_AHEAD {
+                break;
+            }
+            if !self.grow(bucket)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Finds a free slot for `id` in the bucket of `hash`, or makes one. Returns where it is, unless no other receipt
+    /// may be forgotten for it. `marks` are those of its client, whose latest slot stays.
     #[inline]
     pub(super) fn take_slot(
         &mut self,
         hash: u32,
         id: ReceiptId,
         marks: ClientMarks,
+        user: u8,
     ) -> Result<Option<u32>, TxnAbort> {
         // Either clock may be fast, so a receipt has aged only if both say so.
         let aged_to = self.now_us.min(id.number).saturating_sub(RECEIPT_RETENTION_US);
@@ -80,10 +131,15 @@ impl ReceiptTable<'_, '_> {
             let slots = self.slots(bucket)?;
             let is_free = |slot: &Slot| {
                 let marks = if slot.id().client == id.client { marks } else { Default::default() };
-                (slot.id().number < aged_to && !self.is_pinned(slot))
+                !slot.is_used()
+                    || (slot.id().number < aged_to && !self.is_pinned(slot))
                     || self.is_needless(slot, marks)
             };
-            if let Some(rank) = slots.iter().position(is_free) {
+            let mut rank = self.rank_of_spare(slots, id, is_free)?;
+            if rank.is_none() && slots.iter().all(|slot| slot.user() == user) {
+                rank = self.rank_of_spare(slots, id, |slot| self.is_covered(slot))?;
+            }
+            if let Some(rank) = rank {
                 let slot = slots[rank];
                 if slot.id().number > self.root.floors.common && slot.id().number < aged_to {
                     self.raise_floor(ReceiptId { number: aged_to + FLOOR_STEP_US, ..id });
@@ -91,41 +147,73 @@ impl ReceiptTable<'_, '_> {
                 self.free_reply(slot.reply());
                 return Ok(Some(bucket.offset_of(rank)));
             }
-            if !self.make_room_in(bucket, id)? {
+            if !self.make_room_in(bucket, id, user)? {
                 return Ok(None);
             }
         }
     }
 
+    /// The first of `slots` that `is_free`, and whose marks neither `id` nor a note needs.
+    #[inline]
+    fn rank_of_spare(
+        &self,
+        slots: &[Slot],
+        id: ReceiptId,
+        is_free: impl Fn(&Slot) -> bool,
+    ) -> Result<Option<usize>, TxnAbort> {
+        for (rank, slot) in slots.iter().enumerate() {
+            if is_free(slot) && !slot.is_latest_of(id.client) && !self.guards_note(slot)? {
+                return Ok(Some(rank));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Splits a bucket, and returns whether the budget has had room for that.
     #[cold]
-    fn make_room_in(&mut self, bucket: Bucket, id: ReceiptId) -> Result<bool, TxnAbort> {
-        let (slots, needless) = self.sort_out(bucket)?;
+    fn grow(&mut self, bucket: Bucket) -> Result<bool, TxnAbort> {
+        let allowed = self.allowance().buckets.min(MAX_BUCKET_BYTES);
+        let has_grown =
+            u64::from((self.root.buckets + 1) * BUCKET_BYTES) <= allowed && self.split(bucket)?;
+        if has_grown {
+            reach(RarePath::ReceiptBucketSplit);
+        }
+        Ok(has_grown)
+    }
+
+    /// A user takes only its own slots, and those of users that have more of the bucket.
+    #[cold]
+    fn make_room_in(&mut self, bucket: Bucket, id: ReceiptId, user: u8) -> Result<bool, TxnAbort> {
+        let (slots, mut needless) = self.sort_out(bucket)?;
+        needless.retain(|it| !it.slot.is_latest_of(id.client));
         if !needless.is_empty() {
             return needless.into_iter().try_for_each(|it| self.free_slot(it)).map(|()| true);
         }
-        let allowed = self.allowance().buckets.min(MAX_BUCKET_BYTES);
-        if u64::from((self.root.buckets + 1) * BUCKET_BYTES) <= allowed && self.split(bucket)? {
-            reach(RarePath::ReceiptBucketSplit);
+        if self.grow(bucket)? {
             return Ok(true);
         }
         reach(RarePath::ReceiptEvicted);
+        let shares = UserShares::of(&slots, |_| 1);
         let is_hoarded = |slot: &Slot| {
             let own = slots.iter().filter(|it| it.slot.id().client == slot.id().client);
             slot.is_earlier() && own.count() >= HOARDED_SLOTS
         };
-        let by_worth = |it: &&PlacedSlot| {
-            let still_waits = it.slot.reply() == StoredReply::Waiting && self.is_pinned(&it.slot);
-            (still_waits, !is_hoarded(&it.slot), saved_at_us(&it.slot))
-        };
-        let victim = *slots.iter().min_by_key(by_worth).expect("the bucket is full");
-        let forgotten = victim.slot.id();
-        if victim.slot.is_earlier() {
-            self.force_mark(forgotten)?;
-        } else if forgotten.number <= id.number.min(self.now_us.max(self.root.floors.fast)) {
-            self.raise_floor(forgotten);
-        } else {
-            return Ok(false);
+        let mut candidates = Vec::new();
+        for placed @ PlacedSlot { slot, .. } in &slots {
+            let can_be_covered = slot.id().number <= self.horizon()
+                || (slot.is_earlier() && slot.pinned_until_s() == 0);
+            if can_be_covered && shares.may_take(user, slot) && !slot.is_latest_of(id.client) {
+                let still_waits =
+                    (slot.is_note() && self.is_pinned(slot)) || self.guards_note(slot)?;
+                let share = Reverse(shares.of_owner(slot));
+                candidates
+                    .push(((share, still_waits, !is_hoarded(slot), saved_at_us(slot)), placed));
+            }
         }
+        let Some((_, &victim)) = candidates.into_iter().min_by_key(|(worth, _)| *worth) else {
+            return Ok(false);
+        };
+        self.cover(&victim.slot)?;
         self.free_slot(victim).map(|()| true)
     }
 
@@ -143,8 +231,9 @@ impl ReceiptTable<'_, '_> {
                     known.insert((id.client, marks)).1
                 }
             };
-            let list =
-                if self.is_needless(&placed.slot, marks) { &mut needless } else { &mut useful };
+            let is_needless =
+                self.is_needless(&placed.slot, marks) && !self.guards_note(&placed.slot)?;
+            let list = if is_needless { &mut needless } else { &mut useful };
             list.push(placed);
         }
         Ok((useful, needless))
@@ -161,10 +250,11 @@ impl ReceiptTable<'_, '_> {
         }
     }
 
-    /// Returns whether the lane may keep one more long reply, if need be in place of its oldest ones.
+    /// Returns whether the lane may keep one more long reply of `user`, if need be in place of old ones.
     pub(super) fn make_room_for_reply(
         &mut self,
         id: ReceiptId,
+        user: u8,
         size: u32,
     ) -> Result<bool, TxnAbort> {
         let (allowed, size) = (self.allowance().replies, u64::from(size));
@@ -173,6 +263,11 @@ impl ReceiptTable<'_, '_> {
             return Ok(size <= allowed);
         }
         let mut replies = self.find_long_replies(&mut hash)?;
+        let shares = UserShares::of(&replies, |slot| slot.reply().block_bytes());
+        replies.retain(|it| shares.may_take(user, &it.slot));
+        // The user that has most goes first, and only that one, since another is not over its share.
+        let most = replies.iter().map(|it| shares.of_owner(&it.slot)).max();
+        replies.retain(|it| Some(shares.of_owner(&it.slot)) == most);
         replies.sort_by_key(|it| Reverse(saved_at_us(&it.slot)));
         let found: u64 = replies.iter().map(|it| it.slot.reply().block_bytes()).sum();
         // A lane that is far over its share comes down a step at a time, and still keeps its newest replies.
@@ -275,6 +370,26 @@ impl ReceiptTable<'_, '_> {
         }
         self.root = ReceiptRoot { floors, ..ReceiptRoot::default() };
         Ok(())
+    }
+}
+
+/// How much each user has of some slots.
+struct UserShares([u64; 1 << u8::BITS]);
+
+impl UserShares {
+    fn of(slots: &[PlacedSlot], weight: impl Fn(&Slot) -> u64) -> Self {
+        let mut shares = [0; _];
+        slots.iter().for_each(|it| shares[usize::from(it.slot.user())] += weight(&it.slot));
+        Self(shares)
+    }
+
+    fn of_owner(&self, slot: &Slot) -> u64 {
+        self.0[usize::from(slot.user())]
+    }
+
+    /// Whether `slot` may give way to a receipt of `user`.
+    fn may_take(&self, user: u8, slot: &Slot) -> bool {
+        slot.user() == user || self.of_owner(slot) > self.0[usize::from(user)]
     }
 }
 

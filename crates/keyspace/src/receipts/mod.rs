@@ -7,6 +7,10 @@
 //! under its client's mark `kept_from`, or its number is at or under its client's floor. A request with no receipt
 //! begins only above both. Clocks and limits only choose which receipts are forgotten, so they can cause a refusal,
 //! but never a second run (`journal/2200`).
+//!
+//! A request that waits may leave a *note* that it has not run, and then begins even under a floor. A ticket has one
+//! receipt or one note, and its note lies in one lane. A note counts only while the lane has its client's marks
+//! (`journal/4100`).
 
 mod forgetting;
 mod table;
@@ -16,10 +20,11 @@ use std::hash::Hasher;
 use probes::{Rule, follows_rule};
 use siphasher::sip::SipHasher13;
 
+use self::table::PlacedSlot;
 pub use self::table::ReceiptTable;
 use crate::memory::TxnAbort;
 use crate::receipt_layout::{
-    ClientMarks, INLINE_REPLY_BYTES, LINE_END, ReceiptId, Slot, StoredReply,
+    ClientMarks, INLINE_REPLY_BYTES, LINE_END, ReceiptId, ReceiptOrigin, Slot, StoredReply,
 };
 
 /// A receipt lasts until its number is this old, unless its client frees it or the table is full. This leaves a
@@ -28,8 +33,12 @@ pub const RECEIPT_RETENTION_US: u64 = 120_000_000;
 /// A number may be this far ahead of the clock. That allows for a client which has read the time from a node that is
 /// a minute fast, and writes to one that is a minute slow.
 const MAX_LEAD_US: u64 = 150_000_000;
-/// A number that is further ahead of the clock than this may be refused by a full table.
+/// A floor that is further ahead of the clock than this has sent clients ahead. A full table then takes numbers that are
+/// up to this far beyond the floor.
 const TOLERATED_LEAD_US: u64 = 1_000_000;
+/// A waiting request leaves a note once its number is this old, or is this near its floor.
+const UNNOTED_AGE_US: u64 = 1_000_000;
+const UNNOTED_MARGIN_US: u64 = 5_000_000;
 
 /// The identity of a request, and what its client says of its earlier ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +49,10 @@ pub struct LaneTicket {
     pub oldest: u64,
     /// The highest number that the client has given up on. This is under the request's own.
     pub fence: u64,
+    /// Whose request it is, and for which keys.
+    pub origin: ReceiptOrigin,
+    /// A further floor, which the lane does not store.
+    pub shut_out_to: u64,
 }
 
 /// What a lane knows of a ticket.
@@ -84,6 +97,7 @@ pub enum Receipt<'a> {
 pub struct ReceiptUpdate<'a> {
     pub id: ReceiptId,
     pub marks: ClientMarks,
+    pub origin: ReceiptOrigin,
     pub receipt: Option<Receipt<'a>>,
     /// Until this Unix time in seconds the receipt outlasts the floors, or 0.
     pub pinned_until_s: u32,
@@ -102,15 +116,47 @@ impl ReceiptId {
     }
 }
 
-impl ReceiptTable<'_, '_> {
-    /// `shut_out_to` is a further floor, which the lane does not store.
+impl ReceiptOrigin {
+    /// The origin of a request in `hash_slot`. Unless `may_narrow_marks`, its client's marks go to every target of a
+    /// reshape: a node of release 0.4.0 would not note that the client has used a second hash slot.
     #[inline]
-    pub fn status(&self, id: ReceiptId, shut_out_to: u64) -> Result<TicketStatus, TxnAbort> {
-        let floor = self.root.floors.of(id.client).max(shut_out_to);
+    pub fn new(user: &str, seed: u64, hash_slot: u16, may_narrow_marks: bool) -> Self {
+        let hash = || ReceiptId::new(user, 0, 0, seed).client % u64::from(u8::MAX);
+        let user = if user == "default" { 0 } else { 1 + hash() as u8 };
+        Self { user, hash_slot: Some(hash_slot), is_only_hash_slot: may_narrow_marks }
+    }
+}
+
+impl ReceiptTable<'_, '_> {
+    /// Counts `shut_out_to` as a floor in the lane's time, and returns the whole floor of the ticket's client.
+    #[inline]
+    pub fn heed(&mut self, ticket: &LaneTicket) -> u64 {
+        self.now_us = self.now_us.max(ticket.shut_out_to);
+        self.root.floors.of(ticket.id.client).max(ticket.shut_out_to)
+    }
+
+    /// The lane's time for tickets. No floor is above it, and leads are measured from it. So every client may use the
+    /// number that follows it, whatever a clock has done.
+    #[inline]
+    pub fn horizon(&self) -> u64 {
+        self.now_us.max(self.root.floors.fast)
+    }
+
+    /// The highest number that even a full table takes. To forget a receipt above the horizon moves the horizon, so
+    /// only clients that a floor has sent there may do that.
+    #[inline]
+    pub fn tolerated_number(&self) -> u64 {
+        let is_sent_ahead = self.horizon() > self.clock_us + TOLERATED_LEAD_US;
+        self.horizon().saturating_add(if is_sent_ahead { TOLERATED_LEAD_US } else { 1 })
+    }
+
+    #[inline]
+    pub fn status(&mut self, ticket: &LaneTicket) -> Result<TicketStatus, TxnAbort> {
+        let (id, floor) = (ticket.id, self.heed(ticket));
         let latest = self.find_latest(id)?.map(|it| it.slot);
         if id.number > floor && latest.is_none_or(|it| it.id().number < id.number) {
             // Such a receipt could not be forgotten without shutting out numbers that are still to come.
-            let accepted = self.now_us.max(shut_out_to).saturating_add(1);
+            let accepted = self.horizon().saturating_add(1);
             let is_ahead = id.number.saturating_sub(accepted) > MAX_LEAD_US;
             return Ok(if is_ahead {
                 TicketStatus::Ahead { accepted }
@@ -118,32 +164,48 @@ impl ReceiptTable<'_, '_> {
                 TicketStatus::Fresh
             });
         }
-        self.status_of_old(id, floor, latest.map(|it| it.marks()).unwrap_or_default())
+        self.status_of_old(id, floor, latest.map(|it| it.marks()))
     }
 
     fn status_of_old(
         &self,
         id: ReceiptId,
         floor: u64,
-        marks: ClientMarks,
+        marks: Option<ClientMarks>,
     ) -> Result<TicketStatus, TxnAbort> {
         let slot = self.find_reply(id)?.map(|it| it.slot);
-        if let Some(reply) = slot.map(|it| it.reply()).filter(|it| *it != StoredReply::Waiting) {
-            return Ok(TicketStatus::Answered(self.read_reply(reply)?));
+        if let Some(answered) = slot.filter(|it| !it.is_note()) {
+            return Ok(TicketStatus::Answered(self.read_reply(answered.reply())?));
         }
+        // Marks that have been forgotten may have passed the note. Only a floor covers them.
+        let note = slot.filter(|note| marks.is_some() && self.is_pinned(note));
+        let marks = marks.unwrap_or_default();
         let is_unkept = id.number < marks.kept_from;
         let is_forgotten = id.number <= floor || (is_unkept && marks.is_forced);
         // A late write must not undo a later one of its client. [ticket-fences]
         let is_superseded = (id.number <= marks.fence || (is_unkept && !marks.is_forced))
             && follows_rule(Rule::TicketFences);
         Ok(match slot {
-            None if is_forgotten => {
+            _ if is_forgotten && note.is_none() => {
                 TicketStatus::Forgotten { floor: floor.max(marks.kept_from).max(marks.fence) }
             }
             _ if is_superseded => TicketStatus::Superseded,
-            Some(waiting) => TicketStatus::Waiting { until_s: waiting.pinned_until_s() },
+            Some(note) => TicketStatus::Waiting { until_s: note.pinned_until_s() },
             None => TicketStatus::Fresh,
         })
+    }
+
+    /// Whether a fresh request that waits should leave a note now, since its floor may pass it soon.
+    pub fn calls_for_note(&mut self, ticket: &LaneTicket) -> bool {
+        let (number, floor) = (ticket.id.number, self.heed(ticket));
+        let is_due = |age_us| age_us >= UNNOTED_AGE_US || number < floor + UNNOTED_MARGIN_US;
+        self.horizon().checked_sub(number).is_some_and(is_due)
+    }
+
+    /// The latest slot of the ticket's client, if its marks would not follow the ticket's hash slot in a reshape.
+    pub fn find_narrow_marks(&self, ticket: &LaneTicket) -> Result<Option<PlacedSlot>, TxnAbort> {
+        let is_narrow = |it: ReceiptOrigin| it.joined_by(ticket.origin) != it;
+        Ok(self.find_latest(ticket.id)?.filter(|it| is_narrow(it.slot.origin())))
     }
 
     pub fn read_reply(&self, reply: StoredReply) -> Result<Option<Vec<u8>>, TxnAbort> {
@@ -159,62 +221,67 @@ impl ReceiptTable<'_, '_> {
     }
 
     /// Stores a receipt and merges its client's marks. If the table has no room, a floor is raised instead. Returns
-    /// false if that floor would be far in the future, where it would shut out clients with good clocks.
+    /// false if that floor would be in the future, where it would shut out clients with good clocks.
+    ///
+    /// The lane must have no receipt of the ticket. If it has a note, the update must be pinned.
     #[inline]
     pub fn update(&mut self, update: ReceiptUpdate<'_>) -> Result<bool, TxnAbort> {
-        let ReceiptUpdate { id, pinned_until_s, .. } = update;
+        let ReceiptUpdate { id, origin, pinned_until_s, .. } = update;
         // A copy must hear that the request no longer waits, even if its receipt gets no slot.
         self.log_change(id);
         if !self.root.has_table() && !self.create()? {
             if !update.frees_memory {
                 return Err(TxnAbort::Full);
             }
-            self.raise_floor(id);
-            return Ok(true);
+            return Ok(self.cover_unstored(id));
         }
-        let reply = self.store_reply(id, update.receipt)?;
+        let reply = self.store_reply(update)?;
         let (offset, old) = match self.find_latest(id)? {
             Some(found) => (found.offset, Some(found.slot)),
             None => {
-                let Some(offset) = self.take_slot(id.latest_hash(), id, update.marks)? else {
+                let Some(offset) =
+                    self.take_slot(id.latest_hash(), id, update.marks, origin.user)?
+                else {
                     self.free_reply(reply);
-                    self.forget_waiting(id)?;
-                    // A client that a floor has sent ahead of the clock must not be sent back.
-                    let tolerated = self.now_us.max(self.root.floors.fast) + TOLERATED_LEAD_US;
-                    self.raise_floor(id);
-                    return Ok(id.number <= tolerated);
+                    self.forget_note(id)?;
+                    return Ok(self.cover_unstored(id));
                 };
                 (offset, None)
             }
         };
         let marks = old.map_or(update.marks, |old| old.marks().merged(update.marks));
+        let own = || Slot::earlier(id, pinned_until_s, reply, origin);
+        let displaced = || old.map(|old| Slot::earlier(old.id(), 0, old.reply(), old.origin()));
+        let joined = old.map_or(origin, |old| origin.joined_by(old.origin()));
         let (latest, earlier) = match old {
             Some(old) if old.id().number >= id.number => {
-                (Slot::latest(old.id(), marks, old.reply()), [None, Some((id, reply))])
+                let joined = old.origin().joined_by(origin);
+                (Slot::latest(old.id(), marks, old.reply(), joined), [None, Some(own())])
             }
             // Only an earlier slot has room to say that it is pinned.
             _ if pinned_until_s != 0 => {
-                let displaced = old.map(|old| (old.id(), old.reply()));
-                (Slot::latest(id, marks, StoredReply::Absent), [displaced, Some((id, reply))])
+                (Slot::latest(id, marks, StoredReply::Absent, joined), [displaced(), Some(own())])
             }
-            _ => (Slot::latest(id, marks, reply), [old.map(|old| (old.id(), old.reply())), None]),
+            _ => (Slot::latest(id, marks, reply, joined), [displaced(), None]),
         };
         self.write_slot(offset, latest)?;
-        if let [Some((displaced, reply)), _] = earlier {
-            self.add_earlier(Slot::earlier(displaced, 0, reply), latest.marks())?;
-        }
-        if let [_, Some((id, reply))] = earlier {
-            self.add_earlier(Slot::earlier(id, pinned_until_s, reply), latest.marks())?;
+        for slot in earlier.into_iter().flatten() {
+            self.add_earlier(slot, latest.marks())?;
         }
         Ok(true)
     }
 
+    /// Raises a floor over an update that has no slot, and returns whether that floor is tolerable.
+    #[cold]
+    fn cover_unstored(&mut self, id: ReceiptId) -> bool {
+        let is_tolerated = id.number <= self.tolerated_number();
+        self.raise_floor(id);
+        is_tolerated
+    }
+
     #[inline]
-    fn store_reply(
-        &mut self,
-        id: ReceiptId,
-        receipt: Option<Receipt<'_>>,
-    ) -> Result<StoredReply, TxnAbort> {
+    fn store_reply(&mut self, update: ReceiptUpdate<'_>) -> Result<StoredReply, TxnAbort> {
+        let ReceiptUpdate { id, origin, receipt, .. } = update;
         let reply = match receipt {
             None => return Ok(StoredReply::Absent),
             Some(Receipt::Waiting) => return Ok(StoredReply::Waiting),
@@ -223,18 +290,18 @@ impl ReceiptTable<'_, '_> {
                 reply.strip_suffix(LINE_END).expect("a reply ends a line")
             }
         };
-        let mut inline = [0; INLINE_REPLY_BYTES];
-        if let Some(start) = inline.get_mut(..reply.len()) {
-            start.copy_from_slice(reply);
+        if reply.len() <= origin.inline_reply_bytes() {
+            let mut inline = [0; INLINE_REPLY_BYTES];
+            inline[..reply.len()].copy_from_slice(reply);
             return Ok(StoredReply::Inline(inline, reply.len() as u8));
         }
-        let has_room = self.make_room_for_reply(id, Self::reply_block_bytes(reply))?;
+        let has_room = self.make_room_for_reply(id, origin.user, Self::reply_block_bytes(reply))?;
         let block = if has_room { self.add_reply_block(id, reply)? } else { None };
         self.allowance();
         Ok(block.unwrap_or(StoredReply::Dropped))
     }
 
-    /// Stores a slot that is not its client's latest, unless it is needless. It replaces a waiting one.
+    /// Stores a slot that is not its client's latest, unless it is needless. A pinned one replaces a note.
     #[inline]
     fn add_earlier(&mut self, slot: Slot, marks: ClientMarks) -> Result<(), TxnAbort> {
         let (id, reply) = (slot.id(), slot.reply());
@@ -242,26 +309,26 @@ impl ReceiptTable<'_, '_> {
             return Ok(());
         }
         if slot.pinned_until_s() != 0
-            && let Some(waiting) = self.find_earlier(id)?
+            && let Some(former) = self.find_earlier(id)?
         {
-            return self.write_slot(waiting.offset, slot);
+            assert!(former.slot.is_note(), "a ticket has one receipt");
+            return self.write_slot(former.offset, slot);
         }
         if self.is_needless(&slot, marks) {
             self.free_reply(reply);
             return Ok(());
         }
-        match self.take_slot(id.earlier_hash(), id, marks)? {
+        match self.take_slot(id.earlier_hash(), id, marks, slot.user())? {
             Some(offset) => self.write_slot(offset, slot),
             None => {
                 self.free_reply(reply);
-                self.force_mark(id)
+                self.cover(&slot)
             }
         }
     }
 
     /// Removes the slot which says that `id` has not run, if there is one.
-    pub fn forget_waiting(&mut self, id: ReceiptId) -> Result<(), TxnAbort> {
-        let waiting = self.find_earlier(id)?.filter(|it| it.slot.reply() == StoredReply::Waiting);
-        waiting.map_or(Ok(()), |it| self.free_slot(it))
+    pub fn forget_note(&mut self, id: ReceiptId) -> Result<(), TxnAbort> {
+        self.find_note(id)?.map_or(Ok(()), |it| self.free_slot(it))
     }
 }

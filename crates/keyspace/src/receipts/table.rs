@@ -23,6 +23,7 @@ pub struct ReceiptTable<'a, 't> {
     stored_root: ReceiptRoot,
     /// The node's clock, or the lane's floor if that is later.
     pub now_us: u64,
+    pub clock_us: u64,
 }
 
 /// A slot, and where it is.
@@ -53,7 +54,7 @@ impl<'a, 't> ReceiptTable<'a, 't> {
         let root = heap.receipt_root()?;
         // A former owner's clock may have left the floor in the future. Numbers must then go on from there.
         let now_us = clock_us.max(root.floors.common);
-        Ok(Self { heap, root, stored_root: root, now_us })
+        Ok(Self { heap, root, stored_root: root, now_us, clock_us })
     }
 
     #[inline]
@@ -135,13 +136,22 @@ impl<'a, 't> ReceiptTable<'a, 't> {
         self.find(id.earlier_hash(), |slot| slot.id() == id && slot.is_earlier())
     }
 
-    /// The slot that has the reply of `id`.
+    /// The slot that has the reply of `id`, or else its note.
     pub fn find_reply(&self, id: ReceiptId) -> Result<Option<PlacedSlot>, TxnAbort> {
-        let has_it = |it: &PlacedSlot| it.slot.id() == id && it.slot.reply() != StoredReply::Absent;
-        match self.find_latest(id)?.filter(has_it) {
-            None => self.find_earlier(id),
-            latest => Ok(latest),
+        let has_it = |slot: &Slot| slot.id() == id && slot.reply() != StoredReply::Absent;
+        if let Some(latest) = self.find_latest(id)?.filter(|it| has_it(&it.slot)) {
+            return Ok(Some(latest));
         }
+        // A lane that release 0.4.0 has merged may have both.
+        match self.find(id.earlier_hash(), |slot| has_it(slot) && !slot.is_note())? {
+            None => self.find_note(id),
+            answered => Ok(answered),
+        }
+    }
+
+    /// The slot which says that `id` has not run.
+    pub fn find_note(&self, id: ReceiptId) -> Result<Option<PlacedSlot>, TxnAbort> {
+        self.find(id.earlier_hash(), |slot| slot.id() == id && slot.is_note())
     }
 
     #[inline]
@@ -329,15 +339,26 @@ impl<'a, 't> ReceiptTable<'a, 't> {
         Ok(replies.chain([bucket.span()]).chain(directory).collect())
     }
 
-    /// Updates what points to a block that compaction has moved to `span`.
-    pub fn handle_move(&mut self, part: ReceiptPart, span: ByteRange) -> Result<(), TxnAbort> {
+    /// Updates what points to a block that compaction has moved from `former` to `span`.
+    pub fn handle_move(
+        &mut self,
+        part: ReceiptPart,
+        former: ByteRange,
+        span: ByteRange,
+    ) -> Result<(), TxnAbort> {
         let ByteRange { start, .. } = span;
         match part {
             ReceiptPart::Directory => self.root.directory = start,
             ReceiptPart::Bucket => self.point_to(Bucket(start), self.range_of(Bucket(start))?)?,
             ReceiptPart::Reply => {
-                let id = zerocopy::transmute!(self.heap.array::<16>(start)?);
-                let owner = self.find_reply(id)?.expect("every long reply has a slot");
+                let id: ReceiptId = zerocopy::transmute!(self.heap.array::<16>(start)?);
+                let reply = StoredReply::Block { start: former.start, size: former.size() };
+                let points_to_it = |slot: &Slot| slot.id() == id && slot.reply() == reply;
+                let owner = match self.find(id.latest_hash(), points_to_it)? {
+                    None => self.find(id.earlier_hash(), points_to_it)?,
+                    latest => latest,
+                };
+                let owner = owner.expect("every long reply has a slot");
                 let slot = owner.slot.with(StoredReply::Block { start, size: span.size() });
                 self.heap.memory.write(owner.offset, slot.as_bytes())?;
             }

@@ -62,6 +62,9 @@ const STEPS_PER_TURN: usize = 16384;
 /// About what a message takes in the inbox, beside its bytes.
 const INBOX_OVERHEAD_BYTES: usize = 64;
 
+/// From this cluster version on, every node knows [`PubSubMessage::GapInChannels`].
+const NARROW_GAP_VERSION: cluster::ProtocolVersion = cluster::ProtocolVersion(5);
+
 /// Who is to hear that a message has been delivered.
 #[derive(Clone, Copy)]
 enum Sender {
@@ -131,8 +134,11 @@ pub struct Broker {
     /// How many of each peer's messages have been delivered since it was last told.
     unacknowledged: BTreeMap<NodeId, u64>,
     has_gap: bool,
-    untold_gaps: BTreeSet<NodeId>,
-    told_while_away: BTreeSet<NodeId>,
+    /// The patterns of the channels that have a gap here.
+    gaps_in_channels: BTreeSet<String>,
+    /// Each with the patterns of its channels.
+    untold_gaps: BTreeSet<(NodeId, Vec<String>)>,
+    told_while_away: BTreeSet<(NodeId, Vec<String>)>,
     has_gap_in_events: bool,
     has_steps_left: bool,
 }
@@ -144,22 +150,34 @@ impl Broker {
     }
 
     /// A gateway's client is about to publish here, though another node still owes `node` an earlier message of it.
-    pub fn tell_of_gap(&mut self, node: NodeId) {
-        self.untold_gaps.insert(node);
+    /// That message is on a channel which matches one of the patterns.
+    pub fn tell_of_gap(&mut self, node: NodeId, channel_patterns: &[String]) {
+        self.untold_gaps.insert((node, channel_patterns.to_vec()));
     }
 
     fn send_gaps(&mut self, peers: &mut Peers<'_>) {
         // A link keeps all that it is given, so a node that is away is told only once.
         self.told_while_away
-            .retain(|&node| peers.state_of(node).is_some() && !peers.is_responsive(node));
-        for node in std::mem::take(&mut self.untold_gaps) {
+            .retain(|&(node, _)| peers.state_of(node).is_some() && !peers.is_responsive(node));
+        for (node, patterns) in std::mem::take(&mut self.untold_gaps) {
             if node == peers.local {
-                self.has_gap = true;
+                self.handle_gap_in_channels(patterns);
             } else if peers.state_of(node).is_some()
-                && (peers.is_responsive(node) || self.told_while_away.insert(node))
+                && (peers.is_responsive(node)
+                    || self.told_while_away.insert((node, patterns.clone())))
             {
-                peers.send(node, PubSubMessage::Gap);
+                let may_narrow = peers.map.settings.cluster_version >= NARROW_GAP_VERSION;
+                let narrow = may_narrow.then_some(PubSubMessage::GapInChannels(patterns));
+                peers.send(node, narrow.unwrap_or(PubSubMessage::Gap));
             }
+        }
+    }
+
+    fn handle_gap_in_channels(&mut self, patterns: Vec<String>) {
+        if patterns.iter().any(|pattern| pattern == "*") {
+            self.has_gap = true;
+        } else {
+            self.gaps_in_channels.extend(patterns);
         }
     }
 
@@ -170,6 +188,7 @@ impl Broker {
             && self.inbox.is_empty()
             && !self.directory.is_calling()
             && !self.has_gap
+            && self.gaps_in_channels.is_empty()
             && self.untold_gaps.is_empty()
             && !self.has_gap_in_events
             && self.held_barriers.is_empty()
@@ -316,6 +335,11 @@ impl Broker {
         std::mem::take(&mut self.has_gap)
     }
 
+    /// The same for the subscribers to some channels. Returns their patterns.
+    pub fn take_gaps_in_channels(&mut self) -> BTreeSet<String> {
+        std::mem::take(&mut self.gaps_in_channels)
+    }
+
     /// The same for the subscribers to events of keys alone.
     pub fn take_gap_in_events(&mut self) -> bool {
         std::mem::take(&mut self.has_gap_in_events)
@@ -420,6 +444,7 @@ impl Broker {
                 released.into_iter().for_each(|id| batches.complete(id));
             }
             PubSubMessage::Gap => self.has_gap = true,
+            PubSubMessage::GapInChannels(patterns) => self.handle_gap_in_channels(patterns),
             PubSubMessage::GapInEvents(()) => self.has_gap_in_events = true,
             PubSubMessage::Backlog(backlog) => self.witnessed.handle_backlog(peer, backlog),
         }

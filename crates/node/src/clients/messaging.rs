@@ -219,6 +219,9 @@ impl Node {
                 "other nodes have ended, or could not reach this one for too long",
             );
         }
+        for pattern in clients.runner.messaging.broker.take_gaps_in_channels() {
+            clients.close_subscribers_within(&pattern);
+        }
         if clients.runner.messaging.broker.take_gap_in_events() {
             clients.close_subscribers_to_events();
         }

@@ -113,6 +113,14 @@ impl ClientConns {
         self.close_for_gap(subscribers, why);
     }
 
+    pub(super) fn close_subscribers_within(&mut self, pattern: &str) {
+        let subscribers = self.runner.engine.subscriptions().subscribers_within(pattern.as_bytes());
+        self.close_for_gap(
+            Vec::from_iter(subscribers),
+            "a publisher's earlier node could not reach this one",
+        );
+    }
+
     pub(super) fn close_subscribers_to_events(&mut self) {
         let subscribers =
             Vec::from_iter(self.runner.engine.subscriptions().subscribers_to_events());

@@ -4,6 +4,7 @@
 //! [`Job`], and a field of [`Jobs`].
 
 mod backup;
+mod clock_report;
 mod duty_cycle;
 mod eviction;
 mod job;
@@ -23,6 +24,7 @@ use cluster::{ClusterMap, LaneId, MonoTime, NodeId, NodeStats};
 
 use self::backup::BackupWriter;
 pub use self::backup::backup_bytes;
+use self::clock_report::ClockReporter;
 use self::eviction::Evictor;
 pub use self::job::{Job, JobTable, LentLanes, TurnBudget};
 use self::journals::JournalScheduler;
@@ -53,6 +55,7 @@ pub struct Jobs {
     evictor: Evictor,
     training: TrainingScheduler,
     backup: Option<BackupWriter>,
+    clock_reporter: ClockReporter,
     restore: Option<RestoreScheduler>,
     reshaper: Reshaper,
     /// The driver does a live import's work, as a client of the lanes, and reports this.
@@ -77,6 +80,7 @@ impl Jobs {
             evictor: Evictor::new(stopwatch_us),
             training: TrainingScheduler::new(limits.training, table.compressor_mut(), now),
             backup: None,
+            clock_reporter: ClockReporter::default(),
             restore: None,
             reshaper: Reshaper::new(stopwatch_us),
             import: None,
@@ -132,9 +136,12 @@ impl Jobs {
         }
     }
 
-    /// A request for the time by which to date the backup, if one is due.
+    /// A request for the hosts' time, if one is due.
     pub fn poll_time_request(&mut self, now: cluster::ClockReading) -> Option<cluster::FromNode> {
-        self.backup.as_mut()?.poll_time_request(now)
+        match &mut self.backup {
+            Some(backup) => backup.poll_time_request(now),
+            None => self.clock_reporter.poll_request(now.instant),
+        }
     }
 
     /// Returns the answer for the controller that sent `report`.
@@ -143,7 +150,10 @@ impl Jobs {
         table: &mut JobTable<'_>,
         report: cluster::TimeReport,
     ) -> Option<cluster::FromNode> {
-        self.backup.as_mut()?.handle_time(report, table, table.clocks)
+        match &mut self.backup {
+            Some(backup) => backup.handle_time(report, table, table.clocks),
+            None => ClockReporter::answer(report, table.clocks),
+        }
     }
 
     /// Whether the backup has news for the controllers that has not been taken yet.

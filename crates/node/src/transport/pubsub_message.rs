@@ -84,6 +84,9 @@ pub enum PubSubMessage<'a> {
     /// The same as `Gap`, for events of keys alone.
     #[serde(with = "wire::AddedVariant::<3>")]
     GapInEvents(()),
+    /// The same as `Gap`, for the channels that match one of these patterns.
+    #[serde(with = "wire::AddedVariant::<5>")]
+    GapInChannels(Vec<String>),
 }
 
 /// Whether the sender has messages for a node that it cannot reach.
@@ -117,6 +120,7 @@ impl PubSubMessage<'_> {
             | Self::Delivered { .. }
             | Self::Gap
             | Self::GapInEvents(())
+            | Self::GapInChannels(_)
             | Self::Backlog(_) => None,
         }
     }

@@ -220,10 +220,11 @@ fn a_key_that_a_long_script_finds_expired_is_announced_before_the_script_writes_
     let (listener, last) = (DirectClient::connect(&mut world, &key), format!("{key}{KEYS}"));
     listener.ask(&mut world, &["CONFIG", "SET", "notify-keyspace-events", "K$x"]);
     listener.ask(&mut world, &["SUBSCRIBE", &format!("__keyspace@0__:{last}")]);
-    // The key expires while its `SET` is being saved, which is well before maintenance would look at it.
+    // The key expires at once, which is well before maintenance would look at it.
     let client = DirectClient::connect(&mut world, &key);
     client.send_and_forget(&mut world, &["SET", &last, "old", "PX", "1"]);
     assert_eq!(await_reply(&mut world, client), "+OK");
+    world.wait(2);
     client.send_and_forget(&mut world, &["EVAL", ADVANCE, "1", &key, &KEYS.to_string()]);
     assert_eq!(await_reply(&mut world, client), ":2");
     world.wait(1000);

@@ -166,11 +166,11 @@ fn readers_at_a_node_that_keeps_its_lanes(count: usize) -> (World, String) {
 fn a_readers_place_follows_a_handover_that_its_node_had_given_up_on() {
     let mut late_handovers = 0;
     // The controllers pause at each moment at which they may have decided on the handover.
-    for quarters in 120..150 {
+    for sixteenths in 480..600 {
         let (world, key) = &mut readers_at_a_node_that_keeps_its_lanes(1);
         let former = world.holder(0);
         world.terminate(former);
-        world.run_until(world.network.now + millis(quarters) / 4).unwrap();
+        world.run_until(world.network.now + millis(sixteenths) / 16).unwrap();
         world.inject(Fault::Pause(CONTROLLERS.to_vec(), millis(550)));
         world.wait(540);
         let is_late = world.holder(0) == former;

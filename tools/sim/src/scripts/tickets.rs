@@ -199,6 +199,20 @@ fn a_flush_of_the_cluster_shuts_out_a_ticket_that_no_lane_has_seen() {
 }
 
 #[test]
+fn with_no_backup_a_controller_s_slow_clock_lets_no_ticket_run_again() {
+    let mut world = quiet_cluster(9);
+    world.processes.controllers.values_mut().for_each(|it| it.clock.skew_us -= 60_000_000);
+    world.wait(3000);
+    let (key, ticket) = (world.key_at(0), world.ticket(1, 0));
+    assert_eq!(world.count_once(&ticket, &key), ":1\r\n");
+    world.restart_all(&world.holders(0..3));
+    world.await_recovery().unwrap();
+    world.accept_loss().unwrap();
+    world.await_recovery().unwrap();
+    assert!(world.count_once(&ticket, &key).starts_with(FORGOTTEN));
+}
+
+#[test]
 fn a_repeat_is_not_answered_before_its_receipt_is_saved() {
     assert_needed(Rule::RepeatWaits, "silence", || {
         let mut world = quiet_cluster(6);

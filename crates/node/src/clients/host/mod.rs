@@ -308,9 +308,9 @@ impl CommandHost for RequestAttempt<'_, '_, '_> {
         self.messaging.broker.owed_nodes()
     }
 
-    fn tell_of_gap(&mut self, node: NodeId) {
+    fn tell_of_gap(&mut self, node: NodeId, channel_patterns: &[String]) {
         if self.node.map.is_some_and(|map| map.members.contains_key(&node)) {
-            self.messaging.broker.tell_of_gap(node);
+            self.messaging.broker.tell_of_gap(node, channel_patterns);
         }
     }
 

@@ -13,6 +13,8 @@ use std::time::Duration;
 use backup::{DateDoubt, DoubtChange};
 use cluster::{ClockReading, FromNode, MonoTime, TimeReport};
 
+use crate::jobs::clock_report::{MAX_ROUND_TRIP, REQUEST_INTERVAL, measure_lead};
+
 /// A clock within this of the median is left alone.
 const TOLERANCE_US: i64 = 1_000_000;
 /// One that has only just got further is drifting, and is drawn back at once.
@@ -29,9 +31,6 @@ const OUTVOTED_GAP_US: i64 = 30_000_000;
 /// A backup needs no controller, so it goes by the node's own clock if no median comes in this time
 /// after it first has a lane to serve.
 const FIRST_MEDIAN_TIMEOUT: Duration = Duration::from_secs(3);
-const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
-/// A slower answer says too little of the present time.
-const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
 /// A dispute is recorded once it has lasted this long. Every other node has then seen it too, and can remove
 /// the record if this one dies.
 const DOUBT_DELAY: Duration = Duration::from_secs(2);
@@ -140,14 +139,9 @@ impl BackupClock {
         report: TimeReport,
         now: ClockReading,
     ) -> Option<(FromNode, bool)> {
-        let round_trip = now.instant - report.requested_at;
-        if round_trip > MAX_ROUND_TRIP {
-            return None;
-        }
+        let (least_ahead_us, ahead_us) = measure_lead(&report, now)?;
+        let delay_us = ahead_us - least_ahead_us;
         self.correct(now);
-        // The monotonic clock may run slow.
-        let delay_us = round_trip.as_micros() as i64 * 9 / 8;
-        let ahead_us = now.unix_us.wrapping_sub(report.unix_us).cast_signed();
         let beyond_own = |(least_us, most_us): (i64, i64)| {
             let most_us = most_us.max(least_us).saturating_add(delay_us);
             (least_us.saturating_sub(ahead_us), most_us.saturating_sub(ahead_us))
@@ -157,7 +151,7 @@ impl BackupClock {
             report.dating_ahead_us.map(beyond_own),
             now.instant,
         );
-        let ahead_us = (ahead_us.saturating_sub(delay_us), ahead_us);
+        let ahead_us = (least_ahead_us, ahead_us);
         let correction_us =
             (!matches!(self.agreement, Agreement::Awaited(_))).then_some(self.correction_us);
         Some((

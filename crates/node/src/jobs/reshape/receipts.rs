@@ -1,7 +1,6 @@
 //! Which of a source lane's receipts have yet to be sent.
 //!
-//! A receipt does not say which slot it is for, and a client's fence is for all of them. So every target gets every
-//! receipt, and forgets the needless ones as they age.
+//! [`ReceiptCopy::for_lane`] says which targets get each.
 //!
 //! Each write to a hot key has a new receipt, so the changes can come faster than they are sent. But the table is
 //! bounded. A copy that falls behind therefore stops following it, and copies it whole once the lane has closed.
@@ -75,10 +74,13 @@ impl ReceiptBacklog {
     }
 
     pub fn close(&mut self) {
-        self.is_closed = true;
+        if std::mem::replace(&mut self.is_closed, true) {
+            return;
+        }
+        // A note ends with its client's marks, which the log tells under another request's id.
+        self.unread.extend(&self.waiting);
         if self.stage == Stage::Behind {
             self.stage = Stage::Unbegun;
-            self.unread.clone_from(&self.waiting);
         }
     }
 

@@ -299,10 +299,15 @@ impl SourceCopy {
             // The step may itself have deleted expired keys.
             self.note_changes(lane.data_mut(), limits);
             let Some(copy) = copy else { continue };
-            if copy.is_receipt() {
-                bytes += copy.size_bytes() * self.targets.len();
-                (0..self.targets.len())
-                    .for_each(|it| parts.entry(it).or_default().push(copy.clone()));
+            if let Some(receipt) = copy.receipt() {
+                for (target, (range, _)) in self.targets.iter().enumerate() {
+                    let Some(own) = receipt.for_lane(range.first.0..=range.last.0) else {
+                        continue;
+                    };
+                    let own = KeyCopy::of_receipt(own);
+                    bytes += own.size_bytes();
+                    parts.entry(target).or_default().push(own);
+                }
                 continue;
             }
             let slot = commands::slot_of(&copy.key);

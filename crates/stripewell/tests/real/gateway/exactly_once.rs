@@ -106,7 +106,7 @@ fn every_kind_of_write_through_a_gateway_runs_once_while_links_break_and_nodes_d
 }
 
 #[test]
-fn a_gateway_begins_to_use_tickets_once_the_cluster_s_version_is_raised() -> Result<()> {
+fn a_gateway_has_tickets_all_through_an_upgrade() -> Result<()> {
     let Some(plan) = crate::released::released_plan() else { return Ok(()) };
     let mut cluster = TestCluster::start(plan)?;
     let gateway = TestGateway::start(&cluster, "")?;
@@ -119,18 +119,18 @@ fn a_gateway_begins_to_use_tickets_once_the_cluster_s_version_is_raised() -> Res
             Ok(())
         })
     };
-    check_tickets("gateway_tickets:0")?;
+    check_tickets("gateway_tickets:1")?;
     cluster.set_binary(BINARY);
     for process in cluster.parts() {
         cluster.terminate(process)?;
         cluster.restart(process)?;
         cluster.wait_until("protected")?;
     }
-    check_tickets("gateway_tickets:0")?;
+    check_tickets("gateway_tickets:1")?;
     play_round(&mut gateway.client()?, "before", 0)?;
     // The map may still list a node's former process.
     wait_for("the version to be raised", TEST_TIMEOUT, || {
-        cluster.run(&["set", "cluster-version", "4"])
+        cluster.run(&["set", "cluster-version", "5"])
     })?;
     wait_for("the gateway to use tickets", TEST_TIMEOUT, || check_tickets("gateway_tickets:1"))?;
     assert_exact_while_links_break(&cluster, &gateway)
@@ -321,15 +321,19 @@ fn a_script_that_only_reads_is_answered_while_its_stripe_takes_no_writes() -> Re
     let (gateway, _dir) = TestGateway::to_scripted_node(1, |socket| {
         let (slots, mut link) =
             (all_slots_at(socket.local_addr()?.port()), RawClient::over(socket));
-        let mut reply = String::new();
+        let (mut reply, mut is_optional) = (String::new(), false);
         loop {
             let request = String::from_utf8(link.exchange(reply.as_bytes())?)?;
             reply = match request.lines().nth(2) {
                 Some("CLUSTER") => slots.clone(),
-                Some("ONCE" | "INCR") => "-NOREPLICAS too few parities\r\n".to_owned(),
+                Some("ONCE") if !is_optional || request.contains("INCR") => {
+                    "-NOREPLICAS too few parities\r\n".to_owned()
+                }
+                Some("EVAL" | "BLPOP" | "INCR") => "-ERR this write has no ticket\r\n".to_owned(),
                 _ if request.contains("TICKETS") => format!(":{}\r\n", unix_us()?),
                 _ => "+OK\r\n".to_owned(),
             };
+            is_optional = request.contains("OPTIONAL");
         }
     })?;
     let mut client = gateway.client()?;
@@ -397,5 +401,16 @@ fn a_node_skips_the_writes_behind_one_whose_ticket_it_refuses_and_settles_a_tick
     let replies = pipeline(&mut link, &requests)?;
     let parts = ["-ERR ticket ahead", "-SKIPPED", ":1", ":1", "-UNRUN", "-UNRUN"];
     ensure!(replies[2..].iter().zip(parts).all(|(reply, it)| reply.contains(it)), "{replies:?}");
+    Ok(())
+}
+
+#[test]
+fn a_blocked_read_ignores_its_ticket_at_a_gateway() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let (mut client, text) = (gateway.client()?, "x".repeat(2000));
+    assert_eq!(client.call(&["XADD", "events", "1-0", "text", &text])?, "1-0");
+    let reply = client.exchange(b"ONCE 1.2.2.0 XREAD BLOCK 0 STREAMS events 0\r\n")?;
+    ensure!(String::from_utf8(reply)?.contains(&text));
     Ok(())
 }

@@ -256,3 +256,69 @@ fn known_bug_a_gateway_cannot_count_or_flush_keys_while_slots_keep_moving() -> R
     ensure!(reply == "0" || reply.starts_with("-TRYAGAIN"), "{reply}");
     expect_failure(|| Ok(if reply == "0" { Outcome::Held } else { Outcome::Shown(reply) }))
 }
+
+/// A gateway to a node at which `answer` gives the replies that matter. It is told whether the link has carried a
+/// client's request, and the link's last two requests.
+fn gateway_to_node_that(
+    answer: fn(bool, &str, &str) -> Option<String>,
+) -> Result<(TestGateway, tempfile::TempDir)> {
+    TestGateway::to_scripted_node(1, move |socket| {
+        let (port, mut link) = (socket.local_addr()?.port(), RawClient::over(socket));
+        let (mut reply, mut former, mut has_client) = (String::new(), String::new(), false);
+        loop {
+            let request = String::from_utf8(link.exchange(reply.as_bytes())?)?;
+            let name = request.lines().nth(2).unwrap_or_default();
+            has_client |= name == "GET";
+            let usual = if name == "CLUSTER" { all_slots_at(port) } else { "+OK\r\n".to_owned() };
+            reply = answer(has_client, &former, &request).unwrap_or(usual);
+            reply = reply.replace("OWN_PORT", &port.to_string());
+            if name != "ASKING" && name != "STRIPEWELL" {
+                former = request;
+            }
+        }
+    })
+}
+
+#[test]
+fn a_gateway_reads_its_map_on_no_client_s_link() -> Result<()> {
+    static READINGS: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
+    let (gateway, _dir) = gateway_to_node_that(|has_client, _, request| {
+        if request.contains("SLOTS") {
+            READINGS[usize::from(has_client)].fetch_add(1, Relaxed);
+        }
+        let is_refused = request.contains("GET") && READINGS[0].load(Relaxed) < 3;
+        is_refused.then(|| "-TRYAGAIN later\r\n".to_owned())
+    })?;
+    let mut client = gateway.client()?;
+    while client.call(&["GET", "key"])? != "OK" {
+        assert_eq!(READINGS[1].load(Relaxed), 0);
+    }
+    assert_eq!(READINGS[1].load(Relaxed), 0);
+    Ok(())
+}
+
+#[test]
+fn a_watched_transaction_hears_that_its_stripe_takes_no_writes() -> Result<()> {
+    let (gateway, _dir) = gateway_to_node_that(|_, _, request| match request.lines().nth(2)? {
+        "SET" => Some("+QUEUED\r\n".to_owned()),
+        "EXEC" => Some("-NOREPLICAS a parity is gone\r\n".to_owned()),
+        _ => None,
+    })?;
+    let replies = pipeline(&mut gateway.client()?, "WATCH key, MULTI, SET key 1, EXEC")?;
+    ensure!(replies[3].contains("-NOREPLICAS"), "{replies:?}");
+    Ok(())
+}
+
+#[test]
+fn a_pop_with_a_timeout_answers_ask_in_the_same_words() -> Result<()> {
+    let (gateway, _dir) = gateway_to_node_that(|_, former, request| {
+        let timeout = request.lines().last()?.to_owned();
+        request.contains("BLPOP").then(|| match former == request {
+            true => format!("+{timeout}\r\n"),
+            false => "-ASK 1 127.0.0.1:OWN_PORT\r\n".to_owned(),
+        })
+    })?;
+    // A timeout that has run out is a millisecond in every try.
+    ensure!(gateway.client()?.call(&["BLPOP", "jobs", "20"])?.parse::<f64>()? > 1.0);
+    Ok(())
+}
