@@ -68,6 +68,7 @@ mod meter;
 mod monitor;
 mod observers;
 mod pubsub;
+mod pubsub_moves;
 mod random;
 mod refusal;
 mod relayed_reads;
@@ -129,8 +130,8 @@ pub use lost_watches::{LOST_WATCH_ERROR, LostWatches, MarkUpdate, can_lose_watch
 pub use manual::manual;
 pub use monitor::MonitorOutput;
 pub use pubsub::{
-    InterestChange, KEYEVENT_PREFIX, Message, MessageOrigin, PubSubAction, Subscriptions,
-    TopicKind, TopicMatch, TopicName, TopicTable, write_change,
+    InterestChange, KEYEVENT_PREFIX, ListedTopics, Message, MessageOrigin, PubSubAction,
+    Subscriptions, TopicKind, TopicMatch, TopicName, TopicTable, write_change,
 };
 pub use refusal::RefusalTerms;
 pub use relayed_reads::{ReaderPlace, RelayedRead};

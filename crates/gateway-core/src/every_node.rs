@@ -1,5 +1,6 @@
-//! Commands that cover all of a single server's keys or scripts, and so here need every node.
+//! Commands that cover all of a single server's keys, scripts or subscribers, and so here need every node.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -106,11 +107,34 @@ async fn complete_round(
     }
 }
 
-pub async fn count_keys(caller: &Caller, args: RequestArgs<'_>) -> Bytes {
+pub async fn add_up(caller: &Caller, args: RequestArgs<'_>) -> Bytes {
     let sum = |counts: Vec<Bytes>| {
         frames::integer(counts.iter().filter_map(|it| frames::parse(it).as_integer()).sum())
     };
     complete_round(caller, &frames::request_of(args), false).await.map_or_else(|error| error, sum)
+}
+
+pub async fn list_channels(caller: &Caller, args: RequestArgs<'_>) -> Bytes {
+    let join = |lists: Vec<Bytes>| {
+        let channels = BTreeSet::from_iter(lists.iter().filter_map(frames::items).flatten());
+        frames::array(&Vec::from_iter(channels))
+    };
+    complete_round(caller, &frames::request_of(args), false).await.map_or_else(|error| error, join)
+}
+
+/// Each node answers with the same channels in the same order, and a count after each.
+pub async fn count_subscribers(caller: &Caller, args: RequestArgs<'_>) -> Bytes {
+    let add = |mut sums: Vec<Bytes>, items: Vec<Bytes>| {
+        for (sum, count) in sums.iter_mut().zip(items).skip(1).step_by(2) {
+            let terms = [&*sum, &count].map(|it| frames::parse(it).as_integer().unwrap_or(0));
+            *sum = frames::integer(terms.iter().sum());
+        }
+        sums
+    };
+    let join = |replies: Vec<Bytes>| {
+        frames::array(&replies.iter().filter_map(frames::items).reduce(add).unwrap_or_default())
+    };
+    complete_round(caller, &frames::request_of(args), false).await.map_or_else(|error| error, join)
 }
 
 pub async fn flush(caller: &Caller, args: RequestArgs<'_>) -> Bytes {

@@ -345,7 +345,7 @@ impl Session {
             && args.split_ticket().0.is_none()
             && let Ok(route) = commands::route(args)
             && route.slot.is_some()
-            && !runs_alone(&route)
+            && is_only_forwarded(&route)
             && (route.is_repeatable || !may_resend)
         {
             (used, count) = (used + length, count + 1);
@@ -464,7 +464,8 @@ impl Session {
                 ticket => (commands::route(args), ticket.flatten()),
             };
             has_met_ticket |= ticket.is_some();
-            let is_forwarded = |route: &Route| caller.is_some() && is_plain && !runs_alone(route);
+            let is_forwarded =
+                |route: &Route| caller.is_some() && is_plain && is_only_forwarded(route);
             if !is_first
                 && !route.as_ref().is_ok_and(|it| {
                     is_forwarded(it)
@@ -714,6 +715,11 @@ impl Wave {
     }
 }
 
+/// `PUBSUB` asks every node, but in a transaction it can only ask that transaction's.
+fn is_only_forwarded(route: &Route) -> bool {
+    !runs_alone(route) && !route.name.starts_with("pubsub|")
+}
+
 /// Whether a request needs more than to be forwarded over a shared link.
 fn runs_alone(route: &Route) -> bool {
     if route.slot.is_some() {
@@ -822,7 +828,13 @@ impl SessionCommands {
             "info" => connection::info(caller, args).await,
             "scan" => every_node::scan(caller, args).await,
             "keys" => every_node::list_keys(caller, args).await,
-            "dbsize" => every_node::count_keys(caller, args).await,
+            "pubsub|channels" | "pubsub|shardchannels" => {
+                every_node::list_channels(caller, args).await
+            }
+            "pubsub|numsub" | "pubsub|shardnumsub" => {
+                every_node::count_subscribers(caller, args).await
+            }
+            "dbsize" | "pubsub|numpat" => every_node::add_up(caller, args).await,
             "randomkey" => every_node::random_key(caller, args).await,
             "flushall" | "flushdb" => every_node::flush(caller, args).await,
             "script|load" => every_node::load_script(caller, args).await,

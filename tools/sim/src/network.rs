@@ -126,6 +126,8 @@ pub struct SimNetwork {
     is_lockstep: bool,
     /// How often one node has written to another.
     pub peer_writes: u64,
+    /// How many bytes that has been.
+    pub peer_bytes: u64,
     digest: FxHasher,
     /// The protocol versions of the process that last started at each actor.
     pub releases: FxHashMap<ActorId, VersionRange>,
@@ -151,6 +153,7 @@ impl SimNetwork {
             held_sockets: Vec::new(),
             is_lockstep: false,
             peer_writes: 0,
+            peer_bytes: 0,
             digest: FxHasher::default(),
             releases: FxHashMap::default(),
         }
@@ -266,7 +269,10 @@ impl SimNetwork {
             self.digest.write_u128(self.now.as_micros());
             self.digest.write(sent);
             let path = (self.ends[socket.0].actor, self.remote(socket));
-            self.peer_writes += u64::from(matches!(path, (ActorId::Node(_), ActorId::Node(_))));
+            if let (ActorId::Node(_), ActorId::Node(_)) = path {
+                self.peer_writes += 1;
+                self.peer_bytes += sent.len() as u64;
+            }
             if let Some((bytes_per_s, empty_at)) = self.uplinks.get_mut(&path.0) {
                 let sending = Duration::from_micros(1_000_000 * sent.len() as u64 / *bytes_per_s);
                 *empty_at = self.now.max(*empty_at) + sending;

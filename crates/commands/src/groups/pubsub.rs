@@ -110,6 +110,10 @@ fn publish(txn: &mut CommandTxn, args: RequestArgs, origin: MessageOrigin) -> Co
     let mut subscribers = 0;
     let matching_ns =
         pubsub.subscriptions.match_channel(message.kind(), channel, |_, _| subscribers += 1);
+    // A shard subscription stays at its node when its slot moves. Redis counts every subscriber of a shard channel.
+    if origin == MessageOrigin::Sharded {
+        subscribers += pubsub.listed.borrow().members(ShardChannel, channel).len();
+    }
     txn.meter.charge(CHANNEL_NS + matching_ns + subscribers * SUBSCRIBER_NS)?;
     pubsub.stage(message);
     txn.reply.count(subscribers);

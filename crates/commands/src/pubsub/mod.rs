@@ -28,9 +28,13 @@ pub enum PubSubAction {
     Follow(GatewayLinkId),
 }
 
+/// The other nodes that have subscribers to each topic whose home this node is. The node keeps it, and commands only read it.
+pub type ListedTopics = std::rc::Rc<std::cell::RefCell<TopicTable<cluster::NodeId>>>;
+
 #[derive(Default)]
 pub struct PubSubState {
     pub subscriptions: Subscriptions,
+    pub listed: ListedTopics,
     pub actions: Vec<PubSubAction>,
     /// The messages of the running transaction. They are published only if it commits.
     uncommitted: Vec<Message>,

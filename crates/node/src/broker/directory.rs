@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cluster::{LaneId, MapVersion, MonoTime, NodeId};
-use commands::{TopicKind, TopicTable};
+use commands::{ListedTopics, TopicKind};
 use probes::{Rule, follows_rule};
 
 use super::peers::Peers;
@@ -36,7 +36,7 @@ pub enum Listing {
 
 #[derive(Default)]
 pub struct Directory {
-    table: TopicTable<NodeId>,
+    table: ListedTopics,
     lanes: BTreeMap<LaneId, ListedLane>,
     /// The members that have been called for those lanes.
     called: BTreeSet<NodeId>,
@@ -61,8 +61,13 @@ struct Absence {
 }
 
 impl Directory {
+    pub fn new(table: ListedTopics) -> Self {
+        table.take();
+        Self { table, ..Self::default() }
+    }
+
     pub fn held_bytes(&self) -> usize {
-        self.table.held_bytes()
+        self.table.borrow().held_bytes()
     }
 
     pub fn called_at(&self) -> Option<MapVersion> {
@@ -92,7 +97,7 @@ impl Directory {
             return Listing::Pending;
         }
         let mut nodes = Vec::new();
-        self.table.match_channel(kind, channel, |_, members| nodes.extend(members));
+        self.table.borrow().match_channel(kind, channel, |_, members| nodes.extend(members));
         let is_counted_in =
             |it: &Absence| it.first_missed_call <= call && follows_rule(Rule::CountAbsentMembers);
         nodes.extend(self.absent.iter().filter(|(_, it)| is_counted_in(it)).map(|(&node, _)| node));
@@ -121,13 +126,13 @@ impl Directory {
         peers: &Peers<'_>,
     ) {
         if !is_wanted {
-            self.table.remove(kind, name, peer);
+            self.table.borrow_mut().remove(kind, name, peer);
             return;
         }
         // What is ignored here comes again in answer to the census, if it still holds.
         let is_current = |lane| self.lanes.get(&lane).is_some_and(|it| epoch >= Some(it.epoch));
         if peers.home_lane(kind, name).is_none_or(is_current) {
-            self.table.insert(kind, &name.into(), peer);
+            self.table.borrow_mut().insert(kind, &name.into(), peer);
         }
     }
 
@@ -142,7 +147,7 @@ impl Directory {
     /// The peer has left out some changes, so its entries are replaced.
     pub fn handle_resync(&mut self, peer: NodeId, peers: &mut Peers<'_>) {
         if self.called.contains(&peer) {
-            self.table.retain(|_, _, node| node != peer);
+            self.table.borrow_mut().retain(|_, _, node| node != peer);
             self.call_for_all_lanes(peer, peers);
         }
     }
@@ -160,7 +165,7 @@ impl Directory {
         self.called.retain(|node| map.members.contains_key(node));
         self.absent.retain(|node, _| map.members.contains_key(node));
         if (self.lanes.len(), self.called.len()) != counts_before {
-            self.table.retain(|name, slot, node| {
+            self.table.borrow_mut().retain(|name, slot, node| {
                 let is_listed = |slot| self.lanes.contains_key(&map.lane_of(slot));
                 let is_of_all_lanes =
                     !has_new_settings && peers.is_event_of_all_lanes(TopicKind::Channel, name);

@@ -6,15 +6,15 @@
 //! assumes a gap.
 //!
 //! A host that has lost its power is never called dead, and in a lost zone it stays in the map. So a long silence counts
-//! as an end too (journal/3402).
+//! as an end too (journal/3402). The map may be unable to change, so the silence of this node's own link will do.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use cluster::{MemberState, MonoTime, NodeId};
 
 use super::peers::Peers;
-use super::questions::Questioner;
-use super::timers::DOUBT_TIMEOUT;
+use super::questions::{PROBE, Questioner};
+use super::timers::{DOUBT_TIMEOUT, SENDER_PROBE_INTERVAL};
 use super::witnesses::needed_hosts;
 
 /// The one name by which all drained hosts are counted.
@@ -24,6 +24,9 @@ const DRAINED_HOSTS: &str = "";
 pub struct EndedHosts {
     /// The host and the state of each other member, in the last map.
     members: BTreeMap<NodeId, (String, MemberState)>,
+    /// Those that it calls silent.
+    called_silent: Vec<NodeId>,
+    probed_at: Option<MonoTime>,
     /// Since when each silent member has been so, until that has counted as its end.
     silent: BTreeMap<NodeId, Option<MonoTime>>,
     /// The hosts on which members have ended, since all last answered.
@@ -58,13 +61,38 @@ impl EndedHosts {
             }
         }
         let silent = self.members.iter().filter(|(_, (_, state))| *state == MemberState::Silent);
-        let since = |node| self.silent.get(node).copied().unwrap_or(Some(peers.now));
-        self.silent = silent.map(|(node, _)| (*node, since(node))).collect();
+        self.called_silent = silent.map(|(node, _)| *node).collect();
+        self.list_silent(peers);
         self.handle_ends(ended, has_revival, has_subscribers, peers)
+    }
+
+    fn list_silent(&mut self, peers: &Peers<'_>) {
+        let is_up =
+            |node: &NodeId| self.members.get(node).is_some_and(|it| it.1 == MemberState::Up);
+        let unreachable = peers.lanes.outbox().unreachable_peers().filter(is_up);
+        let since = |node| self.silent.get(&node).copied().unwrap_or(Some(peers.now));
+        let silent = self.called_silent.iter().copied().chain(unreachable);
+        self.silent = silent.map(|node| (node, since(node))).collect();
+    }
+
+    /// An idle link never shows that it is broken, and with no controller nothing else would. A zone has hosts in every pod.
+    fn probe_own_pod(&mut self, peers: &mut Peers<'_>) {
+        if self.probed_at.is_some_and(|at| peers.now - at < SENDER_PROBE_INTERVAL) {
+            return;
+        }
+        self.probed_at = Some(peers.now);
+        let pod_of = |node| peers.map.members.get(&node).map(|it| it.pod);
+        let mut members = peers.others();
+        members.retain(|&node| (pod_of(node) == pod_of(peers.local)) && peers.is_responsive(node));
+        members.into_iter().for_each(|node| peers.send_barrier(node, PROBE));
     }
 
     /// The same, for the time that has passed. Call this at each tick.
     pub fn review(&mut self, has_subscribers: bool, peers: &mut Peers<'_>) -> bool {
+        if has_subscribers && !peers.has_controller {
+            self.probe_own_pod(peers);
+        }
+        self.list_silent(peers);
         let mut ended = Vec::new();
         for (node, since) in &mut self.silent {
             if since.take_if(|since| peers.now - *since >= DOUBT_TIMEOUT).is_some() {

@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cluster::{LaneId, NodeId};
+use cluster::{LaneId, MapVersion, NodeId};
 use commands::{InterestChange, Subscriptions, TopicKind};
 
 use super::peers::Peers;
+use super::questions::PROBE;
 use crate::transport::PubSubMessage;
 
 #[derive(Default)]
@@ -17,6 +18,10 @@ pub struct Interests {
     stale_callers: BTreeSet<NodeId>,
     /// The nodes that have called for each lane, and that are not known to have heard of losing it.
     listers: BTreeMap<LaneId, BTreeSet<NodeId>>,
+    /// The same by node.
+    listed_lanes: BTreeMap<NodeId, BTreeSet<LaneId>>,
+    /// The other nodes' lanes in which this node has shard channels, and the incarnation of each that has been asked to call.
+    shard_homes: BTreeMap<LaneId, MapVersion>,
 }
 
 impl Interests {
@@ -31,10 +36,10 @@ impl Interests {
 
     /// A node has shown that it has the present map.
     pub fn handle_caught_up(&mut self, node: NodeId, peers: &Peers<'_>) {
-        for (&lane, listers) in &mut self.listers {
-            if peers.map.holder(lane).is_none_or(|holder| holder.node != node) {
-                listers.remove(&node);
-            }
+        let Some(lanes) = self.listed_lanes.get_mut(&node) else { return };
+        let is_lost = |&lane: &LaneId| peers.map.holder(lane).is_none_or(|it| it.node != node);
+        for lane in lanes.extract_if(.., is_lost) {
+            self.listers.entry(lane).or_default().remove(&node);
         }
     }
 
@@ -65,6 +70,7 @@ impl Interests {
     ) {
         self.callers.insert(home);
         lanes.iter().for_each(|&lane| _ = self.listers.entry(lane).or_default().insert(home));
+        self.listed_lanes.entry(home).or_default().extend(lanes);
         let lanes = BTreeSet::from_iter(lanes);
         for kind in TopicKind::ALL {
             for (name, slot) in subscriptions.table().names(kind, b"") {
@@ -88,10 +94,32 @@ impl Interests {
         }
     }
 
+    /// Has each new owner of a shard channel's slot take its census now. `SPUBLISH` counts from that list, and cannot wait
+    /// for it.
+    pub fn follow_shard_channels(&mut self, subscriptions: &Subscriptions, peers: &mut Peers<'_>) {
+        let (map, kind) = (peers.map, TopicKind::ShardChannel);
+        let slots = subscriptions.table().names(kind, b"").filter_map(|(_, slot)| slot);
+        let asked = std::mem::take(&mut self.shard_homes);
+        for lane in BTreeSet::from_iter(slots.map(|slot| map.lane_of(slot))) {
+            let Some(owner) = map.serving_owner(lane).filter(|it| it.node != peers.local) else {
+                continue;
+            };
+            self.shard_homes.insert(lane, owner.incarnation);
+            if asked.get(&lane) != Some(&owner.incarnation) {
+                let epoch = peers.epoch_of(lane);
+                peers.send(
+                    owner.node,
+                    PubSubMessage::Lookup { question: PROBE, lane, epoch, kind, channel: b"" },
+                );
+            }
+        }
+    }
+
     pub fn handle_map(&mut self, peers: &Peers<'_>) {
         let caller_count = self.callers.len();
         self.callers.retain(|node| peers.map.members.contains_key(node));
         if self.callers.len() < caller_count {
+            self.listed_lanes.retain(|node, _| self.callers.contains(node));
             self.listers.values_mut().for_each(|it| it.retain(|node| self.callers.contains(node)));
         }
         self.stale_callers.retain(|node| peers.map.members.contains_key(node));

@@ -6,6 +6,7 @@
 //! be told, every other member must have a map by which it no longer asks that one. [subscribe-once-listed]
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use cluster::{LaneId, LaneRoute, MapVersion, MonoTime, NodeId};
 use commands::TopicKind;
@@ -14,6 +15,7 @@ use probes::{RarePath, Rule, follows_rule, reach};
 use super::batches::{BatchId, Batches};
 use super::directory::{Directory, Listing};
 use super::doubts::Doubts;
+use super::homes::Homes;
 use super::peers::Peers;
 use super::questions::Questioner;
 use super::timers::LOOKUP_TIMEOUT;
@@ -32,8 +34,25 @@ pub enum Subject {
     HasMap(NodeId),
 }
 
+/// The batches that wait for one answer. Subscriptions with the same homes share their questions, so that a crowd costs
+/// no more messages than one client.
+#[derive(Clone)]
+pub enum Waiters {
+    One(BatchId),
+    Several(Rc<[BatchId]>),
+}
+
+impl Waiters {
+    fn ids(&self) -> &[BatchId] {
+        match self {
+            Self::One(id) => std::slice::from_ref(id),
+            Self::Several(ids) => ids,
+        }
+    }
+}
+
 struct Question {
-    batch: BatchId,
+    waiters: Waiters,
     subject: Subject,
     /// The other node that it has been sent to, if any.
     sent_to: Option<NodeId>,
@@ -62,6 +81,7 @@ pub struct Lookups {
     /// The subscriptions that a former home could not be told of. They wait for [`Self::bypass_former_homes`].
     bypassing: BTreeSet<BatchId>,
     pub doubts: Doubts,
+    pub homes: Homes,
 }
 
 /// How a question has ended.
@@ -76,21 +96,22 @@ impl Lookups {
     pub fn handle_map(&mut self, peers: &Peers<'_>) {
         self.joined_at.get_or_insert(peers.map.version());
         self.up_to_date.clear();
+        self.homes = Homes::default();
     }
 
-    /// Makes a batch wait for the answer.
-    pub fn ask(&mut self, batch: BatchId, subject: Subject, asker: &mut Asker<'_, '_>) {
+    /// Makes batches wait for the answer.
+    pub fn ask(&mut self, waiters: Waiters, subject: Subject, asker: &mut Asker<'_, '_>) {
         self.latest_number += 1;
         let joined_at = self.joined_at.unwrap_or(asker.peers.map.version());
+        waiters.ids().iter().for_each(|&id| asker.batches.expect(id));
         let question = Question {
-            batch,
+            waiters,
             subject,
             sent_to: None,
             joined_at,
             asked_in: asker.peers.map.version(),
             since: asker.peers.now,
         };
-        asker.batches.expect(batch);
         self.put(Questioner::Lookups.number(self.latest_number), question, asker);
     }
 
@@ -103,11 +124,10 @@ impl Lookups {
     pub fn bypass_former_homes(&mut self, asker: &mut Asker<'_, '_>) {
         let mut members = asker.peers.others();
         members.retain(|node| !self.up_to_date.contains(node));
-        for batch in std::mem::take(&mut self.bypassing) {
-            reach(RarePath::FormerHomeBypassed);
-            members.iter().for_each(|&node| self.ask(batch, Subject::HasMap(node), asker));
-            asker.batches.complete(batch);
-        }
+        reach(RarePath::FormerHomeBypassed);
+        let waiters = Waiters::Several(std::mem::take(&mut self.bypassing).into_iter().collect());
+        members.iter().for_each(|&node| self.ask(waiters.clone(), Subject::HasMap(node), asker));
+        waiters.ids().iter().for_each(|&id| asker.batches.complete(id));
     }
 
     /// The answer of a former home will do. It was given after the question was first put.
@@ -141,16 +161,17 @@ impl Lookups {
     }
 
     fn put(&mut self, number: u64, mut question: Question, asker: &mut Asker<'_, '_>) {
-        match question.put(number, asker) {
+        match question.put(number, &self.homes, asker) {
             None => _ = self.open.insert(number, question),
             Some(Outcome::Answered(nodes)) => question.close(nodes, asker.batches),
             Some(Outcome::Unreached(node)) => {
-                let Question { batch, subject, .. } = question;
-                self.doubts.add(node, asker.batches.conn_of(batch), asker.peers);
-                let is_home = !matches!(subject, Subject::HasMap(_));
-                // The batch's wait for this question becomes its wait for the bypass, if it is the first to need that.
-                if !(is_home && self.bypassing.insert(batch)) {
-                    asker.batches.complete(batch);
+                let is_home = !matches!(question.subject, Subject::HasMap(_));
+                for &batch in question.waiters.ids() {
+                    self.doubts.add(node, asker.batches.conn_of(batch), asker.peers);
+                    // The batch's wait for this question becomes its wait for the bypass, if it is the first to need that.
+                    if !(is_home && self.bypassing.insert(batch)) {
+                        asker.batches.complete(batch);
+                    }
                 }
             }
         }
@@ -159,22 +180,22 @@ impl Lookups {
 
 impl Question {
     /// Sends the question, unless the right node has it already. Returns the outcome if there is one at once.
-    fn put(&mut self, number: u64, asker: &mut Asker<'_, '_>) -> Option<Outcome> {
+    fn put(&mut self, number: u64, homes: &Homes, asker: &mut Asker<'_, '_>) -> Option<Outcome> {
         let Asker { batches, directory, peers } = asker;
         let is_route = matches!(self.subject, Subject::Route(..));
-        // The subscription has waited too long, and its connection is being closed.
-        if !is_route && !batches.holds_reply(self.batch) {
+        // The subscriptions have waited too long, and their connections are being closed.
+        if !is_route && !self.waiters.ids().iter().any(|&id| batches.holds_reply(id)) {
             return Some(Outcome::Answered(Vec::new()));
         }
         let is_overdue = peers.now - self.since >= LOOKUP_TIMEOUT;
         let (lane, kind, channel) = match self.subject {
             Subject::Route(lane, index) => {
-                let (message, _) = &batches.routes_of(self.batch).1[index];
+                let (message, _) = &batches.routes_of(self.waiters.ids()[0]).1[index];
                 (lane, message.kind(), message.channel())
             }
             Subject::Listed(lane) => (lane, TopicKind::ShardChannel, &b""[..]),
             Subject::Reached(node, lane)
-                if peers.is_asked_as_home(node, lane)
+                if homes.is_asked(node, lane, peers.map)
                     && follows_rule(Rule::SubscribeOnceListed) =>
             {
                 self.send_barrier(node, number, peers);
@@ -242,8 +263,8 @@ impl Question {
 
     fn close(&self, nodes: Vec<NodeId>, batches: &mut Batches) {
         if let Subject::Route(_, index) = self.subject {
-            batches.routes_of(self.batch).1[index].1 = nodes;
+            batches.routes_of(self.waiters.ids()[0]).1[index].1 = nodes;
         }
-        batches.complete(self.batch);
+        self.waiters.ids().iter().for_each(|&id| batches.complete(id));
     }
 }

@@ -23,6 +23,7 @@ mod ended_hosts;
 mod event_order;
 mod feeds;
 mod former_owners;
+mod homes;
 mod interests;
 mod lookups;
 mod peers;
@@ -34,9 +35,12 @@ mod timers;
 mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::rc::Rc;
 
 use cluster::{KeyEventScope, LaneId, MapVersion, MonoTime, NodeId};
-use commands::{Message, MessageOrigin, PublisherStamp, Subscriptions, TopicKind, TopicName};
+use commands::{
+    ListedTopics, Message, MessageOrigin, PublisherStamp, Subscriptions, TopicKind, TopicName,
+};
 
 pub use self::batches::{BatchId, OpenedTicket, Publication};
 use self::batches::{Batches, Step};
@@ -46,18 +50,21 @@ use self::event_order::EventOrder;
 use self::feeds::Feeds;
 use self::former_owners::FormerOwners;
 use self::interests::Interests;
-use self::lookups::{Asker, Lookups, Subject};
+use self::lookups::{Asker, Lookups, Subject, Waiters};
 pub use self::peers::Peers;
 use self::peers::TopicHome;
 use self::publisher_order::PublisherOrder;
 use self::questions::Questioner;
 use self::strangers::Strangers;
+use self::timers::DOUBT_TIMEOUT;
 use self::witnesses::WitnessedBacklogs;
 use crate::ConnId;
 use crate::transport::PubSubMessage;
 
 /// How many questions for subscriptions, and how many steps of batches, one turn takes. Each is about a millisecond.
 const QUESTIONS_PER_TURN: usize = 4096;
+/// The most subscriptions that share their questions.
+const MAX_SHARERS: usize = 128;
 const STEPS_PER_TURN: usize = 16384;
 /// About what a message takes in the inbox, beside its bytes.
 const INBOX_OVERHEAD_BYTES: usize = 64;
@@ -141,9 +148,15 @@ pub struct Broker {
     told_while_away: BTreeSet<(NodeId, Vec<String>)>,
     has_gap_in_events: bool,
     has_steps_left: bool,
+    cut_off_since: Option<MonoTime>,
 }
 
 impl Broker {
+    /// A broker that keeps its lists as a home in `listed`, which it empties.
+    pub fn new(listed: ListedTopics) -> Self {
+        Self { directory: Directory::new(listed), ..Self::default() }
+    }
+
     /// The nodes that have yet to get a message which has been answered.
     pub fn owed_nodes(&self) -> Vec<NodeId> {
         self.feeds.backlogged_peers()
@@ -453,6 +466,7 @@ impl Broker {
     pub fn handle_map(&mut self, subscriptions: &Subscriptions, peers: &mut Peers<'_>) {
         self.directory.handle_map(peers);
         self.interests.handle_map(peers);
+        self.interests.follow_shard_channels(subscriptions, peers);
         self.lookups.handle_map(peers);
         self.former_owners.handle_map(peers);
         self.batches.broadcasts.handle_map(peers);
@@ -478,6 +492,14 @@ impl Broker {
         self.has_gap_in_events |=
             self.former_owners.review(subscriptions.subscribers().len() > 0, peers);
         self.has_gap |= self.strangers.review(&self.interests, peers);
+        self.review_cut(subscriptions, peers);
+    }
+
+    /// Publishers go on without a node that is cut off, and no word of a gap can reach it.
+    fn review_cut(&mut self, subscriptions: &Subscriptions, peers: &Peers<'_>) {
+        let is_cut_off = (subscriptions.subscribers().len() > 0) && peers.is_cut_off();
+        self.cut_off_since = self.cut_off_since.or(Some(peers.now)).filter(|_| is_cut_off);
+        self.has_gap |= self.cut_off_since.is_some_and(|it| peers.now - it >= DOUBT_TIMEOUT);
     }
 
     fn review_questions(&mut self, subscriptions: &Subscriptions, peers: &mut Peers<'_>) {
@@ -512,10 +534,18 @@ impl Broker {
         true
     }
 
-    /// Has a subscription's reply wait until every lookup would find it.
+    /// Has a subscription's reply wait until every lookup would find it. The next ones with the same homes wait with it.
     /// Returns about how many questions that has been the work of.
     fn ask_homes(&mut self, id: BatchId, peers: &mut Peers<'_>) -> usize {
         let topics = self.unconfirmed.remove(&id).expect("only subscriptions are confirmable");
+        let mut ids = vec![id];
+        while ids.len() < MAX_SHARERS
+            && let Some(next) = self.confirmable.pop_front_if(|it| self.unconfirmed[it] == topics)
+        {
+            self.unconfirmed.remove(&next);
+            ids.push(next);
+        }
+        let ids = Rc::<[BatchId]>::from(ids);
         let lanes = BTreeSet::from_iter(topics.iter().map(|&it| peers.lane_of_home(it)));
         let mut subjects = Vec::from_iter(lanes.iter().flatten().map(|&it| Subject::Listed(it)));
         // A former owner may still be answering, by an older map. The present one may become that during the wait.
@@ -525,7 +555,7 @@ impl Broker {
             if let Some(lane) = lane {
                 homes.extend(self.interests.listers_of(lane).map(|node| (node, Some(lane))));
             } else {
-                let owners = peers.map.slots.iter().map(|range| peers.map.owner(range.lane).node);
+                let owners = self.lookups.homes.owners(peers.map).iter().copied();
                 homes.extend(owners.chain(self.interests.callers()).map(|node| (node, None)));
             }
         }
@@ -533,9 +563,9 @@ impl Broker {
         subjects.extend(homes.into_iter().map(|(node, lane)| Subject::Reached(node, lane)));
         let Self { batches, directory, lookups, .. } = self;
         let asker = &mut Asker { batches, directory, peers };
-        subjects.iter().for_each(|&subject| lookups.ask(id, subject, asker));
-        batches.complete(id);
-        subjects.len() + topics.len() / 8
+        subjects.iter().for_each(|&it| lookups.ask(Waiters::Several(ids.clone()), it, asker));
+        ids.iter().for_each(|&id| batches.complete(id));
+        subjects.len() + (subjects.len() + topics.len()) * ids.len() / 8
     }
 
     fn route(&mut self, id: BatchId, peers: &mut Peers<'_>) {
@@ -555,7 +585,7 @@ impl Broker {
                 batches.routes_of(id).1[index].1 = batches.broadcasts.begin(peers);
             } else if let Some(lane) = lane {
                 let asker = &mut Asker { batches, directory, peers };
-                lookups.ask(id, Subject::Route(lane, index), asker);
+                lookups.ask(Waiters::One(id), Subject::Route(lane, index), asker);
             }
         }
         batches.complete(id);

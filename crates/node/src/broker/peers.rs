@@ -1,8 +1,7 @@
 //! All that the broker knows of the cluster: the map, and a way to send to any member.
 
 use cluster::{
-    ClusterMap, HashSlot, KeyEventScope, LaneId, LaneRoute, MapVersion, MemberState, MonoTime,
-    NodeId,
+    ClusterMap, HashSlot, KeyEventScope, LaneId, MapVersion, MemberState, MonoTime, NodeId,
 };
 use commands::{KEYEVENT_PREFIX, TopicKind};
 
@@ -83,12 +82,9 @@ impl Peers<'_> {
         self.map.stripe(lane.stripe).epoch
     }
 
-    /// Whether publishers that have this map ask `node` about the channels of `lane`, or of some lane.
-    pub(super) fn is_asked_as_home(&self, node: NodeId, lane: Option<LaneId>) -> bool {
-        let is_home = |lane| {
-            self.map.serving_owner(lane).is_some() && self.map.route(lane) == LaneRoute::Owner(node)
-        };
-        lane.map_or_else(|| self.map.slots.iter().any(|range| is_home(range.lane)), is_home)
+    /// Whether this node has reason to think that the cluster goes on without it.
+    pub(super) fn is_cut_off(&self) -> bool {
+        self.is_isolated || self.lanes.outbox().is_cut_off(self.map)
     }
 
     /// The lane whose owner must know of a topic's subscribers, or `None` if every owner must.

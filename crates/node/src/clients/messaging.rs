@@ -2,7 +2,7 @@
 //! wait for it.
 
 use cluster::{FromNode, KeyEventFlags, KeyEventFlagsChange, MapVersion, MonoTime, NodeId};
-use commands::{ClientId, GatewayLinkId, Message, PubSubAction, TopicKind};
+use commands::{ClientId, GatewayLinkId, ListedTopics, Message, PubSubAction, TopicKind};
 use keyspace::ExpiredItem;
 
 use super::replies::ReplyQueue;
@@ -25,6 +25,12 @@ pub struct Messaging {
     pub(super) wanted_flags: Option<KeyEventFlags>,
     /// The revision of those settings that the controllers have been asked to change, since the last tick.
     asked_revision: Option<u64>,
+}
+
+impl Messaging {
+    pub fn new(listed: ListedTopics) -> Self {
+        Self { broker: Broker::new(listed), ..Self::default() }
+    }
 }
 
 impl RequestRunner {
@@ -172,7 +178,7 @@ impl ClientConns {
         {
             self.runner.engine.kill(conn.pipeline.client);
         }
-        self.runner.messaging.broker = Broker::default();
+        self.runner.messaging.broker = Broker::new(self.runner.engine.listed_topics());
         self.delivery = Default::default();
     }
 }
@@ -255,6 +261,8 @@ impl Node {
         if phase.is_some_and(|it| it.refuses_clients()) {
             self.clients.close_subscribers("the source of the import serves the clients");
         }
+        let (clients, context, actions) = self.split_borrows();
+        clients.end_moved_subscriptions(&context, actions);
         self.with_peers(|runner, peers| {
             // These keys have expired under the former map.
             runner.publish_expiries(peers.lanes, peers.now);

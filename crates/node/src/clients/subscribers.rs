@@ -4,6 +4,7 @@
 //! pauses, which slows the publishers down. One slow subscriber must not do that to everyone for long, and so
 //! the largest backlogs are then closed. A subscriber never loses a message and stays connected.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cluster::MonoTime;
@@ -105,6 +106,28 @@ impl ClientConns {
             self.conns.get_mut(&conn).into_iter().for_each(|it| it.has_new_messages = false);
             self.after_progress(conn, node, actions);
         }
+    }
+
+    /// Tells the clients that expect it that their shard channels' slots have left this node.
+    pub(super) fn end_moved_subscriptions(
+        &mut self,
+        node: &NodeContext<'_>,
+        actions: &mut ActionQueue,
+    ) {
+        let (Some(map), super::RequestRunner { engine, fronts, .. }) = (node.map, &mut self.runner)
+        else {
+            return;
+        };
+        let is_served =
+            |slot| (map.owner(map.lane_of(slot)).node == node.id) || fronts.forwards(slot);
+        let mut told = BTreeSet::new();
+        for (client, notice) in engine.end_moved_subscriptions(is_served) {
+            let conn = self.conn_ids[&client];
+            let client_conn = self.conns.get_mut(&conn).expect("an open client has a connection");
+            client_conn.pipeline.replies.add_message(&notice, node.txn_options.now);
+            told.insert(conn);
+        }
+        told.into_iter().for_each(|conn| self.after_progress(conn, node, actions));
     }
 
     /// Closes every subscriber, since that is the only way to tell a client that it has missed messages.

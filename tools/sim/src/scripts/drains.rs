@@ -3,7 +3,6 @@
 use controller::AdminRequest;
 use probes::RarePath;
 
-use super::fronts::{keep_hot, shown_node};
 use super::{CONTROLLERS, cluster, play_seeds};
 use crate::actor::{ActorId, NodeAddress, PortKind};
 use crate::direct_client::DirectClient;
@@ -12,7 +11,7 @@ use crate::rng::SimRng;
 use crate::time::millis;
 use crate::world::World;
 
-/// Two clients that increment a key of the first lane: one at its owner, and one at a front.
+/// Two clients that increment a key of the first lane at its owner.
 struct Writers {
     key: String,
     clients: [DirectClient; 2],
@@ -23,17 +22,14 @@ impl Writers {
     fn in_cluster(hosts: usize) -> (World, Self) {
         let mut world = cluster("3+2", hosts, |it| {
             it.network.latency = millis(1);
-            it.hot_key_reads_per_s = Some(100);
             it.drift = false;
         });
         world.stop_clients().unwrap();
         let key = world.key_at(0);
         let direct = DirectClient::connect(&mut world, &key);
         let replies = direct.ask(&mut world, &["INCR", &key]);
-        keep_hot(&mut world, &key);
+        let clients = [direct, DirectClient::connect(&mut world, &key)];
         world.wait(300);
-        let front = shown_node(&world, &key);
-        let clients = [direct, DirectClient::connect_to(&mut world, front)];
         (world, Self { key, clients, replies })
     }
 
@@ -116,6 +112,9 @@ fn a_former_owner_confirms_no_write_beyond_the_cut() {
     world.begin_drain(owner);
     writers.write_until(&mut world, |it| it.holder(0) != owner);
     world.inject(Fault::Stall(vec![owner], world.nodes_except(&[owner]), millis(900)));
+    // The owner runs some more writes before it hears of the move.
+    let others = [&CONTROLLERS[..], &world.nodes_except(&[owner])].concat();
+    world.inject(Fault::Stall(others, vec![owner], millis(5)));
     writers.write_for(&mut world, 20);
     world.wait(4000);
     writers.clients.into_iter().for_each(|it| writers.replies += &it.take_replies(&mut world));

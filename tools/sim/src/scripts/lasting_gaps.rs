@@ -4,6 +4,7 @@ use probes::Rule;
 
 use super::subscriptions::{assert_has_message_or_is_closed, quiet_cluster};
 use super::{CONTROLLERS, cluster};
+use crate::actor::ActorId;
 use crate::checks::Violation;
 use crate::clients::LoadLevel;
 use crate::direct_client::DirectClient;
@@ -30,6 +31,40 @@ fn a_subscriber_is_closed_if_the_host_that_owes_it_a_message_stays_dark() {
         world.wait(8000);
         assert_has_message_or_is_closed(subscriber, &mut world, "second");
     }
+}
+
+#[test]
+fn a_node_that_is_cut_off_closes_its_subscribers() {
+    let mut world = quiet_cluster();
+    let (channel, node) = (world.key_at(0), world.holder(1));
+    let publisher = DirectClient::connect(&mut world, &channel);
+    let subscriber = DirectClient::connect_to(&mut world, node);
+    assert!(subscriber.ask(&mut world, &["SUBSCRIBE", &channel]).contains("subscribe"));
+    world.cut(&[node], &[&CONTROLLERS[..], &world.nodes_except(&[node])].concat(), 60_000);
+    assert_eq!(publisher.ask(&mut world, &["PUBLISH", &channel, "news"]), ":0\r\n");
+    world.wait(6000);
+    assert_eq!(subscriber.take_replies_if_open(&mut world), None);
+}
+
+/// The sender's witnesses are in its own zone, since it reaches no other.
+#[test]
+fn a_subscriber_is_closed_if_a_zone_dies_with_its_message_and_the_controllers() {
+    let mut world = cluster("4+2", 9, |it| it.layout.racks = Some(3));
+    world.stop_clients().unwrap();
+    let (channel, layout) = (world.key_at(0), world.scenario.layout);
+    let ActorId::Node(home) = world.holder(0) else { unreachable!() };
+    let zone = layout.initial_nodes().filter(|&it| layout.rack(it) == layout.rack(home));
+    let zone = Vec::from_iter(zone.map(ActorId::Node).chain(CONTROLLERS));
+    let others = world.nodes_except(&zone);
+    let publisher = DirectClient::connect(&mut world, &channel);
+    let subscriber = DirectClient::connect_to(&mut world, others[0]);
+    assert!(subscriber.ask(&mut world, &["SUBSCRIBE", &channel]).contains("subscribe"));
+    assert_eq!(publisher.ask(&mut world, &["PUBLISH", &channel, "first"]), ":0\r\n");
+    world.cut(&zone, &others, 60_000);
+    assert_eq!(publisher.ask(&mut world, &["PUBLISH", &channel, "second"]), ":0\r\n");
+    world.end_all(&zone, MachineState::PoweredOff);
+    world.wait(8000);
+    assert_has_message_or_is_closed(subscriber, &mut world, "second");
 }
 
 #[test]

@@ -52,6 +52,7 @@ mod resumed_heirs;
 mod rival_controllers;
 mod rolling_updates;
 mod sentries;
+mod shard_channels;
 mod shared_reads;
 mod sick_hosts;
 mod slowness;

@@ -359,3 +359,22 @@ fn one_host_s_end_closes_no_subscriber_after_a_reshape() {
     world.wait(8000);
     assert!(subscriber.take_replies_if_open(&mut world).is_some());
 }
+
+/// Every owner is a home of a pattern. The crowd arrives while its node is busy.
+#[test]
+fn a_crowd_that_subscribes_to_a_pattern_shares_its_questions() {
+    let [alone, crowd] = [1, 100].map(|count| {
+        let mut world = quiet_cluster();
+        let node = world.spares()[0];
+        let clients =
+            Vec::from_iter((0..count).map(|_| DirectClient::connect_to(&mut world, node)));
+        world.wait(1000);
+        let before = world.network.peer_bytes;
+        world.inject(Fault::Pause(vec![node], millis(10)));
+        clients.iter().for_each(|it| it.send_and_forget(&mut world, &["PSUBSCRIBE", "news:*"]));
+        world.wait(100);
+        assert!(clients.iter().all(|it| it.take_replies(&mut world).contains("psubscribe")));
+        world.network.peer_bytes - before
+    });
+    assert!(crowd < 5 * alone, "one takes {alone} bytes, and a hundred take {crowd}");
+}

@@ -24,11 +24,7 @@ const EVICTION_RETRY_DELAY: Duration = Duration::from_millis(10);
 
 impl RequestAttempt<'_, '_, '_> {
     pub(super) fn unreachable(&self, stripe: &Stripe) -> impl Iterator<Item = NodeId> {
-        let outbox = self.node.lanes.outbox();
-        // A cluster that has just formed opens all its links at once, which is no sign of a cut.
-        let is_unreachable =
-            |&node: &NodeId| !outbox.is_reachable(node) && !outbox.is_opening(node);
-        stripe.placed().map(|(_, holder)| holder.node).filter(is_unreachable)
+        self.node.lanes.outbox().unreachable_holders(stripe)
     }
 
     /// Holds a request for a lane that the map gives to this node. If k holders are out of reach, they may
@@ -51,7 +47,7 @@ impl RequestAttempt<'_, '_, '_> {
 
     /// No m failures make this true, whatever the code.
     pub(super) fn is_cut_off_from(&self, stripe: &Stripe) -> bool {
-        self.unreachable(stripe).count() >= stripe.code.k.max(stripe.code.m + 1).into()
+        self.node.lanes.outbox().is_cut_off_from(stripe)
     }
 
     pub(super) fn deny_and_count(

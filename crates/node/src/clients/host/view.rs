@@ -28,16 +28,7 @@ impl NodeView for RequestAttempt<'_, '_, '_> {
     }
 
     fn is_cut_off(&self) -> bool {
-        if self.has_left() {
-            return true;
-        }
-        let Some(map) = self.node.map else { return false };
-        let mut stripes = map.stripes.iter().filter(|it| !it.halted);
-        !self.node.lanes.outbox().reaches_all()
-            && stripes.any(|it| {
-                it.holders().any(|(_, holder)| holder.node == self.node.id)
-                    && self.is_cut_off_from(it)
-            })
+        self.has_left() || self.node.map.is_some_and(|map| self.node.lanes.outbox().is_cut_off(map))
     }
 
     fn lane_moves(&self) -> LaneMoves {

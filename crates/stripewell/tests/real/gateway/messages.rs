@@ -29,6 +29,25 @@ fn await_messages(node: &mut RawClient, count: usize) -> Result<()> {
 }
 
 #[test]
+fn pubsub_describes_the_subscribers_of_every_master() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let mut subscribers = Vec::new();
+    for _ in 0..12 {
+        let mut subscriber = gateway.client()?;
+        ensure!(subscriber.exchange(b"SUBSCRIBE room\r\n")?.ends_with(b":1\r\n"));
+        subscribers.push(subscriber);
+    }
+    ensure!(subscribers[0].exchange(b"PSUBSCRIBE a*\r\n")?.ends_with(b":2\r\n"));
+    let mut client = gateway.client()?;
+    let counts = client.exchange(b"PUBSUB NUMSUB room hall\r\n")?;
+    assert_eq!(counts, b"*4\r\n$4\r\nroom\r\n:12\r\n$4\r\nhall\r\n:0\r\n");
+    assert_eq!(client.exchange(b"PUBSUB CHANNELS\r\n")?, b"*1\r\n$4\r\nroom\r\n");
+    assert_eq!(client.call(&["PUBSUB", "NUMPAT"])?, "1");
+    Ok(())
+}
+
+#[test]
 fn a_client_s_messages_go_to_no_other_node_while_its_first_may_still_deliver_some() -> Result<()> {
     let mut cluster = TestCluster::start(small_plan())?;
     let gateway = TestGateway::start(&cluster, "")?;
