@@ -160,6 +160,26 @@ pub fn growth_limits(map: &ClusterMap, node: NodeId) -> GrowthLimits {
     room.map_or(GrowthLimits::UNBOUNDED, |it| it.growth(map, node, &mut RackReserve::default()))
 }
 
+/// How many nodes of a member's pod have failed, have not been replaced, and are no longer members.
+pub fn nodes_lost_for_good(map: &ClusterMap, node: NodeId) -> usize {
+    let pod = map.members.get(&node).map(|member| member.pod);
+    let departed = map.settings.departures.iter().filter(|(_, it)| Some(it.pod) == pod);
+    departed.filter(|(address, _)| !is_member(map, address)).count()
+}
+
+/// The part of a member's limits that it would have if those nodes no longer counted, in thousandths.
+pub fn permille_left_after_losses(map: &ClusterMap, node: NodeId, room: LaneRoom) -> u64 {
+    let mut smaller = map.clone();
+    smaller.settings.departures.retain(|address, _| is_member(map, address));
+    let [now, then] = [map, &smaller]
+        .map(|map| room.growth_and_slot_bytes(map, node, &mut RackReserve::default()).1);
+    (1000 * then).checked_div(now).unwrap_or(1000).min(1000)
+}
+
+fn is_member(map: &ClusterMap, client_address: &str) -> bool {
+    map.members.values().any(|member| member.profile.client_address == client_address)
+}
+
 /// A lane that takes up a node's memory.
 pub(crate) struct HeldLane {
     code: ErasureCode,

@@ -79,6 +79,7 @@ impl ClusterConfig {
         }
         let mut changed = self.clone();
         change.values.iter().try_for_each(|(name, value)| changed.set(name, value))?;
+        changed.eviction.check_after(&self.eviction)?;
         if changed != *self {
             *self = Self { revision: self.revision + 1, ..changed };
         }
@@ -119,6 +120,23 @@ mod tests {
             config.apply(&change(None, &[("timeout", "5"), ("slowlog-max-len", "-1")])).is_err()
         );
         assert_eq!(config, ClusterConfig::default());
+    }
+
+    #[test]
+    fn no_policy_is_turned_on_until_the_prefixes_have_been_set() {
+        let policy = ("maxmemory-policy", "volatile-lru");
+        let mut config = ClusterConfig::default();
+        assert!(config.apply(&change(None, &[policy])).unwrap_err().contains("prefixes first"));
+        config.apply(&change(None, &[("maxmemory-policy", "noeviction")])).unwrap();
+        config.clone().apply(&change(None, &[policy, ("maxmemory-prefixes", "page:")])).unwrap();
+        config.apply(&change(None, &[("maxmemory-prefixes", "*")])).unwrap();
+        config.apply(&change(None, &[policy])).unwrap();
+        assert!(config.eviction.covers(b"any", true) && config.eviction.prefixes_text() == "*");
+
+        // Release 0.4.0 stored no prefix for all keys.
+        config.eviction.prefixes.clear();
+        config.apply(&change(None, &[("maxmemory-policy", "allkeys-lru")])).unwrap();
+        assert!(config.eviction.covers(b"any", false) && config.eviction.prefixes_text() == "*");
     }
 
     #[test]

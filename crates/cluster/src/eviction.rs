@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 /// Each is tried on every key that is considered, and all are in the map.
 const MAX_PREFIXES: usize = 32;
 const MAX_PREFIX_BYTES: usize = 128;
-/// What a user writes for no prefixes. An empty value could be an unset variable, and must not widen the eviction.
+/// What a user writes for the empty prefix, which every key has. An empty value could be an unset variable, and must not widen the eviction.
 const ALL_KEYS: &str = "*";
 
 /// Nothing is evicted by default.
@@ -13,7 +13,8 @@ const ALL_KEYS: &str = "*";
 pub struct EvictionSettings {
     /// Redis's `maxmemory-policy`.
     pub policy: EvictionPolicy,
-    /// Only a key that begins with one of these may be evicted. With none, any key may.
+    /// Only a key that begins with one of these may be evicted. There are none until they have been set, and no policy
+    /// can be turned on until then. One that release 0.4.0 has turned on covers any key.
     pub prefixes: Vec<String>,
 }
 
@@ -77,9 +78,28 @@ impl EvictionSettings {
         self.policy != EvictionPolicy::NoEviction
     }
 
+    /// Whether the keys that were used least recently go first.
+    pub fn goes_by_use(&self) -> bool {
+        matches!(self.policy, EvictionPolicy::AllKeysLru | EvictionPolicy::VolatileLru)
+    }
+
     /// The value of `maxmemory-prefixes`.
     pub fn prefixes_text(&self) -> String {
-        if self.prefixes.is_empty() { ALL_KEYS.to_owned() } else { self.prefixes.join(" ") }
+        if self.has_all_prefixes() { ALL_KEYS.to_owned() } else { self.prefixes.join(" ") }
+    }
+
+    fn has_all_prefixes(&self) -> bool {
+        self.prefixes == [""] || (self.prefixes.is_empty() && self.is_on())
+    }
+
+    /// Fails if these settings would turn eviction on, after the `former` ones, with no word on which keys may go.
+    pub fn check_after(&self, former: &Self) -> Result<(), String> {
+        if self.is_on() && !former.is_on() && self.prefixes.is_empty() {
+            return Err(format!(
+                "set maxmemory-prefixes first, to the prefixes of the keys that may be evicted, or to {ALL_KEYS} for all keys"
+            ));
+        }
+        Ok(())
     }
 
     /// The keys that may be evicted, in words.
@@ -87,7 +107,7 @@ impl EvictionSettings {
         let prefixes = self.prefixes.join(" or ");
         let needs_expiry =
             !matches!(self.policy, EvictionPolicy::AllKeysLru | EvictionPolicy::AllKeysRandom);
-        match (needs_expiry, self.prefixes.is_empty()) {
+        match (needs_expiry, self.has_all_prefixes()) {
             _ if !self.is_on() => "no key".to_owned(),
             (false, true) => "any key".to_owned(),
             (true, true) => "any key that has an expiry".to_owned(),
@@ -99,7 +119,9 @@ impl EvictionSettings {
     pub(crate) fn set_prefixes(&mut self, text: &str) -> Result<(), String> {
         let words = Vec::from_iter(text.split_whitespace().take(MAX_PREFIXES + 1));
         if words == [ALL_KEYS] {
-            self.prefixes.clear();
+            self.prefixes = vec![String::new()];
+        } else if words.is_empty() && self.prefixes_text().is_empty() {
+            // They have not been set, and stay so.
         } else if words.is_empty() {
             return Err(format!("give some prefixes, or {ALL_KEYS} for all keys"));
         } else if (words.len() > MAX_PREFIXES) || words.iter().any(|it| it.len() > MAX_PREFIX_BYTES)

@@ -188,12 +188,19 @@ impl CommandEngine {
     /// Clears up after the long scripts that have ended or been given up, for a slice at most. Call it in every turn.
     #[inline]
     pub fn wind_down_scripts(&mut self) {
-        if self.shared.unusual.contains(Unusual::LONG_SCRIPT) {
+        // A script that has lost its locks is given up only later, with its connection.
+        if self.shared.unusual.contains(Unusual::LONG_SCRIPT) || self.has_abandoned_scripts() {
             let long = &self.shared.observers.long;
             long.remains.wind_down();
             let is_over = long.script_link().is_none() && long.remains.is_empty();
             self.shared.unusual.set(Unusual::LONG_SCRIPT, !is_over);
         }
+    }
+
+    /// Call this every second, so that a request which has stalled loses its locks even if no other waits for them.
+    pub fn release_stalled(&mut self, now: cluster::MonoTime) {
+        let observers = &mut self.shared.observers;
+        observers.long.release_stalled(&mut observers.watches, now);
     }
 
     /// Whether the last request took only microseconds, by what it was charged. Pushes are not

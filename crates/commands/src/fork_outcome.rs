@@ -9,7 +9,7 @@ use keyspace::{DraftKey, JournalBatch, Snapshot};
 use resp::OwnedArgs;
 
 use crate::acl::DenialLog;
-use crate::pubsub::Message;
+use crate::pubsub::ForkMessages;
 use crate::script_cache::ScriptCache;
 use crate::statistics::RequestStats;
 use crate::tracking::InvalidationTracker;
@@ -23,9 +23,11 @@ pub struct ForkRun {
     pub error: Option<Cow<'static, str>>,
     /// All the changes, if they are so few that they need no journal.
     pub only_batch: Option<JournalBatch>,
+    /// Whether the changes take more memory than they free.
+    pub has_grown: bool,
     /// The latest expiry that has kept a write from storing anything, as it had passed already.
     pub passed_deadline_ms: Option<u64>,
-    pub messages: Vec<Message>,
+    pub messages: ForkMessages,
     /// The coroutine's own observers, whose notes the node's take over.
     pub tracker: InvalidationTracker,
     pub stats: RequestStats,

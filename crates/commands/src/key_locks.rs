@@ -342,6 +342,10 @@ impl KeyLocks {
         }
     }
 
+    pub fn is_holder(&self, client: ClientId) -> bool {
+        self.holders.contains_key(&client)
+    }
+
     /// Lets `client` write its keys until [`Self::end_run`]. Returns whether it still has them, and so whether
     /// nobody else has written them.
     pub fn begin_run(&mut self, client: ClientId, now: MonoTime) -> bool {

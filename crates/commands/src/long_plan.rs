@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::{Rc, Weak};
 
-use cluster::HashSlot;
-use keyspace::{Direction, DraftKey, Member, STRING_CHUNK_BYTES, Value, ValueKind};
+use cluster::{HashSlot, MonoTime};
+use keyspace::{Direction, DraftKey, Member, STRING_CHUNK_BYTES, Snapshot, Value, ValueKind};
 use probes::{Rule, follows_rule};
 use rdb::{PayloadWriter, SuspendedReader};
 
@@ -39,8 +39,8 @@ pub struct LongRequestState {
     /// When the running request took its locks, if it has any. `TIME` gives this, so that a script builds the same
     /// strings as it has had staged.
     pub locked_at_us: Option<u64>,
-    /// How often each unanswered request has had to start again, if at all.
-    pub restarts: BTreeMap<ClientId, u8>,
+    /// The unanswered requests that have had to start again.
+    pub restarts: BTreeMap<ClientId, Restarts>,
     /// The clients whose requests are between two slices.
     pub suspended: BTreeSet<ClientId>,
     script: Option<RunningScript>,
@@ -50,10 +50,36 @@ pub struct LongRequestState {
     pub remains: Remains,
 }
 
+/// How often one request has had to start again.
+#[derive(Default)]
+pub struct Restarts {
+    pub of_slices: u8,
+    /// The runs that have got further than the one before, and have then met an absent page.
+    pub page_misses: u32,
+    pub first_miss_at: Option<MonoTime>,
+    touched_pages: usize,
+}
+
+impl Restarts {
+    pub fn record_miss(&mut self, touched_pages: usize, now: MonoTime) {
+        self.first_miss_at.get_or_insert(now);
+        self.page_misses += u32::from(touched_pages > self.touched_pages);
+        self.touched_pages = touched_pages;
+    }
+}
+
 /// The long script that has the node's turn.
 pub struct RunningScript {
     pub client: ClientId,
     pub link: Weak<ForkLink>,
+    /// It ends with the script's locks, whatever becomes of the script's connection.
+    pub snapshot: Option<Rc<Snapshot>>,
+}
+
+impl Drop for RunningScript {
+    fn drop(&mut self) {
+        self.snapshot.iter().for_each(|snapshot| snapshot.end());
+    }
 }
 
 /// What a long script locks, as if it were a key.
@@ -108,6 +134,11 @@ impl LongRequestState {
         self.script = Some(script);
     }
 
+    /// Gives the running script's snapshot to its locks.
+    pub fn set_snapshot(&mut self, snapshot: Option<Rc<Snapshot>>) {
+        self.script.as_mut().expect("the script has its locks").snapshot = snapshot;
+    }
+
     #[inline]
     pub fn script_client(&self) -> Option<ClientId> {
         self.script.as_ref().map(|script| script.client)
@@ -154,6 +185,12 @@ impl LongRequestState {
     pub fn release(&mut self, client: ClientId, watches: &mut WatchTable) {
         self.locks.release(client, watches);
         self.script.take_if(|script| script.client == client);
+    }
+
+    /// Ends the locks of the requests that have not run for a while, as when their clients have stopped reading.
+    pub fn release_stalled(&mut self, watches: &mut WatchTable, now: MonoTime) {
+        self.locks.release_stalled(watches, now);
+        self.script.take_if(|script| !self.locks.is_holder(script.client));
     }
 
     /// Forgets the waits and restarts of a request that is answered, blocked or abandoned.

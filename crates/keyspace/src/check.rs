@@ -148,7 +148,7 @@ impl HashTable<'_> {
                     counted.compression.count(Some(meta), 1);
                     counted.expiring_keys += u32::from(meta.has_any_expiry());
                     counted.expiring_bytes += meta.expiring_bytes(meta.size());
-                    counted.raw_bytes += meta.raw_bytes();
+                    counted.count_raw_bytes(meta.raw_bytes().into());
                     counted.record_bytes += span.size();
                     return Ok(());
                 }

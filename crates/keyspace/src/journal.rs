@@ -26,8 +26,8 @@ use crate::superblock::Superblock;
 /// The batches of a journal are always laid out as in this version.
 const JOURNAL_VERSION: ProtocolVersion = ProtocolVersion(4);
 
-/// A batch takes no more effects once it has so many keys and members, or [`PIECE_BYTES`]. It is then applied in
-/// about a millisecond.
+/// A batch takes no more effects once it has so many keys and members, or rewrites [`PIECE_BYTES`]. It is then
+/// applied in about a millisecond.
 const BATCH_ITEMS: usize = if probes::ENABLED { 8 } else { 256 };
 /// One transaction trims at most so many members.
 const TRIMMED_MEMBERS_PER_STEP: usize = if probes::ENABLED { 500 } else { 50_000 };
@@ -79,10 +79,12 @@ impl Effect {
 /// The effects of one transaction.
 ///
 /// Invariant: either all of them are trims, or none is.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct JournalBatch {
     encoded: Vec<u8>,
     items: usize,
+    /// About the bytes of the values that the effects write or move.
+    rewritten_bytes: usize,
     /// About the most that the effects add to a lane.
     growth_bytes: usize,
     has_trims: bool,
@@ -108,7 +110,8 @@ impl<'l, E, F: FnMut(JournalBatch) -> Result<(), E>> BatchBuilder<'l, F> {
         Self { open: JournalBatch::default(), is_locked, emit }
     }
 
-    pub fn push(&mut self, effect: Effect) -> Result<(), E> {
+    /// Adds an effect, which rewrites at least `rewritten_bytes` however short it is itself.
+    pub fn push(&mut self, effect: Effect, rewritten_bytes: usize) -> Result<(), E> {
         assert!(
             (self.is_locked)(effect.key()) || !follows_rule(Rule::ForkKeepsToSlot),
             "a fork changes only its own slot"
@@ -116,7 +119,7 @@ impl<'l, E, F: FnMut(JournalBatch) -> Result<(), E>> BatchBuilder<'l, F> {
         let is_trim = matches!(effect, Effect::Trim { .. });
         let open = &self.open;
         if open.items >= BATCH_ITEMS
-            || open.encoded.len() >= PIECE_BYTES
+            || open.rewritten_bytes >= PIECE_BYTES
             || open.has_trims != is_trim
         {
             self.finish()?;
@@ -131,6 +134,7 @@ impl<'l, E, F: FnMut(JournalBatch) -> Result<(), E>> BatchBuilder<'l, F> {
             Effect::Expire { .. } | Effect::Trim { .. } => (0, 1),
         };
         open.items += (stored + removed).max(1);
+        open.rewritten_bytes += rewritten_bytes.max(open.encoded.len() - bytes_before);
         open.has_trims = is_trim;
         open.has_expiries |= matches!(effect, Effect::Expire { .. });
         if stored > 0 {

@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::collection::MemberUpdate;
+use crate::member::Member;
 use crate::memory::{TrimmedRange, TxnAbort};
 use crate::meter::{Unmetered, ValueError};
 use crate::operations::Keyspace;
@@ -160,6 +161,8 @@ impl Keyspace<'_> {
         let (kind, now_ms) = (meta.kind.value_kind(), self.now_ms);
         let Some(mut present) = Value::with_no_members(kind) else { return Ok(None) };
         let collection = self.collection(key, kind, &Unmetered)?;
+        // To change a short member rewrites the others of its leaf, which may be long.
+        let least_bytes = collection.size_if_large().map_or(0, |(len, bytes)| bytes / len.max(1));
         let (mut absent, mut count, mut bytes) = (Vec::new(), 0, 0);
         for name in names {
             if Value::is_full_piece(count, bytes) {
@@ -167,7 +170,7 @@ impl Keyspace<'_> {
             }
             let member = collection.get(name)?;
             count += 1;
-            bytes += name.len() + member.map_or(0, |it| it.value.len());
+            bytes += least_bytes.max(name.len() + member.map_or(0, |it| it.value.len()));
             match member {
                 Some(member) => present.push(member),
                 None => absent.push(name.to_vec()),
@@ -175,6 +178,40 @@ impl Keyspace<'_> {
         }
         let step = CopyStep::Members { present, absent, expires_at_ms: meta.expires_at_ms, now_ms };
         Ok(Some((KeyCopy { key: key.to_vec(), step }, count)))
+    }
+
+    /// Copies what a packed collection has lost since it was as in `original`, unless it has changed in any other way.
+    /// Also returns the bytes that it had.
+    pub(crate) fn copy_removals(
+        &mut self,
+        original: &mut Keyspace<'_>,
+        key: &[u8],
+    ) -> Result<Option<(KeyCopy, usize)>, ValueError> {
+        let Some(new) = self.packed_members_of(key)? else { return Ok(None) };
+        let Some(old) = original.packed_members_of(key)? else { return Ok(None) };
+        let (mut kept, mut absent) = (new.value.members().peekable(), Vec::new());
+        for member in old.value.members() {
+            let is_same =
+                |it: &Member<'_>| *it == member && it.score.to_bits() == member.score.to_bits();
+            if kept.next_if(is_same).is_none() {
+                absent.push(member.name.to_vec());
+            }
+        }
+        let has_only_lost = kept.next().is_none() && (new.value.kind() == old.value.kind());
+        Ok(Value::with_no_members(new.value.kind()).filter(|_| has_only_lost).map(|present| {
+            let (expires_at_ms, now_ms) = (new.expires_at_ms, self.now_ms);
+            let step = CopyStep::Members { present, absent, expires_at_ms, now_ms };
+            (KeyCopy { key: key.to_vec(), step }, old.value.raw_bytes())
+        }))
+    }
+
+    /// All of a hash, a set or a sorted set, if one record has it.
+    fn packed_members_of(&mut self, key: &[u8]) -> Result<Option<ValuePiece>, ValueError> {
+        let kind = self.find_record(key.into())?.map(|record| record.meta.kind);
+        if !kind.is_some_and(|it| it.value_kind().has_members() && !it.is_large()) {
+            return Ok(None);
+        }
+        Ok(self.read_piece(key, 0, &Unmetered)?.filter(|piece| piece.next_cursor.is_none()))
     }
 
     /// Copies some of what the `lag` of a list or a stream names, or its beginning if there is no lag. Returns `None`

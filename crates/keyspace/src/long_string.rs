@@ -74,7 +74,7 @@ impl Keyspace<'_> {
             }
             let added_bytes = (end as u32).saturating_sub(old_length);
             string.anchor.raw_bytes += added_bytes;
-            heap.header.raw_bytes += added_bytes;
+            heap.header.count_raw_bytes(added_bytes.into());
             Ok(())
         })
     }

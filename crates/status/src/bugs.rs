@@ -33,6 +33,14 @@ impl ClusterStatus {
                 slots_of(bugs.iter().flat_map(|it| &it.unmaintained_lanes).copied().collect()),
             ));
         }
+        if let Some((nodes, bugs)) = self.nodes_with(|bugs| !bugs.stuck_journals.is_empty()) {
+            warnings.push(format!(
+                "A long script's changes to one of the slots {} cannot be applied on {nodes}, so that slot \
+                 takes no write. The node keeps trying. It needs a stripe that takes writes, and some \
+                 free memory: delete keys of those slots, or add a host.",
+                slots_of(bugs.iter().flat_map(|it| &it.stuck_journals).copied().collect()),
+            ));
+        }
         if let Some((nodes, bugs)) = self.nodes_with(|bugs| bugs.panics > 0) {
             warnings.push(format!(
                 "Bugs have stopped {} of requests or background work on {nodes}. Each was given up, and the \

@@ -108,6 +108,8 @@ fn set(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     for (name, value) in &values {
         wanted.set(name, value).map_err(|why| failed(name, &why))?;
     }
+    let check = wanted.eviction.check_after(&settings.config.eviction);
+    check.map_err(|why| failed("maxmemory-policy", &why))?;
     if wanted != settings.config {
         if !context.host.hold(Hold::Map) {
             return fail(UNCONFIRMED);

@@ -330,7 +330,7 @@ fn read_under_lock(
     let TxnObservers { long, watches, .. } = &mut context.shared.observers;
     if cursor == 0 {
         long.locks.release(client, watches);
-        long.locks.release_stalled(watches, now);
+        long.release_stalled(watches, now);
         if !long.locks.acquire(client, [key].into_iter(), watches, now) {
             // The request then waits in line, as a write would.
             return Err(CommandFailure::Yield);

@@ -47,7 +47,7 @@ use crate::request::{CommandFlag, CommandSpec, RequestContext};
 use crate::scan_progress::ScanProgress;
 
 const STOPPING: &str = "TRYAGAIN this node is stopping; nothing was changed";
-const TOO_MANY_RESTARTS: &str = "TRYAGAIN the request's keys kept expiring, moving or being flushed while it ran; nothing was changed";
+const TOO_MANY_RESTARTS: &str = "TRYAGAIN the request's keys kept expiring, moving or being flushed, or their lane was rewritten, while it ran; nothing was changed";
 const UNWANTED_READ: &str = "ERR this read went on for over 3 s after its connection was half-closed, or had a long \
                              pipeline behind it; send it alone on an open connection";
 
@@ -109,7 +109,7 @@ pub fn handle_yield(
                 return fail(UNWANTED_READ);
             }
             let readers = watches.hash_of(&ScriptLock::Readers(slot).name());
-            long.locks.release_stalled(watches, now);
+            long.release_stalled(watches, now);
             long.locks.claim_out_of_line(client, readers, now);
             return hold_for_lock(context);
         }
@@ -188,8 +188,12 @@ pub fn take_suspended<T: Any>(context: &mut RequestContext) -> Option<Box<T>> {
 /// Has a request that has ended its slices start again, unless it has done so too often.
 pub fn restart(context: &mut RequestContext) -> CommandResult {
     let restarts = context.shared.observers.long.restarts.entry(context.client).or_default();
-    *restarts += 1;
-    if *restarts > MAX_RESTARTS { fail(TOO_MANY_RESTARTS) } else { Err(CommandFailure::Yield) }
+    restarts.of_slices += 1;
+    if restarts.of_slices > MAX_RESTARTS {
+        fail(TOO_MANY_RESTARTS)
+    } else {
+        Err(CommandFailure::Yield)
+    }
 }
 
 /// Counts a request whose slices have taken so long in all.
@@ -213,7 +217,7 @@ pub fn await_lock(context: &mut RequestContext, refusal: LockRefusal) -> Command
     reach(RarePath::WaitedForKeyLock);
     let now = context.host.now();
     let TxnObservers { long, watches, .. } = &mut context.shared.observers;
-    long.locks.release_stalled(watches, now);
+    long.release_stalled(watches, now);
     long.locks.claim(context.client, refusal, now);
     hold_for_lock(context)
 }

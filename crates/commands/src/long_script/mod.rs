@@ -1,4 +1,5 @@
 //! Long scripts: the scripts and transactions that pass a limit of one turn, and so run again on a fork of their lane.
+//! So does any request that keeps meeting absent pages.
 //!
 //! 1. The request locks its slot against all others, and takes a [snapshot](keyspace::Snapshot) of the lane.
 //! 2. It runs from its start in a coroutine, on a [fork](keyspace::Fork) of that snapshot. The coroutine shares
@@ -14,6 +15,7 @@ mod program;
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use client_guard::Fingerprint;
 use cluster::{HashSlot, MonoTime};
@@ -26,13 +28,13 @@ use self::program::{Program, ProgramEnd};
 use crate::category::Category;
 use crate::coroutine::Coroutine;
 use crate::failure::{CommandFailure, CommandResult, exceed, fail};
-use crate::fork_link::{ForkLink, Holder};
+use crate::fork_link::{Errand, ForkLink, Holder};
 use crate::fork_outcome::{ForkBase, ForkOutcome};
 use crate::gateway_link::LONG_REQUEST;
 use crate::long_plan::{Finding, Remains, RunningScript, ScriptLock};
 use crate::long_request::{self, OrdinaryRun};
 use crate::observers::TxnObservers;
-use crate::request::{CommandFlag, CommandSpec, KeySpec, RequestContext};
+use crate::request::{CommandFlag, CommandHandler, CommandSpec, KeySpec, RequestContext};
 use crate::runaways;
 use crate::slot::slot_of;
 use crate::unusual::Unusual;
@@ -40,6 +42,10 @@ use crate::unusual::Unusual;
 const SLICE_US: u64 = 2_000;
 /// A snapshot may take this part of a script's memory.
 const SNAPSHOT_DIVISOR: usize = 4;
+/// A node has one fork, so a request gets it for its absent pages only once it has missed so many, for so long. That
+/// leaves most of the time for which it may be held.
+const MAX_PAGE_MISSES: u32 = 32;
+const PAGE_MISS_PATIENCE: Duration = Duration::from_millis(300);
 
 const ENDLESS: &str =
     "ERR the script or transaction ran for seconds of CPU time, and was rolled back";
@@ -58,6 +64,8 @@ struct LongScript {
     change_logs: u64,
     request_bytes: usize,
     has_waited: bool,
+    /// Whether its only batch has proved too much for the commit.
+    must_stage: bool,
     began_at: MonoTime,
     /// The time of all its slices so far, and how much of that it has had a core.
     took_us: u64,
@@ -114,11 +122,30 @@ pub fn is_called_for(
     args: RequestArgs,
 ) -> bool {
     let is_for_nobody = command.has_flag(CommandFlag::Read) && context.session().is_broken;
-    if !context.meter.has_outgrown_turn() || !may_fork(command) || is_for_nobody {
+    let is_too_long = context.meter.has_outgrown_turn() && may_fork(command);
+    if !(is_too_long || keeps_missing_pages(context, command)) || is_for_nobody {
         return false;
     }
     let fingerprint = fingerprint_of(context, args);
     !context.shared.observers.long.runaways.contains(fingerprint, context.host.now())
+}
+
+/// A transaction stops at its first absent page, and then runs again from its start. So its time grows with the square
+/// of the pages that it misses. A fork waits for a page where it is.
+fn keeps_missing_pages(context: &RequestContext, command: &CommandSpec) -> bool {
+    let Some(restarts) = context.shared.observers.long.restarts.get(&context.client) else {
+        return false;
+    };
+    (may_fork(command) || is_lone_command(command))
+        && (restarts.page_misses >= MAX_PAGE_MISSES)
+        && restarts.first_miss_at.is_some_and(|at| context.host.now() - at >= PAGE_MISS_PATIENCE)
+}
+
+/// Whether this is a plain command on keys, which knows nothing of forks, and runs on one as in a script.
+fn is_lone_command(command: &CommandSpec) -> bool {
+    matches!(command.handler, CommandHandler::Data(_))
+        && !command.categories.contains(Category::Scripting)
+        && !command.categories.contains(Category::Blocking)
 }
 
 fn may_fork(command: &CommandSpec) -> bool {
@@ -197,7 +224,7 @@ fn begin_in(
     if let Some(slot) = slot {
         long.contest_slot(slot, watches);
     }
-    long.set_script(RunningScript { client, link: Rc::downgrade(&link) });
+    long.set_script(RunningScript { client, link: Rc::downgrade(&link), snapshot: None });
     let script = LongScript {
         slot,
         change_logs: changes.begun_count(),
@@ -207,6 +234,7 @@ fn begin_in(
         fingerprint,
         request_bytes: 0,
         has_waited: false,
+        must_stage: false,
         began_at: now,
         took_us: 0,
         used_us: 0,
@@ -331,10 +359,19 @@ impl LongScript {
             self.link.stop(ENDLESS);
         }
         self.link.check_stop()?;
+        if self.base().and_then(|base| base.slot.as_ref()).is_some_and(|it| it.1.has_ended()) {
+            return Err(Interruption::Stale);
+        }
         match &self.stage {
             Stage::Locked => self.fork(context, args)?,
             Stage::Running(..) => self.run_coroutine(context)?,
-            Stage::Ran(outcome) => return Ok(self.commit(context, command, args, run, outcome)?),
+            Stage::Ran(_) if self.must_stage => self.stage_only_batch(context)?,
+            Stage::Ran(outcome) => match self.commit(context, command, args, run, outcome) {
+                Err(CommandFailure::LimitExceeded(_)) if outcome.run.only_batch.is_some() => {
+                    self.must_stage = true
+                }
+                result => return Ok(result?),
+            },
         }
         // Each stage gets a turn of its own.
         Err(CommandFailure::Yield.into())
@@ -353,6 +390,7 @@ impl LongScript {
                 Ok(())
             })?;
         }
+        context.shared.observers.long.set_snapshot(snapshot.clone());
         let program =
             Program::new(context, args, self.slot.zip(snapshot.as_deref()), self.link.clone())?;
         self.request_bytes = program.request_bytes();
@@ -414,6 +452,17 @@ impl LongScript {
         }
     }
 
+    /// Makes a journal of changes that are few, and have yet passed a limit of one request.
+    fn stage_only_batch(&mut self, context: &mut RequestContext) -> CommandResult {
+        let Stage::Ran(outcome) = &mut self.stage else { unreachable!("the caller has looked") };
+        let ForkOutcome { run, base, .. } = Rc::get_mut(outcome).expect("no commit is running");
+        let batch = run.only_batch.clone().expect("it has just passed a limit");
+        errands::run(context, base, &Errand::Stage { batch, reserves_room: run.has_grown })?;
+        run.only_batch = None;
+        self.must_stage = false;
+        Ok(())
+    }
+
     /// Has the node do about an abort in the fork what it would about one in a transaction.
     fn explain(&mut self, context: &mut RequestContext, abort: TxnAbort) -> Interruption {
         self.stage = Stage::Locked;
@@ -433,11 +482,22 @@ impl LongScript {
         let start = context.reply.mark();
         outcome.is_reply_withheld.set(false);
         context.shared.observers.long.finding = Some(Finding::Forked(outcome.clone()));
-        let result = run(context, command, args);
+        let result = if is_lone_command(command) {
+            if command.has_flag(CommandFlag::Write) {
+                context.host.expect_write();
+            }
+            context.transact_once(self.slot, |txn| txn.commit_fork(outcome, None))
+        } else {
+            run(context, command, args)
+        };
         let shared = &mut *context.shared;
         shared.observers.long.finding = None;
-        if let Err(CommandFailure::Wait | CommandFailure::Yield) = result {
-            return result;
+        match result {
+            Err(CommandFailure::Wait | CommandFailure::Yield) => return result,
+            Err(CommandFailure::LimitExceeded(_)) if outcome.run.only_batch.is_some() => {
+                return result;
+            }
+            _ => {}
         }
         if shared.observers.changes.begun_count() != self.change_logs {
             shared.observers.changes.clear();

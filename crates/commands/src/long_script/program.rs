@@ -14,6 +14,7 @@ use crate::fork_outcome::ForkRun;
 use crate::groups;
 use crate::meter::RequestMeter;
 use crate::observers::TxnObservers;
+use crate::pubsub::ForkMessages;
 use crate::random::SplitMix64;
 use crate::request::{CommandSpec, CommandTable, CommandTxn, MultiQueue, RequestContext};
 use crate::script_cache::ScriptCache;
@@ -136,7 +137,7 @@ impl Program {
             self.link.set_held_bytes(Holder::Interpreter, changes.held_bytes());
             let only_batch = self.stage(&mut changes, &mut compressor, has_grown)?;
             self.announce(&changes)?;
-            Ok((error, only_batch))
+            Ok((error, only_batch, has_grown))
         };
         let outcome = run();
         changes.dismantle(&*self.link);
@@ -145,13 +146,16 @@ impl Program {
         match (self.link.check_stop().and(outcome), wanted_slot) {
             (_, Some(slot)) => ProgramEnd::WantsSlot(slot),
             (Err(failure), None) => ProgramEnd::Failed(failure),
-            (Ok((error, only_batch)), None) => ProgramEnd::Ran(Box::new(ForkRun {
+            (Ok((error, only_batch, has_grown)), None) => ProgramEnd::Ran(Box::new(ForkRun {
                 reply: reply.into(),
                 node_reply_offsets,
                 error,
                 only_batch,
+                has_grown,
                 passed_deadline_ms,
-                messages: self.observers.pubsub.take_uncommitted(),
+                messages: ForkMessages::new(self.observers.pubsub.take_uncommitted(), || {
+                    self.meter.rest()
+                }),
                 tracker: self.observers.tracker,
                 stats: self.observers.stats,
                 calls: self.observers.monitor.take_uncommitted(),
@@ -171,16 +175,24 @@ impl Program {
         let Self { link, fork, slot, .. } = self;
         let (mut first, mut count) = (None, 0);
         let is_locked = &|key: &[u8]| Some(slot_of(key)) == *slot;
-        changes.write_batches(&mut fork.keys(compressor), is_locked, |batch| {
-            count += 1;
-            if count == 1 && batch.is_short() {
-                first = Some(batch);
-                return Ok(());
-            }
-            let mut batches = first.take().into_iter().chain([batch]);
-            batches
-                .try_for_each(|batch| link.send(Errand::Stage { batch, reserves_room }).map(drop))
-        })?;
+        let (mut original, mut decompressor) = (fork.original(), ValueCompressor::default());
+        let mut original = (!reserves_room).then(|| original.keys(&mut decompressor));
+        changes.write_batches(
+            &mut fork.keys(compressor),
+            original.as_mut(),
+            is_locked,
+            |batch| {
+                count += 1;
+                if count == 1 && batch.is_short() {
+                    first = Some(batch);
+                    return Ok(());
+                }
+                let mut batches = first.take().into_iter().chain([batch]);
+                batches.try_for_each(|batch| {
+                    link.send(Errand::Stage { batch, reserves_room }).map(drop)
+                })
+            },
+        )?;
         Ok(first)
     }
 

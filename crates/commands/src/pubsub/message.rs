@@ -86,6 +86,10 @@ impl Message {
         Self { is_gap: true, ..Self::new(origin, channel, &[]) }
     }
 
+    pub(super) fn without_payload(&self) -> Self {
+        Self::new(self.origin, self.channel(), &[])
+    }
+
     /// Whether it has been made by [`Self::gap`].
     pub fn is_gap(&self) -> bool {
         self.is_gap

@@ -1,15 +1,20 @@
 //! Publish and subscribe, as far as one node's clients are concerned: what they have subscribed to, and what
 //! their requests have published. The node finds the subscribers elsewhere, and delivers.
 
+mod fork_messages;
 mod message;
 mod subscriptions;
 mod topics;
+
+use std::cell::RefCell;
+use std::rc::Rc;
 
 use cluster::{KeyEventFlags, LaneId};
 
 use crate::gateway_link::GatewayLinkId;
 use resp::OwnedArgs;
 
+pub use self::fork_messages::ForkMessages;
 pub use self::message::{KEYEVENT_PREFIX, Message, MessageOrigin, TopicKind, write_change};
 pub use self::subscriptions::{InterestChange, Subscriptions};
 pub use self::topics::{TopicMatch, TopicName, TopicTable};
@@ -22,6 +27,8 @@ pub const MESSAGE_OVERHEAD_BYTES: usize = 256;
 pub enum PubSubAction {
     /// Deliver a message. If it came from a transaction on a lane, that must first be saved.
     Publish(Option<LaneId>, Message),
+    /// The same for all the messages of a long script.
+    PublishAll(Option<LaneId>, Vec<Message>),
     /// Keep the reply back until the whole cluster would send this topic's messages here.
     Confirm(TopicKind, TopicName),
     /// Send the later messages of this gateway's link only after those that another of its links has left here.
@@ -39,6 +46,8 @@ pub struct PubSubState {
     /// The messages of the running transaction. They are published only if it commits.
     uncommitted: Vec<Message>,
     uncommitted_bytes: usize,
+    /// The messages of a long script, for which those only stand.
+    of_fork: Option<Rc<RefCell<Vec<Message>>>>,
     /// Whether the running request is a gateway's, which expects it to publish nothing.
     pub is_quiet: bool,
     /// `None` unless they announce something.
@@ -77,6 +86,13 @@ impl PubSubState {
         self.uncommitted.push(message);
     }
 
+    /// The running transaction commits a long script, and publishes only the script's messages.
+    pub fn stage_all(&mut self, messages: &ForkMessages) {
+        assert!(!self.has_uncommitted(), "the script has run on its fork");
+        self.uncommitted.clone_from(&messages.samples);
+        self.of_fork = self.has_uncommitted().then(|| messages.all.clone());
+    }
+
     /// The memory that those messages will take until they are delivered.
     pub fn uncommitted_bytes(&self) -> usize {
         self.uncommitted_bytes
@@ -88,6 +104,7 @@ impl PubSubState {
 
     pub fn take_uncommitted(&mut self) -> Vec<Message> {
         self.uncommitted_bytes = 0;
+        self.of_fork = None;
         std::mem::take(&mut self.uncommitted)
     }
 
@@ -110,6 +127,10 @@ impl PubSubState {
 
     /// The transaction has committed, on `lane` if it had keys.
     pub fn commit(&mut self, lane: Option<LaneId>) {
+        if let Some(all) = self.of_fork.take() {
+            self.uncommitted.clear();
+            self.actions.push(PubSubAction::PublishAll(lane, all.take()));
+        }
         self.actions.extend(self.uncommitted.drain(..).map(|it| PubSubAction::Publish(lane, it)));
         self.uncommitted.shrink_to(16);
         self.uncommitted_bytes = 0;

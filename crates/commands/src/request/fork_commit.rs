@@ -112,7 +112,7 @@ impl CommandTxn<'_, '_> {
         let observers = &mut *self.keys.observers;
         base.watched_keys.as_args().iter().try_for_each(|key| observers.record_write(key))?;
         observers.tracker.adopt_notes(&run.tracker);
-        run.messages.iter().for_each(|message| observers.pubsub.stage(message.clone()));
+        observers.pubsub.stage_all(&run.messages);
 
         if let Some(error) = &run.error {
             return fail(error.clone());

@@ -247,6 +247,133 @@ fn a_long_script_commits_though_the_only_tracking_client_has_left_meanwhile() {
     assert!(slices > 3 && reply == ":1\r\n", "{reply}");
 }
 
+/// A node of 128 MiB, whose snapshots are full after a few megabytes.
+fn small_node() -> TestClients {
+    let limits = RequestLimits::for_memory(128 << 20);
+    TestClients::with_both(CommandSettings { limits, ..SETTINGS }, clocks::stepping(0, 0))
+}
+
+/// Takes longer than a turn allows, by the clocks of [`run_sliced`].
+const SPIN: &str = "for i = 1, 3e6 do end";
+
+fn lane_memory(clients: &mut TestClients) -> &mut keyspace::PlainMemory {
+    let lane = clients.host.map.as_ref().unwrap().lane_of(slot_of(b"k"));
+    clients.host.lanes.get_mut(&lane).unwrap()
+}
+
+fn has_snapshot(clients: &mut TestClients) -> bool {
+    let link = keyspace::TxnMemory::snapshot_link(lane_memory(clients)).unwrap();
+    link.latest_background_ms() < u64::MAX
+}
+
+#[test]
+fn a_full_snapshot_starts_its_script_again_and_holds_up_no_write() {
+    let mut clients = small_node();
+    let rewrite = |clients: &mut TestClients, letter: &str| {
+        for number in 0..100 {
+            let (key, mut request) = (format!("{NEIGHBOUR}{number}"), Vec::new());
+            resp::encode_request(&mut request, &["set", &key, &letter.repeat(40_000)]);
+            assert_eq!(
+                clients.offer(1, &request),
+                StepResult::Answered { consumed: request.len() }
+            );
+        }
+    };
+    rewrite(&mut clients, "a");
+    let script = format!("eval \"{SPIN} return redis.call('incr', KEYS[1])\" 1 k");
+    let mut has_rewritten = false;
+    let reply = run_sliced(&mut clients, &script, |clients| {
+        if has_snapshot(clients) && !std::mem::replace(&mut has_rewritten, true) {
+            rewrite(clients, "b");
+            assert!(!has_snapshot(clients));
+        }
+    });
+    assert!(has_rewritten && reply == ":1\r\n", "{reply}");
+    assert_eq!(clients.ask(&format!("getrange {NEIGHBOUR}99 0 0")), "b");
+}
+
+#[test]
+fn a_long_script_takes_no_snapshot_while_its_lane_has_a_journal() {
+    let mut clients = forking_node();
+    assert_eq!(clients.ask(&long(&format!("{FILL} return 1"))), "1");
+    let script = format!("eval \"{BALLAST} return redis.call('incr', KEYS[1])\" 1 {NEIGHBOUR}");
+    let mut snapshots = 0;
+    let reply = run_sliced(&mut clients, &script, |clients| {
+        if has_snapshot(clients) {
+            snapshots += 1;
+            assert_ne!(clients.offer(1, b"exists {k}300\r\n"), StepResult::Waiting);
+        }
+    });
+    assert!(snapshots > 0 && reply == ":1\r\n", "{reply}");
+}
+
+#[test]
+fn a_stalled_script_loses_its_snapshot_with_its_locks_and_starts_again() {
+    let (mut clients, mut has_stalled) = (forking_node(), false);
+    clients.ask("set k 1");
+    let reply = run_sliced(&mut clients, &long("return redis.call('incr', KEYS[1])"), |clients| {
+        if has_snapshot(clients) && !std::mem::replace(&mut has_stalled, true) {
+            clients.host.unix_us += 4_000_000;
+            clients.clients.release_stalled(stripewell_commands::NodeView::now(&clients.host));
+            assert!(!has_snapshot(clients));
+            assert_eq!(clients.other_asks("incr k"), "2");
+        }
+    });
+    assert_eq!(reply, ":3\r\n");
+}
+
+#[test]
+fn a_long_script_adds_short_items_beside_long_ones_in_short_steps() {
+    let cases = [
+        ("hset", "redis.call('hset', KEYS[1], 'short' .. i, i)", "hlen k"),
+        ("rpush", "redis.call('linsert', KEYS[1], 'after', i .. long, i)", "llen k"),
+    ];
+    for (add, add_short, count) in cases {
+        let mut clients = forking_node();
+        for number in 1..=40 {
+            let (name, value) = (number.to_string(), format!("{number}{}", "v".repeat(300_000)));
+            let words = [add, "k", &name, &value];
+            clients.send(&if add == "hset" { words.to_vec() } else { vec![add, "k", &value] });
+        }
+        let script =
+            format!("local long = ('v'):rep(3e5) for i = 1, 40 do {add_short} end return 1");
+        assert_eq!(clients.ask(&long(&script)), "1");
+        let superblock = Superblock::new(0..=0, clients.host.map.as_ref().unwrap().seed);
+        let (memory, mut has_more) = (lane_memory(&mut clients), true);
+        while has_more {
+            has_more = Keyspace::new(memory, superblock, 0).advance_journal().unwrap();
+            let changed_bytes = memory.cost().changed_bytes;
+            assert!(changed_bytes < 1 << 20, "{add}: a step has changed {changed_bytes} bytes");
+            memory.commit();
+        }
+        assert_eq!(clients.ask(count), "80");
+    }
+}
+
+#[test]
+fn few_changes_that_are_too_much_for_the_commit_go_by_a_journal() {
+    let mut clients = forking_node();
+    clients.host.inflates_next_write = true;
+    assert_eq!(clients.ask(&long("return redis.call('incr', KEYS[1])")), "1");
+    assert_eq!(clients.offer(1, b"get k\r\n"), StepResult::Waiting);
+    assert_eq!(clients.other_asks("get k"), "1");
+}
+
+#[test]
+fn a_long_script_that_only_deletes_fields_needs_little_room() {
+    let (mut clients, mut random) = (forking_node(), fastrand::Rng::with_seed(1));
+    for number in 1..=300 {
+        let save = String::from_iter((0..2000).map(|_| random.alphanumeric()));
+        clients.send(&["hset", &format!("{{k}}{number}"), "save", &save, "token", "1"]);
+    }
+    let length = lane_memory(&mut clients).bytes().len();
+    let script = "for i = 1, 300 do redis.call('hdel', '{k}' .. i, 'token') end return 1";
+    assert_eq!(clients.ask(&long(script)), "1");
+    assert!(lane_memory(&mut clients).bytes().len() < length + length / 10);
+    assert_eq!(clients.ask("hkeys {k}300"), "[save]");
+    clients.check_lanes();
+}
+
 #[test]
 fn a_read_that_has_waited_for_one_long_script_goes_before_the_next() {
     let (mut clients, read) = (forking_node(), b"get k\r\n");

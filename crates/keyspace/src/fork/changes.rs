@@ -125,28 +125,35 @@ impl ForkChanges {
 
     /// Gives `emit` the batches that make the snapshot's keys like those of the `fork`, in order.
     ///
+    /// If the `original` is given, a small collection that has only lost members is not copied whole. That takes time,
+    /// but lets a script free memory in a lane that has none.
+    ///
     /// # Panics
     /// At a key that is not `is_locked`, since others may have written it since the snapshot.
     pub fn write_batches<E: From<ValueError>>(
         &mut self,
         fork: &mut Keyspace<'_>,
+        mut original: Option<&mut Keyspace<'_>>,
         is_locked: &dyn Fn(&[u8]) -> bool,
         emit: impl FnMut(JournalBatch) -> Result<(), E>,
     ) -> Result<(), E> {
         let mut batches = BatchBuilder::new(is_locked, emit);
         for key in &self.expired {
-            batches.push(Effect::Expire { key: key.to_vec(), now_ms: fork.now_ms })?;
+            batches.push(Effect::Expire { key: key.to_vec(), now_ms: fork.now_ms }, 0)?;
         }
         for (key, part) in &self.keys {
             let ChangedPart::Members(members) = part else { continue };
             for range in &members.trims {
-                batches.push(Effect::Trim { key: key.to_vec(), range: range.clone() })?;
+                batches.push(Effect::Trim { key: key.to_vec(), range: range.clone() }, 0)?;
             }
         }
         for (key, part) in &mut self.keys {
-            let push = &mut |effect| batches.push(effect);
+            let push = &mut |effect, rewritten_bytes| batches.push(effect, rewritten_bytes);
             let is_copied = match part {
-                ChangedPart::Whole => false,
+                ChangedPart::Whole => match original.as_deref_mut() {
+                    Some(original) => copy_removals(fork, original, key, push)?,
+                    None => false,
+                },
                 ChangedPart::Members(members) => copy_members(fork, key, &members.names, push)?,
                 ChangedPart::Sequence(lag) => copy_sequence(fork, key, lag, push)?,
             };
@@ -183,7 +190,8 @@ fn drop_names(names: BTreeSet<Box<[u8]>>, source: &dyn ForkSource) {
     }
 }
 
-type PushEffect<'p, E> = &'p mut dyn FnMut(Effect) -> Result<(), E>;
+/// See [`BatchBuilder::push`].
+type PushEffect<'p, E> = &'p mut dyn FnMut(Effect, usize) -> Result<(), E>;
 
 /// Returns false if the key no longer holds a large collection, and so must be copied whole.
 fn copy_members<E: From<ValueError>>(
@@ -197,10 +205,11 @@ fn copy_members<E: From<ValueError>>(
     if names.is_empty() && size.is_some_and(|it| it.kind.is_sequence()) {
         return copy_sequence(fork, key, &mut SequenceLag::of_equal_copy(), push);
     }
+    let mean_bytes = size.map_or(0, |it| it.raw_bytes / it.members.max(1));
     let mut rest = names.iter().map(|name| &name[..]);
     loop {
         let Some((copy, count)) = fork.copy_members(key, rest.clone())? else { return Ok(false) };
-        push(Effect::Copy(copy))?;
+        push(Effect::Copy(copy), count * mean_bytes)?;
         rest.by_ref().take(count).for_each(drop);
         if rest.len() == 0 {
             return Ok(true);
@@ -223,12 +232,25 @@ fn copy_sequence<E: From<ValueError>>(
     loop {
         let (copy, progress) =
             fork.copy_sequence(key, Some(lag))?.expect("the lag fits its sequence");
-        push(Effect::Copy(copy))?;
+        push(Effect::Copy(copy), progress.rewritten_bytes)?;
         lag.advance(progress);
         if lag.items() == 0 {
             return Ok(true);
         }
     }
+}
+
+/// Returns false unless the key holds a small collection that has only lost members.
+fn copy_removals<E: From<ValueError>>(
+    fork: &mut Keyspace<'_>,
+    original: &mut Keyspace<'_>,
+    key: &[u8],
+    push: PushEffect<'_, E>,
+) -> Result<bool, E> {
+    let copy = fork.copy_removals(original, key)?;
+    original.end_command();
+    let Some((copy, rewritten_bytes)) = copy else { return Ok(false) };
+    push(Effect::Copy(copy), rewritten_bytes).map(|()| true)
 }
 
 fn copy_whole<E: From<ValueError>>(
@@ -242,7 +264,7 @@ fn copy_whole<E: From<ValueError>>(
         for offset in (0..string.raw_bytes).step_by(PIECE_BYTES) {
             let part = fork.read_part(key, offset..offset + PIECE_BYTES)?;
             let bytes = part.expect("the key has just been read").bytes.to_vec();
-            push(Effect::StringPart { key: key.to_vec(), offset, bytes, expires_at_ms })?;
+            push(Effect::StringPart { key: key.to_vec(), offset, bytes, expires_at_ms }, 0)?;
         }
         return Ok(());
     }
@@ -250,7 +272,7 @@ fn copy_whole<E: From<ValueError>>(
     while let Some(start) = cursor {
         let copy;
         (copy, cursor) = fork.copy_piece(key, start)?;
-        push(Effect::Copy(copy))?;
+        push(Effect::Copy(copy), 0)?;
     }
     Ok(())
 }

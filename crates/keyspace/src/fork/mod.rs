@@ -39,6 +39,8 @@ const ACCESSES_PER_REPORT: u32 = 64;
 const BYTES_PER_ACCESS: u32 = 1024;
 /// About what the free map takes to remember that a key's block is free.
 const FREED_BLOCK_BYTES: usize = 48;
+/// What a fork's [original](Fork::original) keeps of the pages that it has read.
+const ORIGINAL_CACHE_BYTES: usize = 512 << 10;
 
 /// The memory of a fork. It is never rolled back: after an abort it can only be dropped.
 pub struct Fork {
@@ -53,6 +55,8 @@ pub struct Fork {
     changes: ForkChanges,
     passed_deadline_ms: Option<u64>,
     unreported_accesses: Cell<u32>,
+    /// Whether it reports its memory. An original holds little, and its reports would replace those of its fork.
+    is_charged: bool,
 }
 
 impl Fork {
@@ -74,6 +78,20 @@ impl Fork {
             changes: ForkChanges::default(),
             passed_deadline_ms: None,
             unreported_accesses: Cell::new(0),
+            is_charged: true,
+        }
+    }
+
+    /// A second fork of the same snapshot, for reading what this one has changed.
+    pub fn original(&self) -> Self {
+        let length = self.pages.base_length();
+        Self {
+            pages: ForkPages::new(length, ORIGINAL_CACHE_BYTES),
+            length,
+            superblock: self.superblock,
+            now_ms: self.now_ms,
+            is_charged: false,
+            ..Self::new(None, self.source.clone(), 0)
         }
     }
 
@@ -108,6 +126,10 @@ impl Fork {
             return Ok(());
         }
         self.unreported_accesses.set(0);
+        if !self.is_charged {
+            self.source.rest();
+            return Ok(());
+        }
         let free_map_bytes = self.changes.key_count() * FREED_BLOCK_BYTES;
         self.source.report(self.pages.held_bytes() + self.changes.held_bytes() + free_map_bytes)
     }

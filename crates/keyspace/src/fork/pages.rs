@@ -55,6 +55,10 @@ impl ForkPages {
         pages
     }
 
+    pub fn base_length(&self) -> u32 {
+        self.base_length
+    }
+
     pub fn held_bytes(&self) -> usize {
         self.cached_bytes.get() + self.span_bytes.get() + self.kept_bytes.get()
     }

@@ -8,15 +8,19 @@ use crate::operations::Keyspace;
 
 impl Keyspace<'_> {
     /// Takes a snapshot, in place of any other that the lane has. The transaction must have changed nothing.
-    /// A lane that a reshape has closed keeps no snapshot, and counts as busy.
+    /// A lane that a reshape has closed keeps no snapshot, and counts as busy. So does one with a journal, whose steps
+    /// would fill the snapshot, and which the next journal must wait for in any case.
     pub fn take_snapshot(&mut self, most_bytes: usize) -> Result<Rc<Snapshot>, TxnAbort> {
         self.open()?;
+        if self.has_journal() {
+            return Err(TxnAbort::Busy);
+        }
         let length = self.memory.length();
         let link = self.memory.snapshot_link().ok_or(TxnAbort::Busy)?;
         Ok(link.begin(length, self.superblock, self.now_ms, most_bytes))
     }
 
-    /// Whether the lane still keeps `snapshot`. A flush ends it, and so does a later snapshot.
+    /// Whether the lane still keeps `snapshot`. A flush ends it, and so do a later snapshot and too many writes.
     pub fn keeps_snapshot(&mut self, snapshot: &Rc<Snapshot>) -> Result<bool, TxnAbort> {
         let kept = self.memory.snapshot_link().and_then(|link| link.get());
         let is_kept = kept.is_some_and(|kept| Rc::ptr_eq(&kept, snapshot));

@@ -159,8 +159,7 @@ impl Heap<'_> {
     }
 
     pub fn discard_anchor(&mut self, mut anchor: Anchor) -> Result<(), TxnAbort> {
-        self.header.raw_bytes =
-            self.header.raw_bytes.wrapping_sub(std::mem::take(&mut anchor.raw_bytes));
+        self.header.count_raw_bytes(-i64::from(std::mem::take(&mut anchor.raw_bytes)));
         if !self.is_known_sound(&anchor) {
             anchor = self.drop_trees(anchor);
         }

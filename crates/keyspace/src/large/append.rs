@@ -46,7 +46,7 @@ impl LargeCollection {
             member.write_to(&mut run, self.kind, NameKeys::stored_key(&key));
             counts.added_bytes += member.raw_bytes(self.kind.value_kind());
         }
-        self.count_changes(heap, counts);
+        self.count_changes(heap, counts)?;
         self.anchor.by_name.append(heap, &run, &self.names)
     }
 

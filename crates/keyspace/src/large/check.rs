@@ -47,7 +47,7 @@ impl Heap<'_> {
                     self.check_members(record, blocks)?;
                 }
                 owned.push(anchor.number);
-                counted.raw_bytes += anchor.raw_bytes;
+                counted.count_raw_bytes(anchor.raw_bytes.into());
             }
         }
         owned.sort_unstable();

@@ -110,7 +110,6 @@ impl LargeCollection {
             let by_name = &mut self.anchor.by_name;
             *rank = by_name.retain_in_leaf(heap, *rank % by_name.len(), keep, &self.names)?;
         }
-        self.count_changes(heap, counts);
-        Ok(())
+        self.count_changes(heap, counts)
     }
 }

@@ -359,21 +359,24 @@ impl LargeCollection {
         let keys = anchor.weight_keys(names);
         edit_tree(&mut anchor.by_weight, edits.weights_after, &keys)?;
 
-        self.count_changes(heap, edits.counts);
+        self.count_changes(heap, edits.counts)?;
         if changes_weights && self.kind.value_kind() == ValueKind::Hash {
             self.anchor.soonest_expiry_ms = self.first_live_expiry(heap.memory)?;
         }
         Ok(())
     }
 
-    fn count_changes(&mut self, heap: &mut Heap<'_>, counts: ChangeCounts) {
+    fn count_changes(&mut self, heap: &mut Heap<'_>, counts: ChangeCounts) -> Result<(), TxnAbort> {
         let anchor = &mut self.anchor;
-        for total in [&mut anchor.raw_bytes, &mut heap.header.raw_bytes] {
-            *total = *total - counts.removed_bytes + counts.added_bytes;
-        }
+        // A collection that has 4 GiB of members is full, however little they take.
+        let kept_bytes = anchor.raw_bytes.saturating_sub(counts.removed_bytes);
+        let raw_bytes = kept_bytes.checked_add(counts.added_bytes).ok_or(TxnAbort::Full)?;
+        heap.header.count_raw_bytes(i64::from(raw_bytes) - i64::from(anchor.raw_bytes));
+        anchor.raw_bytes = raw_bytes;
         anchor.expired -= counts.reclaimed;
         if anchor.expired == 0 {
             anchor.expired_before_ms = 0;
         }
+        Ok(())
     }
 }

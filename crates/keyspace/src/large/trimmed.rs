@@ -124,7 +124,6 @@ impl LargeCollection {
         let mut verdicts = verdicts.into_iter();
         let keep = |_: Pair<'_>| verdicts.next() == Some(false);
         *rank = self.anchor.by_name.retain_in_leaf(heap, start, keep, &self.names)?;
-        self.count_changes(heap, counts);
-        Ok(())
+        self.count_changes(heap, counts)
     }
 }

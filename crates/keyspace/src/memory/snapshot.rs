@@ -30,8 +30,10 @@ pub struct Snapshot {
     pub(crate) length: u32,
     pub(crate) superblock: Superblock,
     pub(crate) now_ms: u64,
-    /// Once it takes this much, the writes of all but its taker wait.
+    /// It ends once the writes of all but its taker have made it keep this much. No write ever waits for it.
     most_bytes: usize,
+    others_bytes: Cell<usize>,
+    has_ended: Cell<bool>,
     former_chunks: RefCell<BTreeMap<u32, [u8; CHUNK_BYTES as usize]>>,
     is_taker_writing: Cell<bool>,
 }
@@ -53,13 +55,23 @@ impl Snapshot {
         self.former_chunks.borrow().len() * HELD_CHUNK_BYTES
     }
 
-    /// Says whether the writes that follow are the taker's own, which never wait for the snapshot to end.
+    /// Says whether the writes that follow are the taker's own, which do not end the snapshot.
     pub fn set_taker_writing(&self, is_writing: bool) {
         self.is_taker_writing.set(is_writing);
     }
+
+    /// Frees the lane of the snapshot, which can no longer be read.
+    pub fn end(&self) {
+        self.has_ended.set(true);
+    }
+
+    /// Whether its taker must start again.
+    pub fn has_ended(&self) -> bool {
+        self.has_ended.get()
+    }
 }
 
-/// A lane's side of its snapshot, if it has one. The snapshot ends when its taker drops it.
+/// A lane's side of its snapshot, if it has one. The snapshot ends at the latest when its taker drops it.
 #[derive(Clone, Debug, Default)]
 pub struct SnapshotLink(Option<Weak<Snapshot>>);
 
@@ -78,14 +90,15 @@ impl SnapshotLink {
         now_ms: u64,
         most_bytes: usize,
     ) -> Rc<Snapshot> {
-        let (former_chunks, is_taker_writing) = Default::default();
         let snapshot = Rc::new(Snapshot {
             length,
             superblock,
             now_ms,
             most_bytes,
-            former_chunks,
-            is_taker_writing,
+            others_bytes: Cell::new(0),
+            has_ended: Cell::new(false),
+            former_chunks: RefCell::default(),
+            is_taker_writing: Cell::new(false),
         });
         self.0 = Some(Rc::downgrade(&snapshot));
         snapshot
@@ -96,7 +109,7 @@ impl SnapshotLink {
     }
 
     pub(crate) fn get(&self) -> Option<Rc<Snapshot>> {
-        self.0.as_ref()?.upgrade()
+        self.0.as_ref()?.upgrade().filter(|snapshot| !snapshot.has_ended())
     }
 
     /// The latest time of day by which background work may judge expiries.
@@ -108,7 +121,7 @@ impl SnapshotLink {
 
     /// Whether work that nobody waits for should leave the lane alone.
     pub fn is_short_of_room(&self) -> bool {
-        self.get().is_some_and(|it| it.held_bytes() > it.most_bytes / MAINTENANCE_DIVISOR)
+        self.get().is_some_and(|it| it.others_bytes.get() > it.most_bytes / MAINTENANCE_DIVISOR)
     }
 
     /// Call this before a transaction overwrites or truncates `range`, in a lane of `length` bytes.
@@ -125,13 +138,15 @@ impl SnapshotLink {
             self.0 = None;
             return Ok(());
         };
-        let may_grow =
-            snapshot.held_bytes() < snapshot.most_bytes || snapshot.is_taker_writing.get();
         let mut chunks = snapshot.former_chunks.borrow_mut();
         for start in chunk_starts(range.start..range.end.min(snapshot.length)) {
             let Entry::Vacant(entry) = chunks.entry(start) else { continue };
-            if !may_grow {
-                return Err(TxnAbort::Busy);
+            if !snapshot.is_taker_writing.get() {
+                if snapshot.others_bytes.get() >= snapshot.most_bytes {
+                    snapshot.end();
+                    break;
+                }
+                snapshot.others_bytes.update(|bytes| bytes + HELD_CHUNK_BYTES);
             }
             let (bytes, mut chunk) = (read(start, CHUNK_BYTES.min(length - start))?, [0; _]);
             chunk[..bytes.len()].copy_from_slice(bytes);

@@ -346,7 +346,7 @@ impl<M: WorkMeter> Sequence<'_, '_, M> {
         let (number, raw_bytes) = (anchor.number, anchor.raw_bytes);
         let used_bytes = heap.header.used_bytes();
         edit(anchor, heap, self.meter)?;
-        heap.header.raw_bytes = heap.header.raw_bytes - raw_bytes + anchor.raw_bytes;
+        heap.header.count_raw_bytes(i64::from(anchor.raw_bytes) - i64::from(raw_bytes));
         if anchor.number != number {
             heap.set_word(record.value().start, anchor.number)?;
             *offset = heap.placed_anchor(record)?.1;

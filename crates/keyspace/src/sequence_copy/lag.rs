@@ -37,6 +37,8 @@ pub struct SequenceLag {
 pub struct SequenceProgress {
     position: Position,
     refreshed_side_keys: usize,
+    /// About how many bytes of elements the patch adds or moves.
+    pub(crate) rewritten_bytes: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -93,7 +95,7 @@ impl SequenceLag {
             unsent_side_entries: 0,
             is_long: false,
         };
-        Self::after(SequenceProgress { position, refreshed_side_keys: 0 })
+        Self::after(SequenceProgress { position, refreshed_side_keys: 0, rewritten_bytes: 0 })
     }
 
     /// Says how long the original now is.
@@ -160,7 +162,7 @@ impl SequenceLag {
         }
         position.is_long = original.tree_bytes() > PIECE_BYTES;
         let former_len = lag.map(|_| position.copy_len() as u32);
-        let splices = position.take_splices(original)?;
+        let (splices, rewritten_bytes) = position.take_splices(original)?;
 
         let (mut side, mut fill) = (Vec::new(), Fill::default());
         for key in lag.iter().flat_map(|lag| &lag.stale_side_keys) {
@@ -176,7 +178,7 @@ impl SequenceLag {
 
         let state = Some(original.value_parts()?.1).filter(|it| !it.is_empty()).map(ByteBuf::from);
         let patch = SequencePatch { former_len, splices, state, side, expires_at_ms };
-        Ok(Some((patch, SequenceProgress { position, refreshed_side_keys })))
+        Ok(Some((patch, SequenceProgress { position, refreshed_side_keys, rewritten_bytes })))
     }
 }
 
@@ -222,11 +224,22 @@ impl Position {
         true
     }
 
-    /// Works off hunks from the front, where ranks are the same in the copy and in the original.
-    fn take_splices(&mut self, original: &Original<'_, '_>) -> Result<Vec<Splice>, ValueError> {
+    /// Works off hunks from the front, where ranks are the same in the copy and in the original. Also returns
+    /// about how many bytes the splices rewrite.
+    fn take_splices(
+        &mut self,
+        original: &Original<'_, '_>,
+    ) -> Result<(Vec<Splice>, usize), ValueError> {
         let (mut splices, mut fill) = (Vec::new(), Fill::default());
         while let Some(hunk) = self.hunks.front_mut().filter(|_| !fill.is_full()) {
             let rank = hunk.missing.start as u32;
+            // A splice may move its neighbours, which may be long.
+            let neighbours =
+                hunk.missing.start.checked_sub(1).into_iter().chain([hunk.missing.end]);
+            let mut moved_bytes = 0;
+            for neighbour in neighbours.filter(|&it| it < original.len()) {
+                moved_bytes += original.get(neighbour)?.len();
+            }
             let removed = hunk.surplus.min(PIECE_MEMBERS * REMOVALS_PER_ITEM);
             hunk.surplus -= removed;
             fill.items += removed.div_ceil(REMOVALS_PER_ITEM);
@@ -235,12 +248,13 @@ impl Position {
             } else {
                 Vec::new()
             };
+            fill.bytes += moved_bytes;
             splices.push(Splice { rank, removed: removed as u32, added });
             if hunk.is_empty() {
                 self.hunks.pop_front();
             }
         }
-        Ok(splices)
+        Ok((splices, fill.bytes))
     }
 
     fn take_side_entries(

@@ -12,6 +12,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU64;
+use std::ops::Range;
 
 use cluster::{LaneId, MapVersion, MonoTime, NodeId};
 use commands::{GatewayLinkId, Message, PublisherStamp};
@@ -26,6 +27,8 @@ use crate::lanes::{GateState, ReplyGate};
 
 /// About what a batch takes for each message, beside the message's bytes.
 const OVERHEAD_BYTES: usize = 256;
+/// One step routes or sends at most so many messages.
+pub const MESSAGES_PER_STEP: usize = 1024;
 
 /// Names a batch, and is the ticket of the reply that waits for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -92,8 +95,10 @@ struct Batch {
     stage: Stage,
     /// How many things the present stage still waits for: gates, answers or deliveries.
     awaited: usize,
+    /// A long script may have a million messages, so each step routes or sends only some. These have yet to be routed.
+    unrouted: std::vec::IntoIter<Message>,
     /// Each message, with the other nodes that want it.
-    messages: Vec<(Message, Vec<NodeId>)>,
+    messages: VecDeque<(Message, Vec<NodeId>)>,
     bytes: usize,
     lane: Option<LaneId>,
     written_at: Option<MapVersion>,
@@ -177,7 +182,8 @@ impl Batches {
                 _ => TicketPurpose::Delivery,
             },
             awaited: 1 + own_gates.len() + earlier_gates.len(),
-            messages: messages.into_iter().map(|message| (message, Vec::new())).collect(),
+            messages: VecDeque::with_capacity(messages.len()),
+            unrouted: messages.into_iter(),
             bytes,
             lane,
             conn,
@@ -232,7 +238,7 @@ impl Batches {
                     GateState::Pending | GateState::Failed if is_own => {
                         reach(RarePath::MessageOfUnsavedWrite);
                         has_dropped_events |=
-                            batch.messages.drain(..).any(|(it, _)| it.is_key_event());
+                            std::mem::take(&mut batch.unrouted).any(|it| it.is_key_event());
                     }
                     _ => {}
                 }
@@ -247,8 +253,8 @@ impl Batches {
 
     /// The earliest version of the map under which a write was made whose messages have yet to be sent.
     pub fn earliest_unsent_write(&self) -> Option<MapVersion> {
-        let unsent =
-            self.batches.values().filter(|it| it.lane.is_some() && !it.messages.is_empty());
+        let has_messages = |it: &Batch| it.unrouted.len() + it.messages.len() > 0;
+        let unsent = self.batches.values().filter(|it| it.lane.is_some() && has_messages(it));
         unsent.filter_map(|it| it.written_at).min()
     }
 
@@ -263,13 +269,27 @@ impl Batches {
     /// The lane and the messages of a batch that is being routed, each with its list of nodes.
     pub fn routes_of(&mut self, id: BatchId) -> (Option<LaneId>, &mut [(Message, Vec<NodeId>)]) {
         let batch = self.batch_mut(id);
-        (batch.lane, &mut batch.messages)
+        (batch.lane, batch.messages.make_contiguous())
     }
 
-    /// Takes a batch's messages, to send them. Also returns whether a reply waits for their delivery.
-    pub fn take_messages(&mut self, id: BatchId) -> (Vec<(Message, Vec<NodeId>)>, bool) {
-        let batch = self.batch_mut(id);
-        (std::mem::take(&mut batch.messages), batch.conn.is_some())
+    /// Adds a batch's next messages to its routes, and returns their indexes there. If more are left, it is routed again.
+    pub fn begin_routes(&mut self, id: BatchId) -> Range<usize> {
+        let Batch { unrouted, messages, awaited, .. } = self.batch_mut(id);
+        let first = messages.len();
+        messages.extend(unrouted.take(MESSAGES_PER_STEP).map(|message| (message, Vec::new())));
+        let indexes = first..messages.len();
+        if unrouted.len() > 0 {
+            *awaited += 1;
+            self.steps.push_back(Step::Route(id));
+        } else {
+            *unrouted = Default::default();
+        }
+        indexes
+    }
+
+    /// Takes a batch's next message, to send it.
+    pub fn take_message(&mut self, id: BatchId) -> Option<(Message, Vec<NodeId>)> {
+        self.batch_mut(id).messages.pop_front()
     }
 
     pub fn written_at(&self, id: BatchId) -> Option<MapVersion> {
@@ -329,9 +349,13 @@ impl Batches {
         }
     }
 
-    /// A batch's messages have been handed to the links, so those behind it may follow.
+    /// Some of a batch's messages have been handed to the links. Once all have, the batches behind it may follow.
     pub fn handle_sent(&mut self, id: BatchId) {
         let batch = self.batches.get_mut(&id).expect("it is being sent");
+        if !batch.messages.is_empty() {
+            return self.steps.push_back(Step::Send(id));
+        }
+        batch.messages = VecDeque::new();
         self.bytes -= batch.bytes;
         for sequence in batch.sequences() {
             if self.tails.get(&sequence) == Some(&id) {

@@ -61,7 +61,7 @@ use self::witnesses::WitnessedBacklogs;
 use crate::ConnId;
 use crate::transport::PubSubMessage;
 
-/// How many questions for subscriptions, and how many steps of batches, one turn takes. Each is about a millisecond.
+/// How many questions for subscriptions, and how many messages or steps of batches, one turn takes. Each is about a millisecond.
 const QUESTIONS_PER_TURN: usize = 4096;
 /// The most subscriptions that share their questions.
 const MAX_SHARERS: usize = 128;
@@ -270,13 +270,17 @@ impl Broker {
             self.tell_of_dropped_events(peers);
         }
         let mut questions = 0;
-        for _ in 0..STEPS_PER_TURN {
+        let mut steps = 0;
+        while steps < STEPS_PER_TURN {
+            steps += 1;
             match self.batches.poll_step() {
                 Some(Step::Route(id)) if self.unconfirmed.contains_key(&id) => {
                     self.confirmable.push_back(id);
                 }
-                Some(Step::Route(id)) => self.route(id, peers),
-                Some(Step::Send(id)) => self.send(id, backlog_bytes, peers),
+                Some(Step::Route(id)) => steps += self.route(id, peers).saturating_sub(1),
+                Some(Step::Send(id)) => {
+                    steps += self.send(id, backlog_bytes, peers).saturating_sub(1)
+                }
                 None if self.lookups.has_homes_to_bypass() => {
                     let Self { batches, directory, lookups, .. } = self;
                     lookups.bypass_former_homes(&mut Asker { batches, directory, peers });
@@ -568,9 +572,11 @@ impl Broker {
         subjects.len() + (subjects.len() + topics.len()) * ids.len() / 8
     }
 
-    fn route(&mut self, id: BatchId, peers: &mut Peers<'_>) {
+    /// Returns how many messages it has routed.
+    fn route(&mut self, id: BatchId, peers: &mut Peers<'_>) -> usize {
         let Self { batches, directory, lookups, .. } = self;
-        for index in 0..batches.routes_of(id).1.len() {
+        let indexes = batches.begin_routes(id);
+        for index in indexes.clone() {
             let (own_lane, messages) = batches.routes_of(id);
             let (message, _) = &messages[index];
             let lane = if message.is_key_event() {
@@ -589,11 +595,16 @@ impl Broker {
             }
         }
         batches.complete(id);
+        indexes.len()
     }
 
-    fn send(&mut self, id: BatchId, backlog_bytes: usize, peers: &mut Peers<'_>) {
-        let (messages, is_paced) = self.batches.take_messages(id);
-        for (message, nodes) in messages {
+    /// Returns how many messages it has sent.
+    fn send(&mut self, id: BatchId, backlog_bytes: usize, peers: &mut Peers<'_>) -> usize {
+        let (is_paced, mut count) = (self.batches.conn_of(id).is_some(), 0);
+        while count < batches::MESSAGES_PER_STEP
+            && let Some((message, nodes)) = self.batches.take_message(id)
+        {
+            count += 1;
             let (local, scope) = (peers.local, peers.map.settings.key_events.scope);
             let is_shared_event = message.is_key_event() && scope == KeyEventScope::Cluster;
             let written_at = self.batches.written_at(id).filter(|_| is_shared_event);
@@ -609,6 +620,7 @@ impl Broker {
             self.enqueue(message, Sender::Batch(id), local, marks);
         }
         self.batches.handle_sent(id);
+        count
     }
 
     fn enqueue(&mut self, message: Message, sender: Sender, node: NodeId, marks: OrderMarks) {

@@ -43,6 +43,10 @@ impl ClientConn {
 }
 
 impl ClientConns {
+    pub fn release_stalled_locks(&mut self, now: cluster::MonoTime) {
+        self.runner.engine.release_stalled(now);
+    }
+
     /// Gives a long script a slice in every turn. At the back of the queue it would get one only when all the requests
     /// that wait for it had looked at their lock again, so that the more waited, the longer they would have to.
     #[cold]

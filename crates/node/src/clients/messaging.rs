@@ -78,6 +78,11 @@ impl RequestRunner {
                     publication.lane = lane;
                     publication.messages.push(message);
                 }
+                PubSubAction::PublishAll(lane, mut messages) => {
+                    publication.lane = lane;
+                    messages.splice(..0, publication.messages);
+                    publication.messages = messages;
+                }
             }
         }
         self.engine.pubsub_actions().shrink_to(16);

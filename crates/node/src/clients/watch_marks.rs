@@ -115,7 +115,11 @@ impl ClientConns {
                 lost_watches.forget_lane(lane, generation);
                 continue;
             };
-            if handle.transact(node.txn_options, &mut |keys| update.store(keys)).is_ok() {
+            // Marks are no keys, so they need not wait for a journal.
+            let store = &mut |keys: &mut keyspace::Keyspace<'_>| {
+                keys.pass_journal(None).and_then(|_| update.store(keys))
+            };
+            if handle.transact(node.txn_options, store).is_ok() {
                 lost_watches.handle_stored(lane);
             }
         }

@@ -10,7 +10,7 @@ use keyspace::TxnAbort;
 
 use crate::jobs::{Job, JobTable, TurnBudget};
 use crate::lanes::progress::JournalStall;
-use crate::lanes::{LaneHandle, LaneTable, TxnDenial};
+use crate::lanes::{LaneHandle, LaneTable, TxnDenial, TxnOptions};
 use crate::load::NodeLoad;
 
 /// A slot's clients wait for its journal, so this work takes a part of every turn.
@@ -19,6 +19,11 @@ const SLICE_US: u64 = 2_000;
 const MAX_STEPS_PER_TURN: usize = 16;
 /// How soon a step that waits for pages or for followers is tried again, if nothing else wakes the node.
 const RETRY_DELAY: Duration = Duration::from_millis(1);
+/// That delay grows with the time that the step has waited.
+const WAIT_PER_RETRY_DELAY: u32 = 16;
+/// A journal that has got no further for this long has stalled, whatever it waits for. Its slot's requests then have
+/// their usual deadline.
+const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// A step that has failed for any other reason would most likely do so again at once.
 const REST_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
@@ -38,49 +43,93 @@ impl JournalScheduler {
         let options = table.options;
         let mut lane = table.lane(id)?;
         let stall = lane.data().progress().journal_stall;
-        if stall.is_none_or(|it| it.retry_at <= options.now) {
-            let outcome = self.take_steps(&mut lane, |lane| lane.advance_journal(options));
-            let progress = lane.data_mut().progress_mut();
-            match outcome {
-                Ok(delay) => {
-                    progress.journal_stall = None;
-                    progress.journal_view.take_if(|_| delay.is_none());
-                    return delay;
+        let is_due = stall.is_none_or(|it| it.retry_at <= options.now);
+        let outcome = match is_due.then(|| self.advance_lane(&mut lane, options)).flatten() {
+            Some(outcome) => outcome,
+            None => self.take_steps(&mut lane, options.now, |lane| lane.advance_view(options)),
+        };
+        let waited =
+            options.now - lane.data().progress().journal_advanced_at.unwrap_or(options.now);
+        match outcome {
+            Ok(has_more) => has_more.then_some(Duration::ZERO),
+            Err(denial) if !is_wait(denial) => None,
+            Err(denial) => {
+                // The slot waits for pages all over the lane, each of which would take a round trip of its own.
+                if denial == TxnDenial::Aborted(TxnAbort::Absent)
+                    && let Some((data, mut io)) = table.data_mut(id)
+                    && !data.owner().is_on_demand()
+                {
+                    data.owner_mut().hurry_rebuild(&mut io);
                 }
-                Err(denial) => {
-                    progress.journal_stall = Some(JournalStall {
-                        since: stall.map_or(options.now, |it| it.since),
-                        retry_at: options.now + REST_AFTER_FAILURE,
-                        lacks_room: denial == TxnDenial::Aborted(TxnAbort::Full),
-                    });
-                }
+                Some((waited / WAIT_PER_RETRY_DELAY).clamp(RETRY_DELAY, REST_AFTER_FAILURE))
             }
         }
-        self.take_steps(&mut lane, |lane| lane.advance_view(options)).ok()?
     }
 
-    /// Repeats a `step`, which says whether there is more, for a slice. Fails if a step has not merely had to wait.
+    /// Applies a slice of the journal to the lane itself. Returns `None` if the journal has stalled.
+    fn advance_lane(&self, lane: &mut LaneHandle<'_>, options: TxnOptions) -> Option<Steps> {
+        let (now, position) = (options.now, lane.data().owner().position());
+        // Steps that cannot be saved would only be retracted, and the view with them.
+        let is_stalled = lane.is_stalled() || lane.data().is_halted();
+        let outcome = match is_stalled && lane.has_journal(options) {
+            true => Err(TxnDenial::Unprotected),
+            false => self.take_steps(lane, now, |lane| lane.advance_journal(options)),
+        };
+        let has_advanced = lane.data().owner().position() != position;
+        let progress = lane.data_mut().progress_mut();
+        if has_advanced || outcome.is_ok() {
+            progress.journal_stall = None;
+        }
+        if outcome == Ok(false) {
+            progress.journal_view = None;
+            progress.journal_advanced_at = None;
+        }
+        let Err(denial) = outcome else { return Some(outcome) };
+        let is_brief = progress.journal_advanced_at.is_some_and(|at| now - at < LONGEST_WAIT);
+        if is_wait(denial) && is_brief && progress.journal_stall.is_none() {
+            return Some(outcome);
+        }
+        progress.journal_stall = Some(JournalStall {
+            since: progress.journal_stall.map_or(now, |it| it.since),
+            retry_at: now + REST_AFTER_FAILURE,
+            lacks_room: denial == TxnDenial::Aborted(TxnAbort::Full),
+        });
+        None
+    }
+
+    /// Repeats a `step`, which says whether there is more, for a slice.
     fn take_steps(
         &self,
         lane: &mut LaneHandle<'_>,
-        step: impl Fn(&mut LaneHandle<'_>) -> Result<bool, TxnDenial>,
-    ) -> Result<Option<Duration>, TxnDenial> {
+        now: MonoTime,
+        step: impl Fn(&mut LaneHandle<'_>) -> Steps,
+    ) -> Steps {
         let began_us = (self.stopwatch_us)();
+        lane.data_mut().progress_mut().journal_advanced_at.get_or_insert(now);
         for _ in 0..MAX_STEPS_PER_TURN {
-            match step(lane) {
-                Ok(true) if (self.stopwatch_us)() - began_us < SLICE_US => {}
-                Ok(true) => break,
-                Ok(false) => return Ok(None),
-                Err(
-                    TxnDenial::Aborted(TxnAbort::Absent | TxnAbort::Busy | TxnAbort::Unchecked)
-                    | TxnDenial::LaneBacklogged
-                    | TxnDenial::LinksBacklogged,
-                ) if !lane.data().is_halted() => return Ok(Some(RETRY_DELAY)),
-                Err(denial) => return Err(denial),
+            if !step(lane)? {
+                return Ok(false);
+            }
+            lane.data_mut().progress_mut().journal_advanced_at = Some(now);
+            if (self.stopwatch_us)() - began_us >= SLICE_US {
+                break;
             }
         }
-        Ok(Some(Duration::ZERO))
+        Ok(true)
     }
+}
+
+/// Whether there is more to apply, or why the last step could not be taken.
+type Steps = Result<bool, TxnDenial>;
+
+/// Whether a step has only had to wait, for pages or for followers.
+fn is_wait(denial: TxnDenial) -> bool {
+    matches!(
+        denial,
+        TxnDenial::Aborted(TxnAbort::Absent | TxnAbort::Busy | TxnAbort::Unchecked)
+            | TxnDenial::LaneBacklogged
+            | TxnDenial::LinksBacklogged
+    )
 }
 
 impl Job for JournalScheduler {
@@ -90,7 +139,8 @@ impl Job for JournalScheduler {
         let delay = self.advance(table, id);
         table.busy_lanes_mut().pop_front();
         table.busy_lanes_mut().extend(delay.map(|_| id));
-        self.due_at = table.options.now + delay.unwrap_or_default();
+        let longest = if table.busy_lanes().len() > 1 { RETRY_DELAY } else { REST_AFTER_FAILURE };
+        self.due_at = table.options.now + delay.unwrap_or_default().min(longest);
     }
 
     fn deadline(&self, table: &LaneTable, _: NodeLoad, now: MonoTime) -> Option<MonoTime> {

@@ -114,9 +114,6 @@ impl LaneHandle<'_> {
         work: TxnBody<'_>,
     ) -> Result<Option<ReplyGate>, TxnDenial> {
         self.check_open()?;
-        if self.data.snapshot.is_short_of_room() {
-            return Err(TxnDenial::Aborted(TxnAbort::Busy));
-        }
         let outcome = self.attempt::<false>(self.data.background_unix_ms(options), false, work)?;
         Ok(self.gate_after(outcome))
     }
@@ -253,6 +250,16 @@ impl LaneHandle<'_> {
 }
 
 impl DataLane {
+    /// For how long the uses of its keys have been marked.
+    pub fn marked_for(&self, now: MonoTime) -> Duration {
+        self.free_map.use_seen_since_us.map_or(Duration::ZERO, |since| now - MonoTime(since))
+    }
+
+    /// Whether work that no write waits for should leave the rest of a long script's snapshot to clients.
+    pub fn is_snapshot_filling(&self) -> bool {
+        self.snapshot.is_short_of_room()
+    }
+
     /// A read waits for the unsaved writes that it saw. [read-waits]
     #[inline(always)]
     fn latest_write_seen_by(&self, accesses: &[KeyAccess]) -> Position {

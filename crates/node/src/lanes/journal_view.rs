@@ -29,6 +29,16 @@ impl LaneHandle<'_> {
         self.data.progress.journal_view.take().filter(|it| it.date == date)
     }
 
+    /// Whether the lane is known to have a journal.
+    pub fn has_journal(&mut self, options: TxnOptions) -> bool {
+        let mut has_journal = false;
+        self.data.owner.is_serving()
+            && (self
+                .dry_run(options, &mut |keys| keys.pass_journal(None).map(|it| has_journal = it)))
+            .is_ok()
+            && has_journal
+    }
+
     /// Applies the next batch of the journal to the lane's view, and returns whether there is more.
     pub fn advance_view(&mut self, options: TxnOptions) -> Result<bool, TxnDenial> {
         if !self.data.owner.is_serving() || self.data.is_closed() {

@@ -8,7 +8,10 @@ use keyspace::{AuditState, IndexWalk, KeyspaceUsage, MaintenanceState, RepackSta
 
 use super::journal_view::DatedView;
 
-/// When a journal's steps began to fail, and when the next is tried.
+/// A journal that has stalled for this long is shown in `status`.
+const REPORTED_STALL: std::time::Duration = std::time::Duration::from_secs(3);
+
+/// When a journal's steps began to fail or to wait for long, and when the next is tried.
 #[derive(Clone, Copy)]
 pub struct JournalStall {
     pub since: MonoTime,
@@ -30,6 +33,8 @@ pub struct JobProgress {
     pub audit_retry_at: Option<MonoTime>,
     /// Set while the lane has a journal that cannot be applied.
     pub journal_stall: Option<JournalStall>,
+    /// When the journal was met, or last got further.
+    pub journal_advanced_at: Option<MonoTime>,
     pub journal_view: Option<Box<DatedView>>,
     /// Whether the lane is in the maintenance scheduler's queue.
     pub maintenance_due: bool,
@@ -51,6 +56,8 @@ impl JobProgress {
         stats
             .unmaintained_lanes
             .extend(self.maintenance_retry_at.or(self.audit_retry_at).map(|_| lane));
+        let is_lasting = |it: &JournalStall| it.retry_at - it.since >= REPORTED_STALL;
+        stats.stuck_journals.extend(self.journal_stall.filter(is_lasting).map(|_| lane));
     }
 
     pub(super) fn forget_keys(&mut self) {
@@ -87,16 +94,22 @@ pub struct LaneEviction {
     pub has_met_covered_key: bool,
     pub candidates: Vec<EvictionCandidate>,
     pub barren: Option<BarrenLane>,
+    /// When the idlest of the lane's latest candidates were last used, under a policy that goes by that.
+    pub idlest_used_at: Option<MonoTime>,
+    /// Until then, it evicts even keys that are far younger than other lanes', since it has waited for those in vain.
+    pub evicts_young_until: MonoTime,
 }
 
 impl LaneEviction {
     pub fn end_debt(&mut self, settled_used_bytes: u32) {
-        let Self { pressed_until, starved, cursor, .. } = *self;
+        let Self { pressed_until, starved, cursor, idlest_used_at, evicts_young_until, .. } = *self;
         *self = Self {
             settled_used_bytes,
             pressed_until,
             starved,
             cursor,
+            idlest_used_at,
+            evicts_young_until,
             barren: self.barren.take(),
             ..Self::default()
         };

@@ -31,6 +31,8 @@ pub struct ClaimDenial {
     pub is_node_full: bool,
     /// The most that a claim has lacked, in thousandths of what is full.
     pub lacked_permille: u64,
+    /// Whether some claim was not for a lane that is being restored, or for its parities.
+    pub is_of_write: bool,
 }
 
 pub struct MemoryReservations {
@@ -199,11 +201,26 @@ impl MemoryReservations {
             let full_bytes = if is_node_full { self.total_bytes } else { self.parity_bytes };
             let denial = self.denial.get_or_insert_default();
             denial.is_node_full |= is_node_full;
-            denial.lacked_permille =
-                denial.lacked_permille.max(1000 * (wanted - granted) / full_bytes.max(1));
+            if !self.restoring.0.contains(lane) {
+                denial.is_of_write = true;
+                denial.lacked_permille =
+                    denial.lacked_permille.max(1000 * (wanted - granted) / full_bytes.max(1));
+            }
         }
         self.add(lane, granted);
         held + granted as u32
+    }
+
+    /// What a claim would lack if the limits were so many thousandths of what they are, unless that is nothing.
+    pub fn excess_over(&self, permille: u64) -> Option<ClaimDenial> {
+        let excess = |bytes: u64, limit: u64| {
+            1000 * bytes.saturating_sub(limit / 1000 * permille) / bytes.max(1)
+        };
+        let own_bytes = self.total_bytes.saturating_sub(self.transient_bytes);
+        let of_node = excess(own_bytes, self.limits.total_bytes);
+        let lacked_permille = of_node.max(excess(self.parity_bytes, self.limits.parity_bytes));
+        let denial = ClaimDenial { is_node_full: of_node > 0, lacked_permille, is_of_write: true };
+        (lacked_permille > 0).then_some(denial)
     }
 
     /// The claims that have been denied since the last call, if any.

@@ -279,3 +279,37 @@ fn known_bug_a_full_cache_refuses_a_very_large_value() {
     assert!(!reply.starts_with("-OOM"), "the full cache refuses it");
     assert_eq!(reply, "+OK");
 }
+
+#[test]
+fn a_burst_under_one_tag_evicts_the_idle_pages_of_other_lanes_before_its_own() {
+    let mut world = small_cluster(256 << 10, 14, false);
+    world.stop_clients().unwrap();
+    set_policy(&mut world, "volatile-lru", "page:");
+    write_pages(&mut world, 0..4500, "");
+    world.wait(20_000);
+    let tag = tag_of_first_lane(&world);
+    write_pages(&mut world, 0..BURST, &tag);
+    let is_gone =
+        |page: &usize| request(&mut world, &["EXISTS", &format!("page:{tag}{page}")]) == ":0";
+    assert_eq!((0..BURST).filter(is_gone).count(), 0);
+}
+
+/// That is more than a lane has in a full cache, and less than it may have.
+const BURST: usize = 75;
+
+#[test]
+fn a_full_cache_that_has_lost_two_hosts_makes_room_to_rebuild_two_more() {
+    let mut world = cluster("3+2", 9, |it| {
+        it.network.latency = millis(1);
+        it.layout.stripes = 18;
+        it.memory_bytes = Some(128 << 10);
+    });
+    world.stop_clients().unwrap();
+    set_policy(&mut world, "volatile-lru", "page:");
+    write_pages(&mut world, 0..3500, "");
+    for _ in 0..2 {
+        world.kill(&[0, 1]);
+        world.wait(40_000);
+        assert!(!world.map().stripes.iter().any(crate::checks::is_short));
+    }
+}

@@ -370,3 +370,96 @@ fn known_bug_a_long_scripts_slot_waits_for_the_rebuild_of_its_lane() {
     let reply = client.ask_briefly(&mut world, &["GET", &key], millis(900));
     assert_eq!(reply, "$1\r\n3\r\n", "the slot waits");
 }
+
+#[test]
+fn with_no_controller_a_slot_is_read_though_a_parity_has_died_under_its_journal() {
+    let (mut world, key) = cluster_after_one_run(|it| it.controllers = 1);
+    world.end_all(&[ActorId::Controller(0)], MachineState::Stopped);
+    let client = send(&mut world, ADVANCE, &key);
+    assert_eq!(await_reply(&mut world, client), ":2");
+    world.kill(&[3]);
+    world.wait(5_000);
+    let last = format!("{key}{KEYS}");
+    assert_eq!(client.ask_briefly(&mut world, &["GET", &last], millis(200)), "$1\r\n2\r\n");
+}
+
+/// A cluster whose repairs are slow, and whose first lane has many keys that begin with the key that is returned.
+fn cluster_with_slow_repairs(hosts: usize, keys: usize) -> (World, String) {
+    let mut world = cluster("3+2", hosts, |it| it.network.latency = millis(1));
+    world.stop_clients().unwrap();
+    let key = format!("{}round", tag_of_first_lane(&world));
+    let client = DirectClient::connect(&mut world, &key);
+    client.fill(&mut world, keys + 1, |number| format!("{key}{number}"), &"v".repeat(100));
+    world.repeat_admin_request(&AdminRequest::SetRepairRate { bytes_per_s: 1024 }).unwrap();
+    (world, key)
+}
+
+#[test]
+fn a_stand_in_serves_a_slot_with_a_journal_long_before_it_is_rebuilt_and_status_says_so() {
+    let (mut world, key) = cluster_with_slow_repairs(5, KEYS);
+    let client = send(&mut world, ADVANCE, &key);
+    assert_eq!(await_reply(&mut world, client), ":1");
+    world.kill(&[0]);
+    world.wait(2_000);
+    let client = DirectClient::connect(&mut world, &key);
+    let last = format!("{key}{KEYS}");
+    assert_eq!(client.ask_briefly(&mut world, &["GET", &last], millis(200)), "$1\r\n1\r\n");
+    world.wait(5_000);
+    let warnings = world.processes.controllers[&0].controller.status().warnings;
+    assert!(warnings.iter().any(|it| it.contains("cannot be applied")), "{warnings:?}");
+}
+
+#[test]
+fn a_request_that_meets_hundreds_of_absent_pages_is_answered() {
+    const COUNT: usize = 2000;
+    let script =
+        "local n = 0 for i = 1, ARGV[1] do n = n + #redis.call('get', KEYS[1] .. i) end return n";
+    for is_script in [true, false] {
+        let (mut world, key) = cluster_with_slow_repairs(7, if is_script { COUNT } else { 0 });
+        let client = DirectClient::connect(&mut world, &key);
+        let zadd = |numbers: &mut dyn Iterator<Item = usize>, step: usize| {
+            let pairs = numbers.flat_map(|it| [(it * step % 9973).to_string(), format!("m{it}")]);
+            Vec::from_iter(["ZADD".to_owned(), key.clone()].into_iter().chain(pairs))
+        };
+        for first in (0..if is_script { 0 } else { 40_000 }).step_by(200) {
+            let request = zadd(&mut (first..first + 200), 7919);
+            client.exchange(&mut world, [request].into_iter(), ":200", 1);
+        }
+        world.kill(&[0]);
+        world.wait_until(|it| it.holder(0) != client.owner);
+        let client = DirectClient::connect(&mut world, &key);
+        let stopwatches = world.processes.nodes.values_mut().flat_map(|it| &mut it.stopwatch);
+        stopwatches.for_each(|it| it.stop_stalling());
+        let (request, expected) = match is_script {
+            true => (["EVAL", script, "1", &key, "2000"].map(String::from).into(), ":200000"),
+            false => (zadd(&mut (0..40_000).step_by(200), 101), ":0"),
+        };
+        client.send_pipeline(&mut world, [request].into_iter());
+        assert_eq!(await_reply(&mut world, client), expected);
+        if !is_script {
+            assert_eq!(client.ask(&mut world, &["ZSCORE", &key, "m200"]), "$3\r\n254\r\n");
+        }
+    }
+}
+
+#[test]
+fn the_thousands_of_messages_of_a_long_script_all_come_in_order() {
+    const COUNT: usize = 3000;
+    let (mut world, key) = cluster_after_one_run(|_| {});
+    let other = world.holder(1);
+    let listener = DirectClient::connect_to(&mut world, other);
+    listener.ask(&mut world, &["SUBSCRIBE", "news"]);
+    let script = "local ballast = ('-'):rep(300000)
+        for i = 1, ARGV[1] do redis.call('publish', 'news', 'n' .. i .. '.') end
+        return redis.call('incr', KEYS[1])";
+    let client = DirectClient::connect(&mut world, &key);
+    client.send_and_forget(&mut world, &["EVAL", script, "1", &key, &COUNT.to_string()]);
+    let mut messages = String::new();
+    for _ in 0..3000 {
+        world.wait(1);
+        messages += &listener.take_replies(&mut world);
+    }
+    assert_eq!(client.take_replies(&mut world), ":2\r\n");
+    let payloads = messages.lines().filter(|line| line.ends_with('.')).map(String::from);
+    assert!(payloads.eq((1..=COUNT).map(|number| format!("n{number}."))));
+}

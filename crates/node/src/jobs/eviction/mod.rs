@@ -6,8 +6,10 @@
 //! owners of the longest (journal/3352).
 //!
 //! A write that finds no room all the same waits, and its lane goes first. That lane is also compacted at once, since no hole
-//! may fit the write.
+//! may fit the write. But a lane whose keys are far younger than those of the node's other lanes first waits for them to
+//! give room up. `pressure.rs` has what counts as a denied claim.
 
+mod pressure;
 mod victims;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -17,6 +19,7 @@ use cluster::timeouts::HEARTBEAT_INTERVAL;
 use cluster::{ClusterMap, EvictionPolicy, EvictionSettings, LaneId, MonoTime, NodeId};
 use commands::CommandEngine;
 
+use self::pressure::MemoryPressure;
 use self::victims::{EvictionStep, is_barren, take_step};
 use super::maintenance::MaintenanceScheduler;
 use crate::jobs::{Job, JobTable, LentLanes};
@@ -39,6 +42,8 @@ const LARGE_PERMILLE: u16 = 25;
 const PRESSURE_PERIOD: Duration = Duration::from_secs(1);
 /// How long a write waits for other lanes to give room up, if its own has nothing to evict.
 const RELIEF_PATIENCE: Duration = Duration::from_secs(1);
+/// The same if it has only young keys. That leaves the write the time to evict those after all.
+const YOUTH_PATIENCE: Duration = Duration::from_millis(700);
 /// After such a wait has been in vain, no write waits so until the node has refused none for this long.
 const FUTILE_WAIT_MEMORY: Duration = Duration::from_secs(10);
 const SLICE_US: u64 = 250;
@@ -55,17 +60,33 @@ pub struct Evictor {
     due_at: MonoTime,
     next_request_at: MonoTime,
     gave_up_at: Option<MonoTime>,
+    pressure: MemoryPressure,
+    /// When the idlest keys of the node's median lane were last used.
+    usual_used_at: Option<MonoTime>,
     pub evicted_keys: u64,
     stopwatch_us: fn() -> u64,
 }
 
 impl Job for Evictor {
     /// An import's lanes must stay the same as its source for as long as that serves the clients.
-    fn handle_map(&mut self, _: &mut JobTable<'_>, map: &ClusterMap, node: NodeId) {
+    fn handle_map(&mut self, table: &mut JobTable<'_>, map: &ClusterMap, node: NodeId) {
         self.node = node;
         let is_on = (map.settings.config.eviction.policy != EvictionPolicy::NoEviction)
             && !map.import_phase().is_some_and(|it| it.refuses_clients());
         self.settings = is_on.then(|| map.settings.config.eviction.clone());
+        if is_on {
+            self.pressure.handle_map(table, map, node);
+        }
+    }
+
+    fn tick(&mut self, table: &mut JobTable<'_>) {
+        self.usual_used_at = None;
+        if self.needs_marks() {
+            let states = table.data_lanes().map(|(_, data)| &data.progress().eviction);
+            let mut times = Vec::from_iter(states.filter_map(|it| it.idlest_used_at));
+            times.sort_unstable();
+            self.usual_used_at = times.get(times.len() / 2).copied();
+        }
     }
 
     fn deadline(&self, _: &LaneTable, _: NodeLoad, _: MonoTime) -> Option<MonoTime> {
@@ -82,6 +103,8 @@ impl Evictor {
             due_at: MonoTime(0),
             next_request_at: MonoTime(0),
             gave_up_at: None,
+            pressure: MemoryPressure::default(),
+            usual_used_at: None,
             evicted_keys: 0,
             stopwatch_us,
         }
@@ -89,8 +112,7 @@ impl Evictor {
 
     /// Whether keys are chosen by their marks of use.
     pub fn needs_marks(&self) -> bool {
-        use EvictionPolicy::{AllKeysLru, VolatileLru};
-        self.settings.as_ref().is_some_and(|it| matches!(it.policy, AllKeysLru | VolatileLru))
+        self.settings.as_ref().is_some_and(EvictionSettings::goes_by_use)
     }
 
     /// Takes the place of [`Job::step`], since only the clients' `engine` knows which keys are held.
@@ -150,6 +172,10 @@ impl Evictor {
         let state = &mut lane.data_mut().progress_mut().eviction;
         // A wait that has let the lane grow was not in vain.
         let waiting = state.starved.filter(|it| it.is_recent(now) && (length <= it.length));
+        let is_at_limit = most_bytes.is_some_and(|most| u64::from(length) + wanted_bytes > most);
+        if is_at_limit || waiting.is_some_and(|it| now - it.since >= YOUTH_PATIENCE) {
+            state.evicts_young_until = now + FUTILE_WAIT_MEMORY;
+        }
         let since = waiting.map_or(now, |it| it.since);
         state.starved = Some(Starvation { since, latest: now, length });
         // A pipeline meets the lanes in turn, so it must not wait in vain at each, even for a new search.
@@ -198,7 +224,7 @@ impl Evictor {
 
     /// Applies the rule, if this node has denied a claim since it last did.
     fn ask_for_room(&mut self, table: &mut JobTable<'_>) {
-        let Some(denial) = table.take_claim_denial() else { return };
+        let Some(denial) = self.pressure.take_denial(table) else { return };
         let now = table.options.now;
         self.next_request_at = now + HEARTBEAT_INTERVAL;
         let permille = denial.lacked_permille.min(MAX_ASKED_PERMILLE);
@@ -274,7 +300,9 @@ impl Evictor {
         let Some((settings, mut lane)) = self.settings.as_ref().zip(table.lane(id)) else {
             return EvictionStep::Done;
         };
-        let step = take_step(&mut lane, settings, options, engine);
+        let spares_young = options.now >= lane.data().progress().eviction.evicts_young_until;
+        let usual_idle = self.usual_used_at.filter(|_| spares_young).map(|at| options.now - at);
+        let step = take_step(&mut lane, settings, options, engine, usual_idle.unwrap_or_default());
         if step != EvictionStep::Done {
             return step;
         }

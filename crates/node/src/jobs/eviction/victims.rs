@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use cluster::{EvictionPolicy, EvictionSettings};
+use cluster::{EvictionPolicy, EvictionSettings, MonoTime};
 use commands::CommandEngine;
 use keyspace::{Keyspace, KeyspaceUsage, SampledKey, TxnAbort};
 use probes::{Rule, follows_rule};
@@ -28,6 +28,9 @@ const SAMPLED_KEYS_PER_STEP: usize = 48;
 /// Victims are chosen once there are this many candidates, or the cursor has been round the lane.
 const MIN_CANDIDATES: usize = 40;
 const CANDIDATES_PER_VICTIM: usize = 5;
+/// A key is far younger than others if they have been idle for so many times as long, and for this much more.
+const YOUTH_RATIO: u32 = 2;
+const YOUTH_MARGIN: Duration = Duration::from_secs(1);
 /// A lane in which no key was covered is searched again once it has more keys, or after this long and
 /// [`BARREN_REST_PER_KEY`].
 const BARREN_REST: Duration = Duration::from_secs(1);
@@ -43,13 +46,15 @@ pub enum EvictionStep {
     Done,
 }
 
+/// The lane evicts no key that is far younger than `usual_idle`.
 pub fn take_step(
     lane: &mut LaneHandle<'_>,
     settings: &EvictionSettings,
     options: TxnOptions,
     engine: &mut CommandEngine,
+    usual_idle: Duration,
 ) -> EvictionStep {
-    match try_step(lane, settings, options, engine) {
+    match try_step(lane, settings, options, engine, usual_idle) {
         Ok(step) => step,
         Err(
             TxnDenial::Aborted(TxnAbort::Absent | TxnAbort::Busy | TxnAbort::Unchecked)
@@ -75,6 +80,7 @@ fn try_step(
     settings: &EvictionSettings,
     options: TxnOptions,
     engine: &mut CommandEngine,
+    usual_idle: Duration,
 ) -> Result<EvictionStep, TxnDenial> {
     let usage = usage_of(lane, options)?;
     let missing_bytes = missing_bytes(lane.data(), usage);
@@ -90,8 +96,18 @@ fn try_step(
         gather_candidates(lane, settings, options, engine)?;
         return Ok(EvictionStep::Evicted(0));
     }
-    if !state.candidates.is_empty() {
-        return evict_worst(lane, settings, options, engine).map(EvictionStep::Evicted);
+    if let Some(rank) = state.candidates.iter().map(|it| it.rank).max() {
+        let mut least_rank = 0;
+        if settings.goes_by_use() {
+            state.idlest_used_at = Some(MonoTime(options.now.0.saturating_sub(rank * 1000)));
+            // A new owner has seen no use from before its time, so its keys only look young.
+            let usual_idle = usual_idle.min(lane.data().marked_for(options.now));
+            least_rank = (usual_idle.saturating_sub(YOUTH_MARGIN) / YOUTH_RATIO).as_millis() as u64;
+        }
+        if rank < least_rank {
+            return Ok(EvictionStep::Done);
+        }
+        return evict_worst(lane, settings, options, engine, least_rank).map(EvictionStep::Evicted);
     }
     // One round takes at most a fifth of the covered keys, however few those are.
     state.barren = (!state.has_met_covered_key).then(|| BarrenLane {
@@ -207,6 +223,7 @@ fn evict_worst(
     settings: &EvictionSettings,
     options: TxnOptions,
     engine: &mut CommandEngine,
+    least_rank: u64,
 ) -> Result<u64, TxnDenial> {
     let state = state_of(lane);
     let (mut candidates, owed_bytes) = (std::mem::take(&mut state.candidates), state.owed_bytes);
@@ -216,6 +233,7 @@ fn evict_worst(
     let outcome = transact(lane, options, |keys| {
         for EvictionCandidate { name, bytes, rank } in worst {
             if left_bytes > 0
+                && (*rank >= least_rank)
                 && !engine.holds_key(keys, name)
                 && let Some(expires_at_ms) = keys.expiry(name)?
                 && is_covered(settings, name, expires_at_ms)
