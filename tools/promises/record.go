@@ -157,7 +157,7 @@ type Record struct {
 	Memory                   []MemorySample
 	Uncontrolled, Moving     []Span
 	Starvations              []Starvation
-	NodeLimit                int64  // --memory, where it is put to the test.
+	NodeLimit                int64 // --memory, where it is put to the test.
 	PowerCutAt               int64
 	Until, Announced         int64 // The moment that a restore was asked for, and the one that it promised.
 	Skews                    []Skew

@@ -48,6 +48,22 @@ function quitWhenIdle(client, quit, callback) {
   return result;
 }
 
+/** @type {(client: Redis | Cluster, reconnect: boolean) => void} */
+function noteDisconnection(client, reconnect) {
+  const sender = senderOf(client);
+  if (reconnect || sender.wasDisconnected) return;
+  sender.wasDisconnected = true;
+  client.once("connect", () => {
+    sender.wasDisconnected = false;
+  });
+}
+
+/** @type {(client: Redis | Cluster, command: Command, usualUser: string | undefined) => void} */
+function noteLogin(client, { name, args }, usualUser) {
+  const isLogin = args.length === 2 && name.toLowerCase() === "auth";
+  if (isLogin && String(args[0]) !== (usualUser || "default")) senderOf(client).hasOtherUser = true;
+}
+
 class Gateway {
   /** @param {Redis} client */
   constructor(client) {
@@ -118,13 +134,24 @@ class Redis extends ioredis.Redis {
   /** @param {any[]} args */
   constructor(...args) {
     // ioredis takes up to three arguments in any order, and the first value of each option.
-    const options = args.find((arg) => typeof arg === "object");
+    const options = Object.assign({}, ...args.filter((arg) => typeof arg === "object").reverse());
     const others = args.filter((arg) => typeof arg !== "object");
     super(.../** @type {[any]} */ ([...others, { ...DEFAULTS, ...options, ...REQUIRED }]));
   }
 
+  /** @type {(...args: any[]) => any} */
+  static createClient(...args) {
+    return new Redis(...args);
+  }
+
+  disconnect(reconnect = false) {
+    noteDisconnection(this, reconnect);
+    super.disconnect(reconnect);
+  }
+
   /** @type {ioredis.Redis["sendCommand"]} */
   sendCommand(command, stream) {
+    noteLogin(this, command, this.options.username);
     if (command instanceof Try || isForLibrary(command, stream)) return super.sendCommand(command);
     return senderOf(this).take(command, stream);
   }
@@ -153,8 +180,14 @@ class Cluster extends ioredis.Cluster {
     super(startupNodes, { ...CLUSTER_DEFAULTS, ...options, ...delays, redisOptions });
   }
 
+  disconnect(reconnect = false) {
+    noteDisconnection(this, reconnect);
+    super.disconnect(reconnect);
+  }
+
   /** @type {ioredis.Cluster["sendCommand"]} */
   sendCommand(command, stream) {
+    noteLogin(this, command, this.options.redisOptions?.username);
     return isForLibrary(command, stream) ? super.sendCommand(command) : senderOf(this).take(command, stream);
   }
 
@@ -171,5 +204,8 @@ class Cluster extends ioredis.Cluster {
     return new Cluster(startupNodes?.length ? startupNodes : [...own], { ...options, ...override, redisOptions });
   }
 }
+
+// ioredis's own guide makes a cluster's client by `new Redis.Cluster`.
+Object.defineProperties(Redis, { Cluster: { value: Cluster }, Redis: { value: Redis }, default: { value: Redis } });
 
 module.exports = { Cluster, Redis, UncertainError };

@@ -1,77 +1,40 @@
-// Numbers a client's calls, and decides what to do after each try. It does no I/O. See docs/tickets.md.
+// Decides what to do after each try of a call. It does no I/O. See docs/tickets.md.
 
-const { randomBytes } = require("node:crypto");
+const { blockingTimeOf, isKeyless, keysOf, PASSABLE, READS, SCRIPT, tagOf } = require("./words.js");
+
+/** @typedef {import("./words.js").Word} Word */
 
 // How long a try waits for its reply. A node holds a request for up to 1.5 s before it refuses it.
 const TRY_TIMEOUT_MS = 2000;
 const CONNECT_TIMEOUT_MS = 1000;
 // How long a call is tried again after its first failure. Receipts last longer.
 const PATIENCE_MS = 30_000;
-
-// These have no key, and so no receipt. Neither has a command with no argument.
-const KEYLESS = new RegExp(
-  "^(acl|auth|client|cluster|clusterscan|command|config|debug|echo|flushall|flushdb|function|hello|info|keys|latency" +
-    "|memory|once|ping|s?publish|pubsub|scan|script|select|slowlog|wait|.*subscribe)$",
-);
-// Of those, these neither change nor show any key, so a later command may pass them.
-const PASSABLE = /^(s?publish|ping|echo|time)$/;
-const BLOCKING = /^(bl(pop|move|mpop)|brpop(lpush)?|bz(pop(min|max)|mpop)|xread(group)?)$/;
-// These leave no receipt, so a repeat reads again.
-const READS = new Set(
-  `bitcount bitfield_ro bitpos dump eval_ro evalsha_ro exists expiretime get getbit getrange hexists
-  hexpiretime hget hgetall hkeys hlen hmget hpexpiretime hpttl hrandfield hscan hstrlen httl hvals lcs
-  lindex llen lpos lrange mget object pexpiretime pfcount pttl scard sdiff sinter sintercard sismember
-  smembers smismember sort_ro srandmember sscan strlen substr sunion touch ttl type xinfo xlen xpending
-  xrange xread xrevrange zcard zcount zdiff zinter zintercard zlexcount zmscore zrandmember zrange
-  zrangebylex zrangebyscore zrank zrevrange zrevrangebylex zrevrangebyscore zrevrank zscan zscore zunion`.split(/\s+/),
-);
-const KEY_IS_SECOND = /^(object|xinfo|xgroup|bitop|[lz]mpop|zunion|zinter|zdiff|[sz]intercard)$/;
-const MANY_KEYS = /^(mget|mset|del|unlink|exists|touch)$/;
-const SCRIPT = /^(eval|evalsha|fcall)(_ro)?$/;
+// A node refuses a request within 3 s, so a try that has lasted this long was blocked in good order.
+const HAS_BLOCKED_MS = 4000;
+// A pop with no timeout is sent again this often, since its node may be frozen or gone.
+const LONGEST_WAIT_MS = 30_000;
+// A command such as KEYS may be slow, and has no second try.
+const ONLY_TRY_TIMEOUT_MS = 10_000;
 
 // Each of these says that one try has not run, and nothing of an earlier try.
-const PASSING_REFUSAL = /^(MOVED|ASK|TRYAGAIN|CLUSTERDOWN|NOREPLICAS|LOADING)\b/;
-const LACK_OF_ROOM = /^(OVERLOADED|OOM|BUSY|ERR max number of clients)\b/;
+const PASSING_REFUSAL = /^(MOVED|ASK|TRYAGAIN|CLUSTERDOWN|NOREPLICAS)\b/;
+// The application has to act on these, unless a try may have run.
+const HANDED_ON_REFUSAL = /^(OVERLOADED|OOM|LOADING|BUSY|ERR max number of clients)\b/;
 const LASTING_REFUSAL = /^(NOAUTH|NOPERM|WRONGPASS|EXECABORT|ERR tickets need|ERR unknown command)\b/;
 const WRONG_NUMBER = /^(UNCERTAIN forgotten|ERR ticket ahead) ([0-9a-fA-F]+)/;
+// A node puts this before a script's own error, if that begins as a refusal does.
+const SCRIPT_ERROR = /^SCRIPTERROR /;
+// A node of 0.4.0 does not. So a script is sent with a new number only after a node's very words.
+const WORDS_ON_NUMBER = /this ticket is (behind its client's|too old to have)|take a ticket's number from TIME/;
 
-// If a script's reply is lost and the next node lacks the script, this is sent under the same ticket. It gets the
-// script's receipt, or leaves a receipt of its own, after which the script cannot run.
-const STAND_IN = "return redis.error_reply('NOTRUN the script has not run')";
+const NOT_RUN = "NOTRUN the script has not run";
+// This script settles a write when it is sent under that write's ticket. It gets the write's receipt, or leaves a
+// receipt of its own, after which the write cannot run.
+const STAND_IN = `return redis.error_reply('${NOT_RUN}')`;
 
 /** The request may or may not have run. */
 class UncertainError extends Error {
   name = "UncertainError";
-}
-
-/** The rising numbers of one id. A client begins a new series if its numbers must go back. */
-class Series {
-  client = randomBytes(8).toString("hex");
-  last = 0;
-  fence = 0;
-  /** The numbers of the calls that have not ended, in rising order. @type {Set<number>} */
-  waiting = new Set();
-}
-
-/**
- * The hash tag of a command's first key, or undefined if the command can have no receipt.
- * @type {(name: string, args: unknown[]) => string | undefined}
- */
-function tagOf(name, args) {
-  if (args.length === 0 || KEYLESS.test(name)) return undefined;
-  let position = KEY_IS_SECOND.test(name) ? 1 : 0;
-  if (SCRIPT.test(name) || name === "blmpop" || name === "bzmpop") position = 2;
-  if (name.startsWith("xread")) position = args.findIndex((word) => String(word).toLowerCase() === "streams") + 1;
-  const key = String(args[position]);
-  return /^[^{]*\{([^}]+)\}/.exec(key)?.[1] ?? key;
-}
-
-/**
- * Whether it may use keys of any tag. A gateway takes some commands with keys of many, and a script may name none.
- * @type {(name: string, args: unknown[]) => boolean}
- */
-function isWide(name, args) {
-  return args.length > 1 && (MANY_KEYS.test(name) || (SCRIPT.test(name) && String(args[1]) === "0"));
 }
 
 /** One command or one transaction, with all its tries. */
@@ -81,29 +44,52 @@ class Call {
   mayHaveRun = false;
   /** @type {Error | undefined} */
   cause;
-  /** The NOSCRIPT that the stand-in is sent for. @type {Error | undefined} */
+  deadline = Number.POSITIVE_INFINITY;
+  silentTries = 0;
+  hasFailed = false;
+  /** The user of the latest try that was sent. A receipt belongs to its user. @type {string | undefined} */
+  user;
+  /** Whether the stand-in is sent in its place. */
+  isSettling = false;
+  /** The NOSCRIPT that the stand-in is sent for, if that is why. @type {Error | undefined} */
   missingScript;
+  /** The given-up write that this call is only a stand-in for. @type {Call | undefined} */
+  left;
   /** What a node has said of a number that it would not take. */
   hint = 0;
   isAhead = false;
-  /** @type {Series | undefined} */
+  /** @type {InstanceType<typeof import("./issuer.js").Series> | undefined} */
   series;
   number = 0;
+  fence = 0;
   ticket = "";
 
   /**
-   * @param {string | undefined} tag
    * @param {string} name
-   * @param {boolean} hasAnyTag
-   * @param {Call[]} watches The WATCHes without which a transaction must not run.
+   * @param {Word[]} args
+   * @param {Call[]} queued The commands of a transaction.
+   * @param {Call[]} watches The WATCHes without which it must not run.
    */
-  constructor(tag, name, hasAnyTag = false, watches = []) {
-    this.tag = tag;
-    this.isByHash = name.startsWith("evalsha");
-    this.mayBlock = BLOCKING.test(name);
-    this.isRead = READS.has(name);
-    this.isWide = hasAnyTag;
-    this.isBarrier = tag === undefined && !PASSABLE.test(name);
+  constructor(name, args, queued = [], watches = []) {
+    this.name = name;
+    this.hasTicket = !isKeyless(name, args);
+    /** One key of each tag. @type {Map<string, Word>} */
+    this.keys = new Map(this.hasTicket ? keysOf(name, args).map((key) => [tagOf(key), key]) : []);
+    /** A barrier may use any key: it is a command such as FLUSHALL, or a script that names no key. */
+    this.isBarrier = this.keys.size === 0 && name !== "exec" && !PASSABLE.test(name);
+    this.isFlush = name.startsWith("flush");
+    this.mayPublish = name.endsWith("publish") || (SCRIPT.test(name) && !READS.has(name));
+    for (const part of [...queued, ...watches]) {
+      this.hasTicket ||= part.hasTicket;
+      this.isBarrier ||= part.isBarrier;
+      this.isFlush ||= part.isFlush;
+      this.mayPublish ||= part.mayPublish;
+      for (const [tag, key] of part.keys) this.keys.set(tag, key);
+    }
+    this.blocksForMs = blockingTimeOf(name, args);
+    this.isRead = READS.has(name) || name === "watch";
+    this.isDivided = this.keys.size > 1 && !this.isRead;
+    this.maySettle = this.keys.size === 1 && !this.isRead && !this.isBarrier;
     this.watches = watches;
   }
 
@@ -111,10 +97,36 @@ class Call {
     return this.state === "needs try" || this.state === "needs new number";
   }
 
+  get needsSettling() {
+    return this.isPending && this.mayHaveRun && this.maySettle;
+  }
+
+  /** Nothing passes a barrier, in either direction. So neighbours are sent together only if this is equal. */
+  get phase() {
+    return this.isBarrier ? `${this.hasTicket} ${this.isRead}` : "";
+  }
+
+  /** How long the connection may be silent while this try is its oldest. A slow request gets longer each time. */
+  get allowanceMs() {
+    if (this.isBarrier && !this.hasTicket) return ONLY_TRY_TIMEOUT_MS;
+    if (this.isSettling || !this.blocksForMs) return TRY_TIMEOUT_MS << Math.min(this.silentTries, 3);
+    // A repeat of XREAD could miss entries.
+    return TRY_TIMEOUT_MS + (Number.isFinite(this.blocksForMs) || this.isRead ? this.blocksForMs : LONGEST_WAIT_MS);
+  }
+
   /** The words that go before the command. */
   prefix() {
-    if (this.tag === undefined) return [];
-    return ["ONCE", [this.ticket, ...this.watches.map((watch) => watch.number.toString(16))].join(".")];
+    if (!this.hasTicket) return [];
+    const watches = this.isSettling ? [] : this.watches;
+    return ["ONCE", [this.ticket, ...watches.map((watch) => watch.number.toString(16))].join(".")];
+  }
+
+  /**
+   * The arguments of the EVAL that is the stand-in.
+   * @param {Word} [key]
+   */
+  standInArgs(key = [...this.keys.values()][0]) {
+    return [STAND_IN, 1, key];
   }
 
   /**
@@ -136,34 +148,60 @@ class Call {
     if (!error) return this.#settle("answered");
     const text = error.message;
     const number = WRONG_NUMBER.exec(text);
-    if (number) {
-      this.hint = Number.parseInt(number[2], 16);
-      this.isAhead = number[1] === "ERR ticket ahead";
-      this.state = this.mayHaveRun ? "given up" : "needs new number";
-    } else if (text.startsWith("SUPERSEDED")) {
-      // Another caller has given up on a later number. A try that had run would have left its receipt.
-      this.hint = 0;
-      this.isAhead = false;
-      this.missingScript = undefined;
-      this.#settle("needs new number");
-    } else if (text.startsWith("UNCERTAIN")) {
+    const isSuperseded = text.startsWith("SUPERSEDED");
+    if (text.startsWith("UNCERTAIN") && !number) {
       this.failed(error, true, true);
     } else if (PASSING_REFUSAL.test(text)) {
       this.#tryAgainIf(true);
-    } else if (LACK_OF_ROOM.test(text)) {
+    } else if (HANDED_ON_REFUSAL.test(text)) {
       this.#tryAgainIf(this.mayHaveRun);
-    } else if (LASTING_REFUSAL.test(text)) {
-      this.state = "given up";
-    } else if (text.startsWith("NOSCRIPT") && this.isByHash && this.mayHaveRun) {
-      this.missingScript = error;
-      // The stand-in could not find the receipt of a script that names no key.
-      this.#tryAgainIf(!this.isWide);
-    } else if (text.startsWith("NOTRUN") && this.missingScript) {
+    } else if (this.left || (SCRIPT.test(this.name) && (number || isSuperseded) && !WORDS_ON_NUMBER.test(text))) {
+      this.#settle("answered");
+    } else if (number) {
+      this.hint = Number.parseInt(number[2], 16);
+      this.isAhead = number[1] === "ERR ticket ahead";
+      this.state = this.mayHaveRun ? "given up" : "needs new number";
+    } else if (text.startsWith(NOT_RUN) && this.missingScript) {
       this.cause = this.missingScript;
       this.#settle("given up");
+    } else if (isSuperseded || (text.startsWith(NOT_RUN) && this.mayHaveRun)) {
+      // The number is shut out, by a fence or by the stand-in. A try that had run would have left its receipt.
+      this.hint = 0;
+      this.isAhead = false;
+      this.#settle("needs new number");
+    } else if (LASTING_REFUSAL.test(text)) {
+      // If the user may run no scripts, the write itself is sent again.
+      this.#tryAgainIf(this.isSettling && !this.missingScript);
+      this.isSettling = false;
+      this.maySettle = false;
+    } else if (text.startsWith("NOSCRIPT") && this.name.startsWith("evalsha") && this.mayHaveRun) {
+      this.missingScript = error;
+      this.isSettling = true;
+      this.#tryAgainIf(this.maySettle);
     } else {
+      error.message = text.replace(SCRIPT_ERROR, "");
       this.#settle("answered");
     }
+  }
+
+  /**
+   * Ends a call for a reason that is no reply to it.
+   * @param {string} why
+   */
+  giveUp(why) {
+    this.state = "given up";
+    // The colon keeps ioredis from sending a pipeline again.
+    this.cause = new Error(this.mayHaveRun ? why : `TRYAGAIN: nothing was changed, ${why}`);
+  }
+
+  /**
+   * Whether it has time for another try. A wait in good order is no failure, so the time begins anew.
+   * @param {number} tryTookMs
+   */
+  isPatient(tryTookMs = 0) {
+    const hasBlocked = HAS_BLOCKED_MS < tryTookMs && tryTookMs < this.blocksForMs;
+    if (hasBlocked || !Number.isFinite(this.deadline)) this.deadline = performance.now() + PATIENCE_MS;
+    return performance.now() <= this.deadline;
   }
 
   /** The error to report once the tries have ended, if there is one. */
@@ -171,10 +209,10 @@ class Call {
     const cause = this.cause;
     if (this.state === "answered" || !cause) return cause;
     if (this.mayHaveRun) {
-      const message = `UNCERTAIN the request may or may not have run (its last try got: ${cause.message})`;
-      return new UncertainError(message, { cause });
+      // ioredis sends a defined script anew if it finds this code anywhere in the text.
+      const last = cause.message.replace("NOSCRIPT ", "");
+      return new UncertainError(`UNCERTAIN the request may or may not have run (its last try got: ${last})`, { cause });
     }
-    // The colon keeps ioredis from sending a pipeline again.
     if (/^(MOVED|ASK|TRYAGAIN) /.test(cause.message) || this.state === "needs new number") {
       return new Error(`TRYAGAIN: nothing was changed (its last try got: ${cause.message})`, { cause });
     }
@@ -185,96 +223,14 @@ class Call {
   #settle(state) {
     this.state = state;
     this.mayHaveRun = false;
+    this.isSettling = false;
+    this.missingScript = undefined;
   }
 
   /** @param {boolean} isWorthIt */
   #tryAgainIf(isWorthIt) {
-    this.state = isWorthIt && (this.tag !== undefined || !this.mayHaveRun) ? "needs try" : "given up";
+    this.state = isWorthIt && (this.hasTicket || !this.mayHaveRun) ? "needs try" : "given up";
   }
 }
 
-/**
- * Ends each call of a pipeline that would now run after a later call on the same keys.
- * @param {Call[]} calls
- */
-function endOvertaken(calls) {
-  const answeredTags = new Set();
-  for (const call of calls.toReversed()) {
-    if (call.state === "answered" && call.tag !== undefined) {
-      answeredTags.add(call.tag);
-    } else if (call.isPending && answeredTags.has(call.tag) && !call.mayHaveRun) {
-      call.state = "given up";
-      call.cause = new Error("TRYAGAIN: nothing was changed, and a later command of the pipeline has run");
-    }
-  }
-}
-
-/** Gives out the tickets of one client. The local clock stands in only while TIME fails. */
-class Issuer {
-  #series = new Series();
-  // A call that may block has a series to itself, so that it keeps no receipt from being freed. The next such call
-  // takes that series again, which frees the last one's receipt.
-  /** @type {Series[]} */
-  #spares = [];
-  #offset = 0;
-
-  constructor() {
-    this.setClock(Date.now() * 1000);
-  }
-
-  /** @param {number} micros */
-  setClock(micros) {
-    this.#offset = micros - performance.now() * 1000;
-  }
-
-  /** @param {Call} call */
-  begin(call) {
-    if (call.tag === undefined) return;
-    const series = call.mayBlock ? (this.#spares.pop() ?? new Series()) : this.#series;
-    series.last = Math.max(series.last + 1, this.#now());
-    const [oldest] = series.waiting.add(series.last);
-    call.series = series;
-    call.number = series.last;
-    call.ticket = [series.client, ...[call.number, oldest, series.fence].map((it) => it.toString(16))].join(".");
-  }
-
-  /** @param {Call} call */
-  end(call) {
-    if (!call.series) return;
-    call.series.waiting.delete(call.number);
-    if (call.mayBlock) this.#spares.push(call.series);
-    // A try may still be on its way, and must not undo a later write.
-    if (call.mayHaveRun) call.series.fence = Math.max(call.series.fence, call.number);
-  }
-
-  /** @param {Call} call */
-  renumber(call) {
-    this.end(call);
-    if (call.isAhead && (call.mayBlock || call.series === this.#series)) {
-      this.#series = new Series();
-      this.#spares = [];
-      this.setClock(call.hint);
-    } else if (!call.isAhead && call.hint > this.#now()) {
-      this.setClock(call.hint);
-    }
-    this.begin(call);
-    call.state = "needs try";
-  }
-
-  #now() {
-    return Math.ceil(this.#offset + performance.now() * 1000);
-  }
-}
-
-module.exports = {
-  Call,
-  CONNECT_TIMEOUT_MS,
-  endOvertaken,
-  Issuer,
-  isWide,
-  PATIENCE_MS,
-  STAND_IN,
-  TRY_TIMEOUT_MS,
-  tagOf,
-  UncertainError,
-};
+module.exports = { Call, CONNECT_TIMEOUT_MS, TRY_TIMEOUT_MS, UncertainError };

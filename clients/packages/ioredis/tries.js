@@ -1,26 +1,37 @@
 // One try of one command on one connection, and the watch that ends a connection that has fallen silent.
 
 const ioredis = require("ioredis");
+const { Line } = require("./line.js");
 const { TRY_TIMEOUT_MS } = require("./tickets.js");
 
 /** @typedef {ioredis.Command} Command */
+/** @typedef {InstanceType<typeof import("./tickets.js").Call>} Call */
 
 const TICK_MS = 250;
+const LONG_REQUEST = 1 << 16;
 
 class Try extends ioredis.Command {
   wasSent = false;
+  /** Whether it was held back, since its user would not find the receipt of the try before it. */
+  hasOtherUser = false;
+  /** Where a long request ends among the bytes of its connection. */
+  endsAt = 0;
   /** The try before this in its transaction. @type {Try | undefined} */
   previous;
 
   /**
    * @param {Command} command
-   * @param {string[]} prefix
+   * @param {ioredis.Redis} connection
+   * @param {Call} call
+   * @param {boolean} isLast The last command of a transaction has the ticket.
    */
-  constructor(command, prefix) {
+  constructor(command, connection, call, isLast) {
     // ioredis knows nothing of this name, so it leaves the reply as it is.
     super("once");
     this.command = command;
-    this.prefix = prefix;
+    this.connection = connection;
+    this.call = call;
+    this.prefix = isLast ? call.prefix() : [];
   }
 
   /** @type {Command["setReplyContext"]} */
@@ -31,10 +42,14 @@ class Try extends ioredis.Command {
   /** @param {object} socket */
   toWritable(socket) {
     if (this.previous?.wasSent === false) this.reject(new Error("The start of the transaction was not sent"));
+    if (!this.isSettled) this.#checkUser();
     // ioredis has kept this in its offline queue, though the try has been reported as not sent.
     if (this.isSettled) return "*1\r\n$4\r\nPING\r\n";
     this.wasSent = true;
-    const encoded = this.command.toWritable(socket);
+    // ioredis sends the body of a defined script once for each socket, and takes a refused try for that once. A missing
+    // script would tear a transaction, so there, and after any failure, ioredis is shown a socket that it has not seen.
+    const encoded = this.command.toWritable(this.call.name === "exec" || this.call.hasFailed ? {} : socket);
+    if (encoded.length > LONG_REQUEST) this.endsAt = this.connection.stream.bytesWritten + encoded.length;
     if (this.prefix.length === 0) return encoded;
     const count = this.command.args.length + 1 + this.prefix.length;
     const head = `*${count}\r\n${this.prefix.map((word) => `$${word.length}\r\n${word}\r\n`).join("")}`;
@@ -43,21 +58,33 @@ class Try extends ioredis.Command {
     return Buffer.concat([Buffer.from(head), encoded.subarray(start)]);
   }
 
-  /** How long the connection may be silent while this is its oldest try. */
-  allowanceMs() {
-    const blocksFor = this.command.extractBlockingTimeout() ?? undefined;
-    return TRY_TIMEOUT_MS + (blocksFor === 0 ? Number.POSITIVE_INFINITY : (blocksFor ?? 0));
+  #checkUser() {
+    const login = this.connection.condition?.auth;
+    const user = Array.isArray(login) ? login[0] : "default";
+    this.hasOtherUser = this.call.mayHaveRun && !this.call.isRead && user !== this.call.user;
+    if (this.hasOtherUser) this.reject(new Error("The client's user has changed"));
+    else this.call.user = user;
   }
 }
 
+/**
+ * How many bytes the kernel has taken. Node.js shows that only on the handle, for its own timeouts.
+ * @param {any} socket
+ */
+function bytesSentOn(socket) {
+  const handle = socket?._handle?._parent ?? socket?._handle;
+  return (handle?.bytesWritten ?? 0) - (handle?.writeQueueSize ?? 0);
+}
+
 class Watchdog {
-  /** @type {Set<Try>} */
-  #tries = new Set();
+  /** @type {InstanceType<typeof Line<Try>>} */
+  #tries = new Line();
   /** @type {NodeJS.Timeout | undefined} */
   #timer;
   // It counts ticks, and not time, so that a busy event loop is not taken for a silent server.
   #silentTicks = 0;
   #bytesRead = 0;
+  #bytesSent = 0;
   #connection;
 
   /** @param {ioredis.Redis} connection */
@@ -68,7 +95,7 @@ class Watchdog {
 
   /** @param {Try} attempt */
   add(attempt) {
-    if (this.#tries.size === 0) this.#silentTicks = 0;
+    if (!this.#tries.first) this.#silentTicks = 0;
     this.#tries.add(attempt);
     const remove = () => this.#tries.delete(attempt);
     attempt.promise.then(remove, remove);
@@ -76,7 +103,7 @@ class Watchdog {
   }
 
   #tick() {
-    const [oldest] = this.#tries;
+    const oldest = this.#tries.first;
     if (!oldest) {
       clearInterval(this.#timer);
       this.#timer = undefined;
@@ -84,9 +111,14 @@ class Watchdog {
     }
     const socket = this.#connection.stream;
     const bytesRead = socket?.bytesRead ?? 0;
-    this.#silentTicks = bytesRead === this.#bytesRead ? this.#silentTicks + 1 : 0;
+    const bytesSent = bytesSentOn(socket);
+    // The kernel takes later requests even if the server is gone, so only the oldest's own bytes show progress.
+    const isUploading = bytesSent > this.#bytesSent && this.#bytesSent < oldest.endsAt;
+    this.#silentTicks = bytesRead === this.#bytesRead && !isUploading ? this.#silentTicks + 1 : 0;
     this.#bytesRead = bytesRead;
-    if (this.#silentTicks * TICK_MS <= (oldest.wasSent ? oldest.allowanceMs() : TRY_TIMEOUT_MS)) return;
+    this.#bytesSent = bytesSent;
+    if (this.#silentTicks * TICK_MS <= (oldest.wasSent ? oldest.call.allowanceMs : TRY_TIMEOUT_MS)) return;
+    oldest.call.silentTries += Number(oldest.wasSent);
     this.#fail(new Error("The server has not answered in time"));
     if (!socket || socket.destroyed || socket.connecting) return;
     // A reset discards what the network has yet to deliver, so that it cannot arrive late. TLS offers none.
@@ -96,8 +128,8 @@ class Watchdog {
 
   /** @param {Error} error */
   #fail(error) {
-    for (const attempt of this.#tries) attempt.reject(error);
-    this.#tries.clear();
+    for (const attempt of this.#tries.items()) attempt.reject(error);
+    this.#tries = new Line();
   }
 }
 
@@ -105,11 +137,11 @@ class Watchdog {
 const watchdogs = new WeakMap();
 
 /**
- * Sends a command, or a whole transaction. The prefix goes before the last command.
- * @type {(connection: ioredis.Redis, commands: Command[], prefix: string[]) => Try[]}
+ * Sends a command, or a whole transaction.
+ * @type {(connection: ioredis.Redis, commands: Command[], call: Call) => Try[]}
  */
-function startTries(connection, commands, prefix) {
-  const tries = commands.map((command, index) => new Try(command, index === commands.length - 1 ? prefix : []));
+function startTries(connection, commands, call) {
+  const tries = commands.map((command, index) => new Try(command, connection, call, index === commands.length - 1));
   const watchdog = watchdogs.get(connection) ?? new Watchdog(connection);
   watchdogs.set(connection, watchdog);
   for (const [index, attempt] of tries.entries()) {

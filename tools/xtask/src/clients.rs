@@ -44,10 +44,21 @@ pub fn install_named(names: &[&str]) -> anyhow::Result<()> {
     })
 }
 
+fn install_packages() -> anyhow::Result<()> {
+    crate::install::programs_named(&["go", "pip", "npm", "javac", "mvn"])?;
+    install_named(&["packages/go", "packages/python", "packages/ioredis", "packages/java"])
+}
+
+/// Plays the scenes of `clients/packages/tests` with every package, or those that these words choose.
+pub fn play_scenes(words: &[String]) -> anyhow::Result<()> {
+    install_packages()?;
+    let mut stage = command("python3 -B clients/packages/tests/stage.py");
+    run(stage.arg(Path::new(HOME).join("packages")).args(words))
+}
+
 /// Runs the long fault test of the packages and of the gateway's tickets, against the release build.
 pub fn check_exactly_once(faults: usize, seed: u64) -> anyhow::Result<()> {
-    crate::install::programs_named(&["go", "pip", "npm", "javac", "mvn"])?;
-    install_named(&["packages/go", "packages/python", "packages/ioredis", "packages/java"])?;
+    install_packages()?;
     let mut test = command("cargo test --locked --release --package stripewell --test real");
     test.args(["exact_through_many_faults", "--", "--ignored", "--nocapture"]);
     run(test.env("STRIPEWELL_FAULTS", faults.to_string()).env("STRIPEWELL_SEED", seed.to_string()))
@@ -80,8 +91,13 @@ fn python_package(source: &Path, home: &Path) -> anyhow::Result<()> {
 
 fn ioredis_package(source: &Path, home: &Path) -> anyhow::Result<()> {
     pinned::npm(Path::new("clients/node"), home)?;
-    let mut npm = command("npm install --install-links --ignore-scripts --no-audit --no-fund");
-    run(npm.arg(std::path::absolute(source)?).current_dir(home))
+    let mut pack = command("npm pack --silent");
+    let archive = pack.arg(std::path::absolute(source)?).current_dir(home).output()?.stdout;
+    let archive = home.join(String::from_utf8(archive)?.trim());
+    let install = || command("npm install --ignore-scripts --no-audit --no-fund");
+    run(install().arg(archive).current_dir(home))?;
+    // The package must outlast the application's next install.
+    run(install().current_dir(home))
 }
 
 /// Compiles the player too, since a test starts it many times.
@@ -94,7 +110,7 @@ fn java_package(source: &Path, home: &Path) -> anyhow::Result<()> {
         .arg(home)
         .arg("--class-path")
         .arg(home.join("*"))
-        .arg(source.join("tests/Player.java")))
+        .args(["tests/Player.java", "tests/Scenes.java"].map(|file| source.join(file))))
 }
 
 /// Spring reads the classes of an application from files, so this one cannot run from its source.

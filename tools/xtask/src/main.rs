@@ -83,6 +83,11 @@ enum Task {
         #[arg(allow_hyphen_values = true)]
         words: Vec<String>,
     },
+    /// Check each rule of the six client packages against scripted servers
+    Packages {
+        /// Only this library, `nodes`, `gateway`, or the scenes whose names have this part
+        words: Vec<String>,
+    },
     /// Check that six client libraries run each write exactly once while real processes fail
     ExactlyOnce {
         #[arg(long, default_value_t = 200)]
@@ -123,6 +128,7 @@ fn run(task: Task) -> anyhow::Result<()> {
         Task::Sim { words } => run_checker("stripewell-sim", &words),
         Task::Torture { words } => torture(&words),
         Task::Promises { words } => promises::run(&words),
+        Task::Packages { words } => clients::play_scenes(&words),
         Task::ExactlyOnce { faults, seed } => clients::check_exactly_once(faults, seed),
         Task::Hostile { words } => run_checker("stripewell-hostile", &words),
     }
@@ -158,6 +164,7 @@ fn ci() -> anyhow::Result<()> {
         lint(&[], Formatting::Check),
         counts(&[]),
         promises::test(),
+        clients::play_scenes(&[]),
         cargo("test --workspace --locked --doc"),
         suite.run(Group::Exhaustive),
         suite.run(Group::Demanding),

@@ -8,6 +8,7 @@ package goredis
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net"
 	"time"
 
@@ -19,6 +20,9 @@ import (
 // ErrUncertain is in the error of a call that may or may not have run. Test for it with errors.Is.
 var ErrUncertain = tickets.ErrUncertain
 
+// With a pool for pipelines, go-redis honours FullDuplex, and then writes a command before a hook can give it a ticket.
+const noPipelinePool = -1
+
 // NewClusterClient is redis.NewClusterClient with tickets. It keeps any timeout that the options set.
 func NewClusterClient(options *redis.ClusterOptions) *redis.ClusterClient {
 	own := *options
@@ -28,10 +32,12 @@ func NewClusterClient(options *redis.ClusterOptions) *redis.ClusterClient {
 	own.MaxRedirects = cmp.Or(own.MaxRedirects, 8)
 	own.MaxRetries = -1
 	own.ContextTimeoutEnabled = true
+	own.PipelinePoolSize = noPipelinePool
+	logins := watchLogins(own.Username, &own.CredentialsProvider, &own.CredentialsProviderContext)
 	cluster := redis.NewClusterClient(&own)
-	sender := newSender(cluster, cluster.ReloadState)
+	sender := newSender(cluster, cluster.ReloadState, own.ReadTimeout, logins)
 	cluster.AddHook(hook{sender: sender})
-	cluster.OnNewNode(func(node *redis.Client) { node.AddHook(hook{sender: sender, isAtWire: true}) })
+	cluster.OnNewNode(func(node *redis.Client) { node.AddHook(hook{sender: sender, server: node, isAtWire: true}) })
 	return cluster
 }
 
@@ -42,20 +48,70 @@ func NewClient(options *redis.Options) *redis.Client {
 	own.ReadTimeout = cmp.Or(own.ReadTimeout, tickets.TryTimeout)
 	own.MaxRetries = -1
 	own.ContextTimeoutEnabled = true
+	own.PipelinePoolSize = noPipelinePool
+	logins := watchLogins(own.Username, &own.CredentialsProvider, &own.CredentialsProviderContext)
 	client := redis.NewClient(&own)
-	client.AddHook(hook{sender: newSender(client, func(context.Context) {}), isAtWire: true})
+	sender := newSender(client, func(context.Context) {}, own.ReadTimeout, logins)
+	client.AddHook(hook{sender: sender, server: client, isAtWire: true})
 	return client
 }
 
-func newSender(client redis.UniversalClient, refreshMap func(context.Context)) *sender {
-	readClock := func(ctx context.Context) (time.Time, error) { return client.Time(ctx).Result() }
-	return &sender{client: client, refreshMap: refreshMap, issuer: tickets.NewIssuer(readClock)}
+func watchLogins(
+	user string, plain *func() (string, string), withContext *func(context.Context) (string, string, error),
+) *tickets.Logins {
+	logins := &tickets.Logins{}
+	if provide := *withContext; provide != nil {
+		*withContext = func(ctx context.Context) (user, password string, err error) {
+			if user, password, err = provide(ctx); err == nil {
+				user, password = logins.Admit(user, password)
+			}
+			return user, password, err
+		}
+	} else if provide := *plain; provide != nil {
+		*plain = func() (string, string) { return logins.Admit(provide()) }
+	} else if user != "" {
+		logins.Note(user, "")
+	}
+	return logins
+}
+
+type sender struct {
+	client     redis.UniversalClient
+	issuer     *tickets.Issuer
+	refreshMap func(context.Context)
+	// How much longer than its own timeout a blocking command waits for its reply.
+	slack time.Duration
+}
+
+func newSender(
+	client redis.UniversalClient, refreshMap func(context.Context), readTimeout time.Duration, logins *tickets.Logins,
+) *sender {
+	own := &sender{client: client, refreshMap: refreshMap, slack: max(readTimeout, tickets.TryTimeout)}
+	own.issuer = tickets.NewIssuer(own, logins)
+	return own
+}
+
+func (it *sender) ReadClock(ctx context.Context) (time.Time, error) {
+	return it.client.Time(ctx).Result()
+}
+
+func (it *sender) Send(ctx context.Context, words []string, key string) (bool, error) {
+	cmd := redis.NewCmd(ctx, append(argsOf(words, 1), key)...)
+	cmd.SetFirstKeyPos(int8(len(words)))
+	err := it.client.Process(ctx, cmd)
+	if err != nil && (!isReply(err) || tickets.IsPassingRefusal(err)) {
+		it.refreshMap(ctx)
+	}
+	// A closed client sends nothing more, so the call behind this fails by itself.
+	return isReply(err) || errors.Is(err, redis.ErrClosed), err
 }
 
 // A cluster's hook sees a call once, before the routing. A node's hook sees each try, and so does a gateway's.
 type hook struct {
 	sender   *sender
 	isAtWire bool
+	// The client of the node or the gateway, at the wire.
+	server *redis.Client
 }
 
 func (hook) DialHook(next redis.DialHook) redis.DialHook {

@@ -3,6 +3,7 @@ package goredis
 import (
 	"cmp"
 	"context"
+	"encoding"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -18,12 +20,6 @@ import (
 
 // No connection has this watch, so a transaction that names it gets its receipt or fails.
 var lostWatch = []uint64{1}
-
-type sender struct {
-	client     redis.UniversalClient
-	issuer     *tickets.Issuer
-	refreshMap func(context.Context)
-}
 
 // An entrance is one place where go-redis calls a hook. Each Tx has its own, which send on its connection alone.
 type entrance struct {
@@ -38,6 +34,10 @@ type try struct {
 	commands    map[redis.Cmder]*ticketed
 	transaction *tickets.Call
 	wasSent     atomic.Bool
+	// The name of its command, if it has only one.
+	name string
+	// How long it waits for its replies, if it is a later try that needs longer than the client's timeout.
+	timeout time.Duration
 	// go-redis has split the command by slot, and each part has had tickets and tries of its own.
 	wasSplit atomic.Bool
 	// A command of the transaction has had a null reply of its own.
@@ -46,21 +46,40 @@ type try struct {
 
 type tryKey struct{}
 
+// This marks the context of a try that has been given its own timeout.
+type timeoutKey struct{}
+
 // A ticketed is a command as it goes on the wire.
 type ticketed struct {
 	redis.Cmder
 	call    *tickets.Call
 	wasSent bool
+	// A later command on its keys has run, so go-redis must not follow its redirection.
+	isPassed bool
+	// The command's own Err would wait for the end of an automatic pipeline's batch, which waits for this try.
+	err error
 }
+
+func (it *ticketed) SetErr(err error) {
+	it.err = err
+	it.Cmder.SetErr(err)
+}
+
+func (it *ticketed) Err() error { return it.err }
 
 func (it *ticketed) Args() []any {
 	it.wasSent = true
-	prefix, replaced := it.call.Prefix()
-	args := make([]any, 0, len(prefix)+len(it.Cmder.Args()))
-	for _, word := range prefix {
+	own := it.Cmder.Args()
+	prefix, start, end := it.call.Wire(len(own))
+	return append(argsOf(prefix, end-start), own[start:end]...)
+}
+
+func argsOf(words []string, spareRoom int) []any {
+	args := make([]any, 0, len(words)+spareRoom)
+	for _, word := range words {
 		args = append(args, word)
 	}
-	return append(args, it.Cmder.Args()[replaced:]...)
+	return args
 }
 
 // NoRetry leaves the tries to this package, which refreshes the map between them.
@@ -81,10 +100,12 @@ func (it *entrance) process(ctx context.Context, cmds []redis.Cmder) error {
 		return it.forward(ctx, cmds, current)
 	}
 	calls := callsOf(cmds)
-	if !slices.ContainsFunc(calls, func(call *tickets.Call) bool { return call.HasTicket }) {
+	it.noteLogins(cmds)
+	if !slices.ContainsFunc(calls, func(call *tickets.Call) bool { return call.HasTicket || call.IsMessage() }) {
 		return it.next(ctx, cmds)
 	}
-	if current != nil {
+	// Any other command that comes in the middle of a try is the application's OnConnect.
+	if current != nil && current.name == cmds[0].Name() {
 		current.wasSplit.Store(true)
 	}
 	switch {
@@ -96,6 +117,18 @@ func (it *entrance) process(ctx context.Context, cmds []redis.Cmder) error {
 		return errors.New("MULTI in a plain pipeline cannot have a ticket: use TxPipeline")
 	}
 	return it.runCommands(ctx, cmds, calls)
+}
+
+// noteLogins sees the logins that no provider makes, such as a later AUTH on one connection.
+func (it *entrance) noteLogins(cmds []redis.Cmder) {
+	for _, cmd := range cmds {
+		words := wordsOf(cmd)
+		if words.Count == 3 && cmd.Name() == "auth" {
+			it.sender.issuer.Logins.Note(words.At(1), words.At(2))
+		} else if words.Count >= 5 && cmd.Name() == "hello" && strings.EqualFold(words.At(2), "auth") {
+			it.sender.issuer.Logins.Note(words.At(3), words.At(4))
+		}
+	}
 }
 
 func (it *try) has(cmd redis.Cmder) bool {
@@ -111,22 +144,29 @@ func isTransaction(cmds []redis.Cmder) bool {
 func callsOf(cmds []redis.Cmder) []*tickets.Call {
 	calls := make([]*tickets.Call, len(cmds))
 	for index, cmd := range cmds {
-		words := make([]string, len(cmd.Args()))
-		for position := range words {
-			switch word := cmd.Args()[position].(type) {
-			case string:
-				words[position] = word
-			case []byte:
-				// A long one is a value, and not worth a copy.
-				words[position] = string(word[:min(len(word), 256)])
-			case int, int64:
-				words[position] = fmt.Sprint(word)
-			}
-		}
-		calls[index] = tickets.NewCall(words)
+		calls[index] = tickets.NewCall(wordsOf(cmd))
 		calls[index].Index = index
 	}
 	return calls
+}
+
+func wordsOf(cmd redis.Cmder) tickets.Words {
+	args := cmd.Args()
+	return tickets.Words{Count: len(args), At: func(position int) string {
+		switch word := args[position].(type) {
+		case string:
+			return word
+		case *string:
+			return *cmp.Or(word, new(string))
+		case []byte:
+			return string(word)
+		case encoding.BinaryMarshaler:
+			bytes, _ := word.MarshalBinary() // go-redis reports the error when it sends the command.
+			return string(bytes)
+		default:
+			return fmt.Sprint(word)
+		}
+	}}
 }
 
 // watch is tried once, since a Tx cannot change its node. If that node is gone, it waits for the key's new owner, and
@@ -161,7 +201,21 @@ func (it *entrance) runCommands(ctx context.Context, cmds []redis.Cmder, calls [
 			batch[position] = cmds[call.Index]
 			current.commands[batch[position]] = &ticketed{Cmder: batch[position], call: call}
 		}
-		it.send(ctx, batch, current, isFirst)
+		tryCtx := ctx
+		for _, call := range pending {
+			if wait := call.BlocksFor(); !isFirst && wait > 0 && wait < tickets.Forever {
+				current.timeout = max(current.timeout, wait+it.sender.slack)
+			}
+		}
+		if it.isSingle {
+			current.name = batch[0].Name()
+			if wait := pending[0].BlocksFor(); wait > 0 && wait < tickets.Forever {
+				var cancel context.CancelFunc
+				tryCtx, cancel = context.WithTimeout(ctx, wait+it.sender.slack)
+				defer cancel()
+			}
+		}
+		it.send(tryCtx, batch, current, isFirst)
 		isFirst = false
 		for _, cmd := range batch {
 			if current.wasSplit.Load() && it.isSingle {
@@ -235,9 +289,23 @@ func (it *entrance) forward(ctx context.Context, cmds []redis.Cmder, current *tr
 	if !it.isAtWire {
 		return it.next(ctx, cmds)
 	}
+	// A node's own pipeline would not tell the cluster's client of redirections, so the next try follows those.
+	if current.timeout > 0 && ctx.Value(timeoutKey{}) == nil {
+		// This client shares the server's connections and hooks, so the try comes here again.
+		patient := it.server.WithTimeout(current.timeout)
+		ctx = context.WithValue(ctx, timeoutKey{}, true)
+		if it.isSingle {
+			return patient.Process(ctx, cmds[0])
+		}
+		return execute(ctx, patient.Pipeline(), cmds)
+	}
 	wire := slices.Clone(cmds)
 	if current.transaction != nil {
 		wire[len(wire)-1] = &ticketed{Cmder: wire[len(wire)-1], call: current.transaction}
+	}
+	wire = slices.DeleteFunc(wire, isPassed)
+	if len(wire) == 0 {
+		return nil
 	}
 	for index, cmd := range wire {
 		if own := current.commands[cmd]; own != nil && current.transaction == nil {
@@ -245,12 +313,15 @@ func (it *entrance) forward(ctx context.Context, cmds []redis.Cmder, current *tr
 		}
 		if own, isWrapped := wire[index].(*ticketed); isWrapped {
 			own.wasSent = false
+			own.err = nil
 		}
 	}
 	err := it.next(ctx, wire)
 	isBroken := err != nil && !isReply(err)
 	if current.transaction != nil {
-		current.hadNullReply = wire[len(wire)-2].Err() == redis.Nil
+		current.hadNullReply = slices.ContainsFunc(wire, func(cmd redis.Cmder) bool { return cmd.Err() == redis.Nil })
+	} else if len(wire) > 1 {
+		markPassed(wire)
 	}
 	for _, cmd := range wire {
 		own, isWrapped := cmd.(*ticketed)
@@ -272,19 +343,56 @@ func (it *entrance) forward(ctx context.Context, cmds []redis.Cmder, current *tr
 	return err
 }
 
+func isPassed(cmd redis.Cmder) bool {
+	own, isWrapped := cmd.(*ticketed)
+	return isWrapped && own.isPassed
+}
+
+// markPassed marks each refused command, unless every later one of its tag has had the same refusal, and so follows it.
+func markPassed(wire []redis.Cmder) {
+	isRefused := func(cmd redis.Cmder) bool {
+		own, isWrapped := cmd.(*ticketed)
+		return isWrapped && isReply(own.err) && tickets.IsRefusal(own.err)
+	}
+	if !slices.ContainsFunc(wire, isRefused) {
+		return
+	}
+	laterReplies := map[string]string{}
+	for _, cmd := range slices.Backward(wire) {
+		own, isWrapped := cmd.(*ticketed)
+		if !isWrapped || !own.call.HasTicket {
+			continue
+		}
+		reply := ""
+		if isRefused(own) {
+			reply = own.err.Error()
+		}
+		if later, isFollowed := laterReplies[own.call.Tag()]; isFollowed && later != reply {
+			own.isPassed = reply != ""
+			reply = ""
+		}
+		laterReplies[own.call.Tag()] = reply
+	}
+}
+
 func (it *entrance) report(ctx context.Context, call *tickets.Call, err error, wasSent bool) {
 	if broken, isBroken := errors.AsType[brokenTry](err); isBroken {
 		err = broken.cause
 	}
-	if err == nil || isReply(err) {
+	switch {
+	case err == nil || isReply(err):
 		call.Replied(err)
-	} else {
+		if !call.IsPending() {
+			return
+		}
+	case isPoolFull(err):
+		call.FoundNoRoom(err)
+		return
+	default:
 		// forward has already noted each try that may have run.
 		call.Failed(err, false, isPassing(err, wasSent))
 	}
-	if call.IsPending() {
-		it.sender.refreshMap(ctx)
-	}
+	it.sender.refreshMap(ctx)
 }
 
 // transactionError returns why a transaction has failed as a whole, or nil if it has run.
@@ -327,6 +435,9 @@ func isPassing(err error, wasSent bool) bool {
 		_, isOfNetwork := errors.AsType[net.Error](err)
 		return isOfNetwork || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 	}
-	lasting := []error{redis.ErrClosed, redis.ErrPoolTimeout, redis.ErrPoolExhausted, context.Canceled}
-	return !slices.ContainsFunc(lasting, func(other error) bool { return errors.Is(err, other) })
+	return !isPoolFull(err) && !errors.Is(err, redis.ErrClosed) && !errors.Is(err, context.Canceled)
+}
+
+func isPoolFull(err error) bool {
+	return errors.Is(err, redis.ErrPoolTimeout) || errors.Is(err, redis.ErrPoolExhausted)
 }

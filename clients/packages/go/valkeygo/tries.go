@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/valkey-io/valkey-go"
 
@@ -27,8 +28,9 @@ type sendFunc func(context.Context, []valkey.Completed) []valkey.ValkeyResult
 func requestsOf(cmds []valkey.Completed) []*request {
 	requests := make([]*request, len(cmds))
 	for index, cmd := range cmds {
+		call := tickets.NewCall(tickets.WordsOf(cmd.Commands()))
 		// valkey-go recycles a command once it has a reply, unless it is pinned.
-		requests[index] = &request{call: tickets.NewCall(cmd.Commands()), cmds: []valkey.Completed{cmd.Pin()}}
+		requests[index] = &request{call: call, cmds: []valkey.Completed{cmd.Pin()}}
 	}
 	return requests
 }
@@ -62,7 +64,12 @@ func (it *client) run(ctx context.Context, requests []*request, send sendFunc) (
 			wire = append(append(wire, cmds[:len(cmds)-1]...), it.wrap(cmds[len(cmds)-1], call))
 		}
 		wasOver := ctx.Err() != nil || it.isClosed.Load()
-		replies := send(ctx, wire)
+		tryCtx, cancel := it.withDeadline(ctx, pending)
+		defer cancel()
+		replies := send(tryCtx, wire)
+		if tryCtx.Err() != nil && !wasOver {
+			it.checkOwnerOf(pending[0].Key())
+		}
 		for _, call := range pending {
 			request := requests[call.Index]
 			request.results = replies[:len(request.cmds)]
@@ -77,6 +84,31 @@ func (it *client) run(ctx context.Context, requests []*request, send sendFunc) (
 		results = append(results, request.results...)
 	}
 	return results
+}
+
+// withDeadline limits a try that blocks, for which valkey-go sets no deadline and sends no PING.
+func (it *client) withDeadline(ctx context.Context, calls []*tickets.Call) (context.Context, context.CancelFunc) {
+	var wait time.Duration
+	for _, call := range calls {
+		if call.BlocksFor() >= tickets.Forever/2-wait {
+			return ctx, func() {}
+		}
+		wait += call.BlocksFor()
+	}
+	if wait == 0 {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, wait+it.slack)
+}
+
+// checkOwnerOf makes valkey-go read the map if a node is silent. It does not after a try whose context has ended.
+func (it *client) checkOwnerOf(key string) {
+	if it.Mode() == valkey.ClientModeCluster && it.isCheckingOwner.CompareAndSwap(false, true) {
+		go func() {
+			defer it.isCheckingOwner.Store(false)
+			it.Client.Do(context.Background(), it.B().Exists().Key(key).Build())
+		}()
+	}
 }
 
 // report takes whether the context had ended, or the client been closed, before the try.
@@ -103,13 +135,13 @@ func (it *request) report(wasOver bool) {
 }
 
 func (it *client) wrap(cmd valkey.Completed, call *tickets.Call) valkey.Completed {
-	prefix, replaced := call.Prefix()
+	prefix, start, end := call.Wire(len(cmd.Commands()))
 	if prefix == nil {
 		return cmd
 	}
-	words := it.B().Arbitrary(prefix...).Args(cmd.Commands()[replaced:]...)
+	words := it.B().Arbitrary(prefix...).Args(cmd.Commands()[start:end]...)
 	var wrapped valkey.Completed
-	if cmd.IsBlock() {
+	if cmd.IsBlock() || call.BlocksFor() > 0 {
 		wrapped = words.Blocking()
 	} else {
 		wrapped = words.Build()

@@ -11,6 +11,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,11 @@ import (
 // ErrUncertain is in the error of a call that may or may not have run. Test for it with errors.Is.
 var ErrUncertain = tickets.ErrUncertain
 
+const (
+	resubscriptionPause = 100 * time.Millisecond
+	redirectionPause    = 5 * time.Millisecond
+)
+
 // NewClient is valkey.NewClient with tickets, for the nodes or for a gateway. It keeps the option's timeouts.
 func NewClient(option valkey.ClientOption) (valkey.Client, error) {
 	if option.ConnLifetime != 0 {
@@ -30,17 +36,29 @@ func NewClient(option valkey.ClientOption) (valkey.Client, error) {
 	}
 	option.Dialer.Timeout = cmp.Or(option.Dialer.Timeout, tickets.DialTimeout)
 	option.ConnWriteTimeout = cmp.Or(option.ConnWriteTimeout, tickets.TryTimeout)
+	resubscribes := !option.DisableRetry
 	// valkey-go would try a read for ever, and a transaction's commands one by one.
 	option.DisableRetry = true
+	// If a lane arrives between two writes, valkey-go would follow the first away and back, and run it behind the second.
+	option.ClusterOption.MaxMovedRedirections = 1
 	if option.DialCtxFn == nil && option.DialFn == nil {
 		option.DialCtxFn = dial
+	}
+	logins := &tickets.Logins{}
+	if provide := option.AuthCredentialsFn; provide != nil {
+		option.AuthCredentialsFn = func(node valkey.AuthCredentialsContext) (login valkey.AuthCredentials, err error) {
+			if login, err = provide(node); err == nil {
+				login.Username, login.Password = logins.Admit(login.Username, login.Password)
+			}
+			return login, err
+		}
 	}
 	inner, err := valkey.NewClient(option)
 	if err != nil {
 		return nil, err
 	}
-	own := &client{Client: inner}
-	own.issuer = tickets.NewIssuer(own.readClock)
+	own := &client{Client: inner, slack: option.ConnWriteTimeout, resubscribes: resubscribes}
+	own.issuer = tickets.NewIssuer(library{own}, logins)
 	return own, nil
 }
 
@@ -53,8 +71,12 @@ func dial(ctx context.Context, address string, dialer *net.Dialer, security *tls
 
 type client struct {
 	valkey.Client
-	issuer   *tickets.Issuer
-	isClosed atomic.Bool
+	issuer *tickets.Issuer
+	// How much longer than its own timeout a blocking command waits for its reply.
+	slack           time.Duration
+	resubscribes    bool
+	isClosed        atomic.Bool
+	isCheckingOwner atomic.Bool
 }
 
 func (it *client) Close() {
@@ -62,7 +84,15 @@ func (it *client) Close() {
 	it.Client.Close()
 }
 
-func (it *client) readClock(ctx context.Context) (time.Time, error) {
+type library struct{ *client }
+
+func (it library) Send(ctx context.Context, words []string, key string) (bool, error) {
+	result := it.Client.Do(ctx, it.B().Arbitrary(words...).Keys(key).Build())
+	// A closed client sends nothing more, so the call behind this fails by itself.
+	return result.NonValkeyError() == nil || it.isClosed.Load(), result.Error()
+}
+
+func (it library) ReadClock(ctx context.Context) (time.Time, error) {
 	parts, err := it.Client.Do(ctx, it.B().Time().Build()).AsIntSlice()
 	if err != nil {
 		return time.Time{}, err
@@ -86,7 +116,50 @@ func (it *client) DoMulti(ctx context.Context, cmds ...valkey.Completed) []valke
 			return session.DoMulti(ctx, cmds...)
 		}
 	}
+	if results := it.runAsOne(ctx, cmds); results != nil {
+		return results
+	}
 	return it.run(ctx, requestsOf(cmds), it.sendShared)
+}
+
+func (it *client) DoCache(ctx context.Context, cmd valkey.Cacheable, ttl time.Duration) valkey.ValkeyResult {
+	cmd = cmd.Pin()
+	return followRedirections(ctx, func() []valkey.ValkeyResult {
+		return []valkey.ValkeyResult{it.Client.DoCache(ctx, cmd, ttl)}
+	})[0]
+}
+
+func (it *client) DoMultiCache(ctx context.Context, reads ...valkey.CacheableTTL) []valkey.ValkeyResult {
+	for index := range reads {
+		reads[index].Cmd = reads[index].Cmd.Pin()
+	}
+	return followRedirections(ctx, func() []valkey.ValkeyResult { return it.Client.DoMultiCache(ctx, reads...) })
+}
+
+// followRedirections reads again while a key is being moved, since valkey-go now follows only one redirection.
+func followRedirections(ctx context.Context, read func() []valkey.ValkeyResult) []valkey.ValkeyResult {
+	isRedirection := func(result valkey.ValkeyResult) bool {
+		reply, isReply := valkey.IsValkeyErr(result.Error())
+		return isReply && (strings.HasPrefix(reply.Error(), "MOVED") || strings.HasPrefix(reply.Error(), "ASK"))
+	}
+	for start := time.Now(); ; time.Sleep(redirectionPause) {
+		results := read()
+		if !slices.ContainsFunc(results, isRedirection) || ctx.Err() != nil || time.Since(start) > tickets.Patience {
+			return results
+		}
+	}
+}
+
+// Receive subscribes again after a failure, as valkey-go does when its retries are on.
+func (it *client) Receive(ctx context.Context, subscribe valkey.Completed, handle func(valkey.PubSubMessage)) error {
+	for subscribe = subscribe.Pin(); ; time.Sleep(resubscriptionPause) {
+		err := it.Client.Receive(ctx, subscribe, handle)
+		_, isReply := valkey.IsValkeyErr(err)
+		isPassing := err != nil && (!isReply || tickets.IsPassingRefusal(err))
+		if !isPassing || !it.resubscribes || ctx.Err() != nil || it.isClosed.Load() {
+			return err
+		}
+	}
 }
 
 func (it *client) sendShared(ctx context.Context, cmds []valkey.Completed) []valkey.ValkeyResult {

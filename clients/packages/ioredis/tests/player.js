@@ -1,4 +1,5 @@
-// The application of crates/stripewell/tests/real/exactly_once, whose player.rs has the protocol.
+// The application of crates/stripewell/tests/real/exactly_once, and of clients/packages/tests.
+// The protocol is in player.rs and table.py there.
 //
 //   player.js ioredis nodes|gateway|plain ADDRESS...
 
@@ -7,12 +8,13 @@ const ioredis = require("ioredis");
 const stripewell = require("stripewell-ioredis");
 
 const PURCHASE = "redis.call('DECRBY', KEYS[2], 60) return redis.call('INCR', KEYS[1])";
+const LOGIN = process.env.LOGIN ? { username: "blue", password: "secret" } : {};
 const [mode, ...addresses] = process.argv.slice(3);
 
 /** @returns {ioredis.Redis | ioredis.Cluster} */
 function connect() {
   if (mode === "nodes") return new stripewell.Cluster(addresses).on("error", () => {});
-  return new (mode === "gateway" ? stripewell : ioredis).Redis(addresses[0]).on("error", () => {});
+  return new (mode === "gateway" ? stripewell : ioredis).Redis(addresses[0], LOGIN).on("error", () => {});
 }
 
 const client = connect();
@@ -29,8 +31,53 @@ function valuesOf(results) {
   return results?.map(([, value]) => value);
 }
 
+/** @param {unknown} reply */
+function shown(reply) {
+  if (reply instanceof Error) return `!${reply.message}`;
+  return typeof reply === "string" || typeof reply === "number" ? reply : "*";
+}
+
+/** @param {string} text */
+function commandsOf(text) {
+  return text.split(";").map((command) => command.split(","));
+}
+
+/**
+ * The moves of clients/packages/tests.
+ * @type {Record<string, (one: string, other: string) => Promise<unknown[] | undefined>>}
+ */
+const SCENE_MOVES = {
+  async send(text) {
+    const calls = [];
+    for (const [name, ...args] of commandsOf(text)) {
+      if (name === "AWAIT") await calls[0];
+      else calls.push(client.call(name.toLowerCase(), args).catch((error) => error));
+    }
+    return [(await Promise.all(calls)).map(shown).join("|")];
+  },
+  async transact(text, watched) {
+    await client.watch(watched);
+    await client.get(watched);
+    await client.get("{farther}rate");
+    return valuesOf(
+      await client.multi(commandsOf(text).map(([name, ...args]) => [name.toLowerCase(), ...args])).exec(),
+    );
+  },
+  async aside(key) {
+    const { Cluster, createClient } = stripewell.Redis;
+    const other = mode === "nodes" ? new Cluster(addresses) : Reflect.apply(createClient, undefined, addresses);
+    return [await other.on("error", () => {}).incr(key)];
+  },
+  async "buy-in-transaction"(key) {
+    return valuesOf(await client.multi([["purchase", key, key]]).exec());
+  },
+  rotate: async () => [await client.auth("green", "secret")],
+  disconnect: async () => [client.disconnect()],
+};
+
 /** @type {(caller: string, move: string, own: string, shared: string) => Promise<unknown[] | undefined>} */
 async function play(caller, move, own, shared) {
+  if (move in SCENE_MOVES) return SCENE_MOVES[move](own, shared);
   if (move === "count") return [await client.incr(own)];
   if (move === "buy") return [await Reflect.get(client, "purchase").call(client, own, `${own}:gold`)];
   if (move === "pop") return [(await client.blpop(own, 0))?.[1]];

@@ -8,9 +8,10 @@ import io.lettuce.core.api.StatefulRedisConnection;
 import io.lettuce.core.api.sync.RedisCommands;
 import io.lettuce.core.cluster.api.async.RedisClusterAsyncCommands;
 import io.lettuce.core.cluster.api.sync.RedisClusterCommands;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Scanner;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -28,7 +29,8 @@ import stripewell.StripewellLettuce;
 import stripewell.UncertainException;
 
 /**
- * The application of crates/stripewell/tests/real/exactly_once, whose player.rs has the protocol.
+ * The application of crates/stripewell/tests/real/exactly_once, and of clients/packages/tests. The protocol is in
+ * player.rs and table.py there.
  *
  * <pre>Player jedis|lettuce nodes|gateway|plain ADDRESS...</pre>
  */
@@ -50,8 +52,8 @@ public class Player {
     var addresses = Arrays.asList(words).subList(2, words.length);
     var game = words[0].equals("jedis") ? withJedis(words[1], addresses) : withLettuce(words[1], addresses);
     var threads = Executors.newCachedThreadPool();
-    for (var lines = new Scanner(System.in); lines.hasNextLine(); ) {
-      var line = lines.nextLine().split(" ");
+    for (var lines = new BufferedReader(new InputStreamReader(System.in)).lines().iterator(); lines.hasNext(); ) {
+      var line = lines.next().split(" ");
       threads.execute(() -> System.out.println(line[0] + " " + answer(game, line)));
     }
     System.exit(0);
@@ -77,13 +79,19 @@ public class Player {
     var seeds = addresses.stream().map(HostAndPort::from).collect(Collectors.toSet());
     UnifiedJedis client =
         switch (mode) {
-          case "nodes" -> StripewellJedis.toCluster(seeds);
-          case "gateway" -> StripewellJedis.toGateway(first);
+          case "nodes" -> StripewellJedis.toCluster(seeds, Scenes.jedisConfig(), Scenes.jedisPool());
+          case "gateway" -> StripewellJedis.toGateway(first, Scenes.jedisConfig(), Scenes.jedisPool());
           default -> redis.clients.jedis.RedisClient.create(first);
         };
     return (caller, move, own, shared) -> {
       switch (move) {
-        case "count":
+        case "send":
+          return Scenes.send(client, own);
+        case "transact":
+          return Scenes.transact(client, own, shared);
+        case "rotate":
+          return Scenes.rotate();
+        case "count", "aside":
           return List.of(client.incr(own));
         case "buy":
           try {
@@ -142,25 +150,35 @@ public class Player {
   }
 
   static Game withLettuce(String mode, List<String> addresses) {
-    var seeds = addresses.stream().map(address -> RedisURI.create("redis://" + address)).toList();
+    var seeds = addresses.stream().map(Scenes::lettuceAddress).toList();
     if (mode.equals("nodes")) {
       var client = StripewellLettuce.toCluster(seeds);
       var common = client.connect();
-      return withLettuce(common.sync(), common.async(), () -> StripewellLettuce.connectForTransactions(client));
+      Supplier<RedisCommands<String, String>> aside = () -> client.connectPubSub().sync();
+      return withLettuce(common.sync(), common.async(), () -> StripewellLettuce.connectForTransactions(client), aside);
     }
     var client = mode.equals("gateway") ? StripewellLettuce.toGateway(seeds.get(0)) : RedisClient.create(seeds.get(0));
     var common = client.connect();
-    return withLettuce(common.sync(), common.async(), client::connect);
+    return withLettuce(common.sync(), common.async(), client::connect, () -> client.connectPubSub().sync());
   }
 
   static Game withLettuce(
       RedisClusterCommands<String, String> sync,
       RedisClusterAsyncCommands<String, String> async,
-      Supplier<StatefulRedisConnection<String, String>> connect) {
+      Supplier<StatefulRedisConnection<String, String>> connect,
+      Supplier<RedisCommands<String, String>> aside) {
     // Each caller has a connection to itself for its transactions.
     var connections = new ConcurrentHashMap<String, StatefulRedisConnection<String, String>>();
     return (caller, move, own, shared) -> {
       switch (move) {
+        case "send":
+          return Scenes.send(async, own, Integer.parseInt(shared));
+        case "transact":
+          return Scenes.transact(connect.get().sync(), own, shared);
+        case "rotate":
+          return Scenes.rotate();
+        case "aside":
+          return List.of(aside.get().incr(own));
         case "count":
           return List.of(sync.incr(own));
         case "buy":

@@ -37,6 +37,7 @@ class _Client:
 
     def execute_command(self, *args: Any, **options: Any) -> Any:
         if is_for_library(args):
+            self._sender.logins.note(args)
             return super().execute_command(*args, **options)  # type: ignore[misc]
         return finish(self._sender.command(args, options))
 
@@ -57,6 +58,7 @@ class Redis(_Client, redis.Redis):
     def __init__(self, *args: Any, **options: Any) -> None:
         self._sender = Sender(Gateway(self))
         super().__init__(*args, **DEFAULTS | options)
+        self._sender.logins.watch(self.connection_pool.connection_kwargs)
 
     @classmethod
     def from_url(cls, url: str, **options: Any) -> Any:
@@ -71,6 +73,7 @@ class RedisCluster(_Client, redis.RedisCluster):
 
     def __init__(self, *args: Any, **options: Any) -> None:
         self._sender = Sender(Nodes(self))
+        self._sender.logins.watch(options)
         super().__init__(*args, **CLUSTER_DEFAULTS | options)
         self._encoding = redis.ConnectionPool(**encoding_of(self.nodes_manager.connection_kwargs))
 

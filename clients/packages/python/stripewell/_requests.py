@@ -1,21 +1,17 @@
 """What an application asks for: a command, or a transaction."""
 
 import inspect
-import math
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import redis
 from redis.client import EMPTY_RESPONSE, NEVER_DECODE
+from redis.connection import DefaultParser
 from redis.exceptions import ExecAbortError, NoScriptError
 
 from ._servers import Address, Link
-from ._tickets import Call, is_wide, reply_text, tag_of, text_of
+from ._tickets import SCRIPT_ERROR, STAND_IN, Call, reply_text, text_of
 
-# The position of each blocking command's timeout, in seconds.
-TIMEOUT_POSITIONS = {"BLMPOP": 1, "BZMPOP": 1} | dict.fromkeys(
-    ["BLPOP", "BRPOP", "BRPOPLPUSH", "BLMOVE", "BZPOPMIN", "BZPOPMAX"], -1
-)
 # redis-py names a node for each piece of a command that it divides by slot. Here every key goes to its owner.
 NOT_FOR_CALLBACKS = ("target_nodes", "keys", NEVER_DECODE)
 
@@ -55,7 +51,13 @@ class Command(Request):
         self.name = self.words[0].upper()
         is_by_hash = self.name.startswith("EVALSHA") and len(self.words) > 1
         self.script = scripts.get(text_of(self.words[1])) if is_by_hash else None
-        self.call = Call(tag_of(self.words), self.name.lower(), is_wide(self.words))
+        self.call = Call(self.words)
+
+    @classmethod
+    def of_stand_in(cls, call: Call) -> "Command":
+        command = cls(("EVAL", STAND_IN, 1, call.key), {}, {})
+        command.call = call
+        return command
 
     def send_script_whole(self) -> None:
         if self.script is not None:
@@ -67,24 +69,15 @@ class Command(Request):
 
     async def receive(self, link: Link) -> None:
         self.callbacks = link.callbacks
-        self.reply = await read_reply(link, self.blocks_for(), NEVER_DECODE in self.options)
+        self.reply = await read_reply(link, self.call.try_blocks_for, NEVER_DECODE in self.options)
         if isinstance(self.reply, NoScriptError) and self.script is not None:
             self.send_script_whole()
             self.call.failed(self.reply, was_sent=False, is_passing=True)
         else:
             self.call.replied(self.reply if isinstance(self.reply, Exception) else None)
-
-    def blocks_for(self) -> float:
-        try:
-            if self.name in TIMEOUT_POSITIONS:
-                return float(self.words[TIMEOUT_POSITIONS[self.name]]) or math.inf
-            if self.name in ("XREAD", "XREADGROUP"):
-                words = [text_of(word).upper() for word in self.words]
-                return float(words[words.index("BLOCK", 0, words.index("STREAMS")) + 1]) / 1000 or math.inf
-        except ValueError:
-            # It has no BLOCK, or the server will refuse it.
-            pass
-        return 0
+        if isinstance(self.reply, redis.ResponseError) and str(self.reply).startswith(SCRIPT_ERROR):
+            text = str(self.reply).removeprefix(SCRIPT_ERROR)
+            self.reply = DefaultParser.parse_error(text)  # type: ignore[no-untyped-call]
 
     async def result(self) -> Any:
         """The value for the application, or the error."""
@@ -99,13 +92,24 @@ class Command(Request):
         return await value if inspect.isawaitable(value) else value
 
 
+def send_scripts_before_their_followers(commands: Sequence[Command]) -> None:
+    """A node that lacked a script would run the later commands of its tag before the script could be sent whole."""
+    last_of_tag = {tag: command for command in commands for tag in command.call.tags}
+    sent = set()
+    for command in commands:
+        if command.script is not None and command.call.tags:
+            tag = command.call.tags[0]
+            if last_of_tag[tag] is not command and (tag, command.script) not in sent:
+                sent.add((tag, command.script))
+                command.send_script_whole()
+
+
 class Transaction(Request):
     def __init__(self, queued: Sequence[Command], watches: Sequence[Call]) -> None:
         self.queued = queued
         # redis-py marks a command that it expects the server to refuse, such as MGET with no key.
         self.sent = [command for command in queued if EMPTY_RESPONSE not in command.options]
-        tags = [call.tag for call in (*(command.call for command in queued), *watches) if call.tag is not None]
-        self.call = Call(tags[0] if tags else None, "exec", False, watches)
+        self.call = Call(("EXEC",), [command.call for command in queued], watches)
         for command in queued:
             command.send_script_whole()
 
@@ -114,7 +118,7 @@ class Transaction(Request):
 
     async def receive(self, link: Link) -> None:
         self.callbacks = link.callbacks
-        *queueing, self.reply = [await read_reply(link) for _ in range(len(self.sent) + 2)]
+        *queueing, self.reply = [await read_reply(link, self.call.try_blocks_for) for _ in range(len(self.sent) + 2)]
         if isinstance(self.reply, ExecAbortError):
             self.reply = next((reply for reply in queueing if isinstance(reply, Exception)), self.reply)
         self.call.replied(self.reply if isinstance(self.reply, Exception) else None)

@@ -1,5 +1,7 @@
 """Sends requests, and sends them again until each has ended."""
 
+import asyncio
+import contextlib
 import itertools
 import time
 from collections.abc import Mapping, Sequence
@@ -15,14 +17,18 @@ from redis.exceptions import (
     SlotNotCoveredError,
 )
 
-from ._requests import Command, Request, Transaction, read_reply
+from ._issuer import Issuer
+from ._logins import Logins
+from ._order import next_tries, stages_of
+from ._requests import Command, Request, Transaction, read_reply, send_scripts_before_their_followers
 from ._servers import Address, Gateway, Link, outcome
-from ._tickets import PATIENCE, Call, Issuer, State, end_overtaken, pause_after, stages_of, tag_of, text_of
+from ._tickets import Call, State, UncertainError, is_keyless, pause_after, text_of
 
 Queued = tuple[Sequence[Any], Mapping[str, Any]]
 
+PLAIN_TYPES = frozenset([str, bytes, int, float])
 FAILURES = (redis.ConnectionError, redis.TimeoutError, OSError, SlotNotCoveredError)
-LASTING_FAILURES = (AuthenticationError, AuthorizationError, MaxConnectionsError)
+LASTING_FAILURES = (AuthenticationError, AuthorizationError)
 
 
 @dataclass
@@ -54,13 +60,15 @@ class Watches:
 def is_for_library(args: Sequence[Any]) -> bool:
     """Whether a command has no ticket, and may be sent twice. A message has no ticket either, but may not."""
     words = (*text_of(args[0]).split(), *args[1:4])
-    return tag_of(words) is None and not words[0].upper().endswith("PUBLISH")
+    name = words[0].lower()
+    return is_keyless(name, words) and not name.endswith("publish")
 
 
 class Sender:
     def __init__(self, servers: Gateway) -> None:
         self.servers = servers
         self.issuer = Issuer()
+        self.logins = Logins()
         # The body of each registered script, by its hash.
         self.scripts: dict[str, Any] = {}
 
@@ -72,23 +80,41 @@ class Sender:
 
     async def pipeline(self, queued: Sequence[Queued], watches: Watches | None = None) -> list[Any]:
         """Returns the value or the error of each command."""
+        await self.servers.start()
         results: list[Any] = []
-        for needs_library, part in itertools.groupby(
-            queued, lambda it: self.servers.is_cluster and is_for_library(it[0])
-        ):
+        commands = self._commands_of(queued)
+        may_go_on = True
+        for needs_library, group in itertools.groupby(commands, self._needs_library):
+            part = list(group)
             if needs_library:
-                results += [await self._ask_library(*it) for it in part]
+                for command in part:
+                    results.append(await (self._ask_library(command) if may_go_on else command.result()))
+                    may_go_on &= not isinstance(results[-1], UncertainError)
                 continue
-            commands = [Command(args, options, self.scripts) for args, options in part]
-            for command in commands:
-                command.slot = await self.servers.slot_of(command.args)
-            await self._run(commands, watches)
-            results += [await command.result() for command in commands]
+            send_scripts_before_their_followers(part)
+            for command in part:
+                # A message goes to the owner of its channel's slot.
+                route = command.call.key if command.call.has_ticket else next(iter(command.words[1:]), None)
+                command.slot = self.servers.slot_of(route)
+            may_go_on = may_go_on and await self._run(part, watches)
+            results += [await command.result() for command in part]
         return results
+
+    def _commands_of(self, queued: Sequence[Queued]) -> list[Command]:
+        """Raises DataError for an argument that cannot be sent, while that still means that nothing has run."""
+        for args, _ in queued:
+            for word in args:
+                if type(word) not in PLAIN_TYPES:
+                    self.servers.client.get_encoder().encode(word)
+        return [Command(args, options, self.scripts) for args, options in queued]
+
+    def _needs_library(self, command: Command) -> bool:
+        return self.servers.is_cluster and not command.call.has_ticket and is_for_library(command.args)
 
     async def watch(self, args: Sequence[Any], watches: Watches) -> Any:
         command = Command(args, {}, self.scripts)
-        command.slot = await self.servers.slot_of(args)
+        await self.servers.start()
+        command.slot = self.servers.slot_of(command.call.key)
         if watches.slot not in (None, command.slot):
             raise redis.exceptions.CrossSlotTransactionError("All the watched keys must be in one slot")
         watches.slot = command.slot
@@ -99,9 +125,9 @@ class Sender:
         return result
 
     async def transaction(self, queued: Sequence[Queued], watches: Watches) -> list[Any]:
-        commands = [Command(args, options, self.scripts) for args, options in queued]
-        keyed = [it for it in commands if it.call.tag is not None and not (it.call.is_wide and "EVAL" in it.name)]
-        slots = {await self.servers.slot_of(it.args) for it in keyed}
+        commands = self._commands_of(queued)
+        await self.servers.start()
+        slots = {self.servers.slot_of(key) for command in commands for key in command.call.keys.values()}
         if watches.slot is not None:
             slots.add(watches.slot)
         if len(slots) > 1:
@@ -111,55 +137,75 @@ class Sender:
         await self._run([transaction], watches)
         return await transaction.results()
 
-    async def _ask_library(self, args: Sequence[Any], options: Mapping[str, Any]) -> Any:
+    async def _ask_library(self, command: Command) -> Any:
         try:
-            return await outcome(self.servers.client.execute_command(*args, **options))
-        except redis.RedisError as error:
-            return error
+            return await outcome(self.servers.client.execute_command(*command.args, **command.options))
+        except (redis.RedisError, RedisClusterException) as error:
+            if not command.call.is_flush or not isinstance(error, FAILURES):
+                return error
+            command.call.failed(error, was_sent=True, is_passing=False)
+            return command.call.failure()
 
-    async def _run(self, requests: Sequence[Request], watches: Watches | None) -> None:
+    async def _run(self, requests: Sequence[Request], watches: Watches | None) -> bool:
+        """Tells whether later commands of the pipeline may be sent."""
         await self._check_clock()
         for positions in stages_of([request.call for request in requests]):
             stage = [requests[position] for position in positions]
+            if not await self._shut_out_left_writes(stage):
+                return False
             await self._run_stage(stage, watches)
-            if any(request.call.is_pending for request in stage):
-                return
+            # A flush that is still on its way would delete the later writes.
+            if any(it.call.is_pending or (it.call.is_flush and it.call.may_have_run) for it in stage):
+                return False
+        return True
+
+    async def _shut_out_left_writes(self, stage: Sequence[Request]) -> bool:
+        stand_ins = [Command.of_stand_in(it) for it in self.issuer.stand_ins_before(it.call for it in stage)]
+        if not stand_ins:
+            return True
+        for command in stand_ins:
+            command.slot = self.servers.slot_of(command.call.key)
+        await self._run_stage(stand_ins, None)
+        return all(command.call.is_answered for command in stand_ins)
 
     async def _run_stage(self, requests: Sequence[Request], watches: Watches | None) -> None:
         calls = [request.call for request in requests]
-        for call in calls:
-            self.issuer.begin(call)
-        try:
-            pending = requests
-            deadline = None
+        self.issuer.begin(calls)
+        with contextlib.ExitStack() as at_end:
+            at_end.callback(self.issuer.end, calls)
+            due = requests
+            may_repeat = False
             for round_number in itertools.count():
-                failed = await self._try(pending, watches)
-                if not any(request.call.is_pending for request in pending):
+                began_at = time.monotonic()
+                failed = await self._try(due, watches)
+                if not any(call.is_pending for call in calls):
                     return
-                end_overtaken(calls)
-                pending = [request for request in pending if request.call.is_pending]
-                deadline = deadline or time.monotonic() + PATIENCE
-                if not pending or time.monotonic() > deadline:
+                if round_number == 0:
+                    may_repeat = at_end.enter_context(self.logins.repeating())
+                for call in calls:
+                    if call.is_pending and call.may_have_run and not (may_repeat or call.is_read):
+                        call.state = State.GIVEN_UP
+                due = [requests[position] for position in next_tries(calls)]
+                if not any([request.call.is_patient(began_at) for request in due]):  # noqa: C419, since each is told
                     return
                 await self.servers.sleep(pause_after(round_number))
                 if failed or round_number:
                     await self.servers.refresh(failed)
-                for request in pending:
+                for request in due:
                     if request.call.state is State.NEEDS_NEW_NUMBER:
                         self.issuer.renumber(request.call)
-        finally:
-            for call in calls:
-                self.issuer.end(call)
 
     async def _check_clock(self) -> None:
         if not self.issuer.wants_clock():
             return
+        reading = None
         try:
-            seconds, micros = await outcome(self.servers.client.time())
-        except (redis.RedisError, RedisClusterException):
-            self.issuer.note_clock(None)
-        else:
-            self.issuer.note_clock(seconds * 1_000_000 + micros)
+            with contextlib.suppress(redis.RedisError, RedisClusterException):
+                seconds, micros = await outcome(self.servers.client.time())
+                reading = seconds * 1_000_000 + micros
+        finally:
+            # This also runs if the caller is cancelled, so that a silent node does not hold up every call.
+            self.issuer.note_clock(reading)
 
     async def _try(self, requests: Sequence[Request], watches: Watches | None) -> Address | None:
         """Sends to every node before it reads from any. Returns a node that has failed, if there is one."""
@@ -176,6 +222,11 @@ class Sender:
                 await exchange.send()
             for exchange in shares.values():
                 await exchange.receive()
+        except asyncio.CancelledError:
+            # If every call is cancelled in its first try, nothing else reads the map.
+            silent = (address for address, it in shares.items() if it.answered < len(it.requests))
+            self.servers.refresh_unawaited(next(silent, None))
+            raise
         finally:
             for exchange in shares.values():
                 await exchange.end()
@@ -192,6 +243,7 @@ class Exchange:
     requests: list[Request] = field(default_factory=list)
     link: Link | None = None
     answered: int = 0
+    has_watches: bool = False
     was_sent: bool = False
     has_failed: bool = False
 
@@ -201,6 +253,7 @@ class Exchange:
             if self.watches and self.watches.link and self.watches.link.address == self.address:
                 self.link = self.watches.link
                 self.watches.link = None
+                self.has_watches = True
             else:
                 self.link = await self.servers.borrow(self.address)
             self.was_sent = True
@@ -221,6 +274,8 @@ class Exchange:
                 request.slot = getattr(request.reply, "slot_id", request.slot)
                 request.asked = await self.servers.follow(request.reply)
         except Exception as error:
+            if isinstance(error, redis.TimeoutError):
+                request.call.slow_tries += 1
             # Whatever has gone wrong, the requests may have run.
             self.fail(error)
 
@@ -229,7 +284,9 @@ class Exchange:
         is_passing = isinstance(error, FAILURES) and not isinstance(error, LASTING_FAILURES)
         for request in self.requests[self.answered :]:
             request.asked = None
-            request.call.failed(error, self.was_sent, is_passing)
+            # An outage fills the pool, so a call in doubt waits for room.
+            is_turned_away = isinstance(error, MaxConnectionsError) and not request.call.may_have_run
+            request.call.failed(error, self.was_sent, is_passing and not is_turned_away)
 
     async def end(self) -> None:
         """This also runs if the caller is cancelled or interrupted."""
@@ -243,7 +300,7 @@ class Exchange:
         last = self.requests[-1]
         is_watch = isinstance(last, Command) and last.name == "WATCH"
         has_ended_watches = isinstance(last, Transaction) and last.call.is_answered
-        if self.watches is None or has_ended_watches or not (is_watch or self.watches.calls):
+        if self.watches is None or has_ended_watches or not (is_watch or self.has_watches):
             await self.link.release()
             return
         earlier = self.watches.link

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import inspect
 import math
+import random
 import socket
 import struct
 import time
@@ -22,7 +23,10 @@ from redis.exceptions import AskError, MovedError, RedisClusterException
 Result = TypeVar("Result")
 Address = tuple[str, int]
 
+SLOT_COUNT = 16384
 MIN_REFRESH_INTERVAL = 0.1
+# A cancelled call is seldom a sign of a failure, so it has the map read less often.
+MIN_UNAWAITED_REFRESH_INTERVAL = 1.0
 
 
 def finish(coroutine: Coroutine[Any, Any, Result]) -> Result:
@@ -99,7 +103,10 @@ class Gateway:
         else:
             time.sleep(seconds)
 
-    async def slot_of(self, words: Sequence[Any]) -> int:
+    async def start(self) -> None:
+        """Reads the first map of slots, unless the client has one."""
+
+    def slot_of(self, key: Any) -> int:
         return 0
 
     async def owner_of(self, slot: int) -> Address:
@@ -116,21 +123,24 @@ class Gateway:
     async def refresh(self, failed: Address | None) -> None:
         """Reads the map of slots again."""
 
+    def refresh_unawaited(self, failed: Address | None) -> None:
+        """Likewise, in a task of its own."""
+
 
 class Nodes(Gateway):
     """The nodes of a cluster."""
 
     is_cluster = True
     refreshed_at = -math.inf
+    refreshing: "asyncio.Task[None] | None" = None
 
-    async def slot_of(self, words: Sequence[Any]) -> int:
-        if str(words[0]).upper() in ("PUBLISH", "SPUBLISH"):
-            return int(self.client.keyslot(words[1]))
-        if not self.is_async:
-            return int(self.client.determine_slot(*words))
-        if self.client.get_default_node() is None:
+    async def start(self) -> None:
+        if self.is_async and self.client.get_default_node() is None:
             await self.client.initialize()
-        return int(await self.client._determine_slot(*words))
+
+    def slot_of(self, key: Any) -> int:
+        """redis-py would ask its default node for the keys of some commands, and fail with that node."""
+        return random.randrange(SLOT_COUNT) if key is None else int(self.client.keyslot(key))
 
     async def owner_of(self, slot: int) -> Address:
         node = self.client.nodes_manager.get_node_from_slot(slot)
@@ -166,9 +176,33 @@ class Nodes(Gateway):
         return None if isinstance(error, MovedError) else (host, port)
 
     async def refresh(self, failed: Address | None) -> None:
-        if time.monotonic() < self.refreshed_at + MIN_REFRESH_INTERVAL:
-            return
+        if not self.is_async:
+            if self._is_refresh_due(MIN_REFRESH_INTERVAL):
+                await self._read_map(failed)
+        elif self._start_refresh(failed, MIN_REFRESH_INTERVAL) and self.refreshing:
+            # The reading goes on if this caller is cancelled.
+            await asyncio.wait([self.refreshing])
+
+    def refresh_unawaited(self, failed: Address | None) -> None:
+        self._start_refresh(failed, MIN_UNAWAITED_REFRESH_INTERVAL)
+
+    def stop(self) -> None:
+        if self.refreshing:
+            self.refreshing.cancel()
+
+    def _start_refresh(self, failed: Address | None, interval: float) -> bool:
+        if (self.refreshing and not self.refreshing.done()) or not self._is_refresh_due(interval):
+            return False
+        self.refreshing = asyncio.create_task(self._read_map(failed))
+        return True
+
+    def _is_refresh_due(self, interval: float) -> bool:
+        if time.monotonic() < self.refreshed_at + interval:
+            return False
         self.refreshed_at = time.monotonic()
+        return True
+
+    async def _read_map(self, failed: Address | None) -> None:
         options: dict[str, Any] = {} if self.is_async else {"disconnect_startup_nodes_pools": False}
         name = f"{failed[0]}:{failed[1]}" if failed else None
         with contextlib.suppress(RedisClusterException, redis.RedisError):

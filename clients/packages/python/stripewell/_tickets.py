@@ -1,14 +1,11 @@
-"""Numbers a client's calls, and decides what to do after each try. It does no I/O. See docs/tickets.md."""
+"""Tells what a command's words mean, and decides what to do after each try. It does no I/O. See docs/tickets.md."""
 
 import enum
-import os
+import math
 import random
 import re
-import secrets
-import threading
 import time
 from collections.abc import Sequence
-from dataclasses import dataclass, field
 from typing import Any
 
 import redis
@@ -18,16 +15,22 @@ TRY_TIMEOUT = 2.0
 CONNECT_TIMEOUT = 1.0
 # How long a call is tried again after its first failure. Receipts last longer.
 PATIENCE = 30.0
-CLOCK_LIFETIME = 60.0
+# A node refuses a request within 3 s, so a try that has lasted this long was blocked in good order.
+HAS_BLOCKED = 4.0
+# A pop with no timeout is sent again this often, since its node may be frozen or gone.
+LONGEST_WAIT = 30.0
 
 # These have no key, and so no receipt. Neither has a command with no argument.
 KEYLESS = re.compile(
     "acl|auth|client|cluster|clusterscan|command|config|debug|echo|flushall|flushdb|function|hello|info|keys|latency"
-    "|memory|once|ping|s?publish|pubsub|scan|script|select|slowlog|wait|.*subscribe"
+    "|memory|once|ping|s?publish|pubsub|scan|script|select|slowlog|stripewell|wait|.*subscribe"
 )
 # Of those, these neither change nor show any key, so a later command may pass them.
 PASSABLE = re.compile("s?publish|ping|echo|time")
-BLOCKING = re.compile("bl(pop|move|mpop)|brpop(lpush)?|bz(pop(min|max)|mpop)|xread(group)?")
+# The position of each blocking command's timeout, in seconds.
+TIMEOUT_POSITIONS = {"blmpop": 1, "bzmpop": 1} | dict.fromkeys(
+    ["blpop", "brpop", "brpoplpush", "blmove", "bzpopmin", "bzpopmax"], -1
+)
 # These leave no receipt, so a repeat reads again.
 READS = frozenset(
     """
@@ -44,14 +47,20 @@ MANY_KEYS = re.compile("mget|mset|del|unlink|exists|touch")
 SCRIPT = re.compile("(eval|evalsha|fcall)(_ro)?")
 
 # Each of these says that one try has not run, and nothing of an earlier try.
-PASSING_REFUSAL = re.compile(r"(MOVED|ASK|TRYAGAIN|CLUSTERDOWN|NOREPLICAS|LOADING)\b")
-LACK_OF_ROOM = re.compile(r"(OVERLOADED|OOM|BUSY|ERR max number of clients)\b")
+PASSING_REFUSAL = re.compile(r"(MOVED|ASK|TRYAGAIN|CLUSTERDOWN|NOREPLICAS)\b")
+# The application has to act on these, unless a try may have run.
+HANDED_ON_REFUSAL = re.compile(r"(OVERLOADED|OOM|LOADING|BUSY|ERR max number of clients)\b")
 LASTING_REFUSAL = re.compile(r"(NOAUTH|NOPERM|WRONGPASS|EXECABORT|ERR tickets need|ERR unknown command)\b")
 WRONG_NUMBER = re.compile(r"(UNCERTAIN forgotten|ERR ticket ahead) ([0-9a-fA-F]+)")
+# A node puts this before a script's own error, if that begins as a refusal does.
+SCRIPT_ERROR = "SCRIPTERROR "
+# A node of 0.4.0 does not. So a script is sent with a new number only after a node's very words.
+WORDS_ON_NUMBER = re.compile(r"this ticket is (behind its client's|too old to have)|take a ticket's number from TIME")
+NOT_RUN = "NOTRUN the script has not run"
 
-# If a script's reply is lost and the next node lacks the script, this is sent under the same ticket. It gets the
-# script's receipt, or leaves a receipt of its own, after which the script cannot run.
-STAND_IN = "return redis.error_reply('NOTRUN the script has not run')"
+# This script settles a write when it is sent under that write's ticket. It gets the write's receipt, or leaves a
+# receipt of its own, after which the write cannot run.
+STAND_IN = f"return redis.error_reply('{NOT_RUN}')"
 
 
 class UncertainError(redis.RedisError):
@@ -65,40 +74,51 @@ class State(enum.Enum):
     GIVEN_UP = enum.auto()
 
 
-@dataclass
-class Series:
-    """The rising numbers of one id. A client begins a new series after a fork, or if its numbers must go back."""
-
-    client: int = field(default_factory=lambda: secrets.randbits(64))
-    last: int = 0
-    fence: int = 0
-    # The numbers of the calls that have not ended, in rising order.
-    waiting: dict[int, None] = field(default_factory=dict)
-
-
 def text_of(word: Any) -> str:
-    return bytes(word).decode(errors="replace") if isinstance(word, bytes | bytearray | memoryview) else str(word)
+    """Different bytes give different texts, or keys of two slots could pass for keys of one."""
+    is_binary = isinstance(word, bytes | bytearray | memoryview)
+    return bytes(word).decode(errors="surrogateescape") if is_binary else str(word)
 
 
-def tag_of(words: Sequence[Any]) -> str | None:
-    """The hash tag of a command's first key, or None if the command can have no receipt."""
-    name = text_of(words[0]).lower()
-    if len(words) < 2 or KEYLESS.fullmatch(name):
-        return None
+def tag_of(key: Any) -> str:
+    text = text_of(key)
+    tag, closer, _ = text.partition("{")[2].partition("}")
+    return tag if tag and closer else text
+
+
+def is_keyless(name: str, words: Sequence[Any]) -> bool:
+    return len(words) < 2 or bool(KEYLESS.fullmatch(name))
+
+
+def keys_of(name: str, words: Sequence[Any]) -> Sequence[Any]:
+    """The first key of a command that is not keyless, or all its keys if a gateway may divide it."""
+    if MANY_KEYS.fullmatch(name):
+        return words[1 :: 2 if name == "mset" else 1]
     position = 2 if KEY_IS_SECOND.fullmatch(name) else 1
     if SCRIPT.fullmatch(name) or name in ("blmpop", "bzmpop"):
-        position = 3
+        position = 3 if len(words) > 3 and text_of(words[2]) != "0" else len(words)
     elif name.startswith("xread"):
-        position = next((index + 1 for index, word in enumerate(words) if text_of(word).lower() == "streams"), 1)
-    key = text_of(words[min(position, len(words) - 1)])
-    tag, closer, _ = key.partition("{")[2].partition("}")
-    return tag if tag and closer else key
+        position = streams_in(words) + 1
+    return words[position : position + 1]
 
 
-def is_wide(words: Sequence[Any]) -> bool:
-    """Whether it may use keys of any tag. A gateway takes some commands with many, and a script may name no key."""
-    name = text_of(words[0]).lower()
-    return len(words) > 2 and bool(MANY_KEYS.fullmatch(name) or (SCRIPT.fullmatch(name) and text_of(words[2]) == "0"))
+def streams_in(words: Sequence[Any]) -> int:
+    start = 4 if text_of(words[0]).lower() == "xreadgroup" else 1
+    return next((at for at in range(start, len(words)) if text_of(words[at]).lower() == "streams"), 0)
+
+
+def blocking_time_of(name: str, words: Sequence[Any]) -> float:
+    """For how many seconds the server may hold a command back."""
+    try:
+        if name in TIMEOUT_POSITIONS:
+            return max(float(words[TIMEOUT_POSITIONS[name]]), 0) or math.inf
+        if name.startswith("xread"):
+            options = [text_of(word).lower() for word in words[: streams_in(words)]]
+            return max(float(words[options.index("block") + 1]), 0) / 1000 or math.inf
+    except (ValueError, TypeError):
+        # It has no BLOCK, or the server will refuse it.
+        pass
+    return 0
 
 
 def reply_text(error: BaseException) -> str | None:
@@ -112,25 +132,86 @@ def reply_text(error: BaseException) -> str | None:
 class Call:
     """One command or one transaction, with all its tries."""
 
-    def __init__(self, tag: str | None, name: str, is_wide: bool, watches: Sequence["Call"] = ()) -> None:
-        self.tag = tag
+    def __init__(self, words: Sequence[Any], queued: Sequence["Call"] = (), watches: Sequence["Call"] = ()) -> None:
+        name = text_of(words[0]).lower()
+        self.has_ticket = not is_keyless(name, words)
+        # One key of each tag.
+        self.keys = {tag_of(key): key for key in keys_of(name, words)} if self.has_ticket else {}
+        # A barrier may use any key: it is a command such as FLUSHALL, or a script that names no key.
+        self.is_barrier = not self.keys and name != "exec" and not PASSABLE.fullmatch(name)
+        self.is_flush = name.startswith("flush")
+        for part in (*queued, *watches):
+            self.has_ticket |= part.has_ticket
+            self.keys.update(part.keys)
+            self.is_barrier |= part.is_barrier
+        self.tags = [""] if self.is_barrier and not self.has_ticket else list(self.keys)
+        self.is_script = bool(SCRIPT.fullmatch(name))
         self.is_by_hash = name.startswith("evalsha")
-        self.may_block = bool(BLOCKING.fullmatch(name))
-        self.is_read = name in READS
-        self.is_wide = is_wide
-        self.is_barrier = tag is None and not PASSABLE.fullmatch(name)
+        self.blocks_for = blocking_time_of(name, words) if self.has_ticket else 0
+        self.is_read = name in READS or name == "watch"
+        self.is_divided = len(self.keys) > 1 and not self.is_read
         self.watches = watches
-        self.series: Series | None = None
+        self.series: Any = None
         self.number = 0
+        self.fence = 0
         self.ticket = ""
         self.state = State.NEEDS_TRY
         self.may_have_run = False
         self.cause: Exception | None = None
-        # The NOSCRIPT that the stand-in is sent for.
+        self.deadline = math.inf
+        self.slow_tries = 0
+        self.may_settle = len(self.keys) == 1 and not (self.is_read or self.is_barrier)
+        # Whether the stand-in is sent in its place, and the NOSCRIPT that it is sent for, if that is why.
+        self.is_settling = False
         self.missing_script: Exception | None = None
+        # The given-up write that this call is only a stand-in for.
+        self.left: Call | None = None
         # What a node has said of a number that it would not take.
         self.hint = 0
         self.is_ahead = False
+
+    def stand_in(self, tag: str) -> "Call":
+        """A call that shuts this given-up write out of the slot of one of its tags."""
+        call = Call(("EVAL", STAND_IN, 1, self.keys[tag]))
+        call.ticket = self.ticket
+        call.left = self
+        return call
+
+    def shuts_out(self, left: "Call") -> bool:
+        return self.left is left or (self.series is left.series and self.fence >= left.number)
+
+    def must_await(self, earlier: "Call") -> bool:
+        """Whether this must wait for the end of an earlier call on its keys, and cannot just be sent behind it.
+
+        A read has no receipt, so its repeat would see a later write. A divided write cannot be settled.
+        """
+        return not self.is_read and (earlier.is_read or earlier.is_divided or self.is_divided)
+
+    @property
+    def phase(self) -> tuple[bool, ...]:
+        """Nothing passes a barrier, in either direction. So neighbours are sent together only if this is equal."""
+        return (self.has_ticket, self.is_read) if self.is_barrier else ()
+
+    @property
+    def follows_all(self) -> bool:
+        """Whether it passes no earlier call of any tag: it may publish news of that call, or wait for its effects."""
+        return not self.keys or bool(self.blocks_for) or (self.is_script and not self.is_read)
+
+    @property
+    def key(self) -> Any:
+        return next(iter(self.keys.values()), None)
+
+    @property
+    def try_blocks_for(self) -> float:
+        """For how many seconds one try may be held back. A slow request gets longer in each try."""
+        if self.is_settling or not self.blocks_for:
+            return TRY_TIMEOUT * ((1 << min(self.slow_tries, 3)) - 1)
+        # A repeat of XREAD could miss entries.
+        return LONGEST_WAIT if math.isinf(self.blocks_for) and not self.is_read else self.blocks_for
+
+    @property
+    def needs_settling(self) -> bool:
+        return self.is_pending and self.may_have_run and self.may_settle
 
     @property
     def is_pending(self) -> bool:
@@ -141,12 +222,11 @@ class Call:
         return self.state is State.ANSWERED
 
     def wrap(self, words: Sequence[Any]) -> Sequence[Any]:
-        if self.tag is None:
+        if not self.has_ticket:
             return words
-        ticket = self.ticket + "".join(f".{watch.number:x}" for watch in self.watches)
-        if self.missing_script is not None:
-            return ("ONCE", ticket, "EVAL", STAND_IN, *words[2:])
-        return ("ONCE", ticket, *words)
+        if self.is_settling:
+            return ("ONCE", self.ticket, "EVAL", STAND_IN, 1, self.key)
+        return ("ONCE", self.ticket + "".join(f".{watch.number:x}" for watch in self.watches), *words)
 
     def failed(self, cause: Exception, was_sent: bool, is_passing: bool) -> None:
         """Records a try with no reply. One that is passing is worth another try."""
@@ -160,33 +240,49 @@ class Call:
         if error is None:
             return self._settle(State.ANSWERED)
         text = reply_text(error) or ""
-        if number := WRONG_NUMBER.match(text):
-            self.hint = int(number[2], 16)
-            self.is_ahead = number[1] == "ERR ticket ahead"
-            self.state = State.GIVEN_UP if self.may_have_run else State.NEEDS_NEW_NUMBER
-        elif text.startswith("SUPERSEDED"):
-            # Another caller has given up on a later number. A try that had run would have left its receipt.
-            self.hint = 0
-            self.is_ahead = False
-            self.missing_script = None
-            self._settle(State.NEEDS_NEW_NUMBER)
-        elif text.startswith("UNCERTAIN"):
+        number = WRONG_NUMBER.match(text)
+        is_about_number = bool(number) or text.startswith("SUPERSEDED")
+        if text.startswith("UNCERTAIN") and not number:
             self.failed(error, was_sent=True, is_passing=True)
         elif PASSING_REFUSAL.match(text):
             self._try_again_if(True)
-        elif LACK_OF_ROOM.match(text):
+        elif HANDED_ON_REFUSAL.match(text):
             self._try_again_if(self.may_have_run)
-        elif LASTING_REFUSAL.match(text):
-            self.state = State.GIVEN_UP
-        elif text.startswith("NOSCRIPT") and self.is_by_hash and self.may_have_run:
-            self.missing_script = error
-            # The stand-in could not find the receipt of a script that names no key.
-            self._try_again_if(not self.is_wide)
-        elif text.startswith("NOTRUN") and self.missing_script is not None:
+        elif self.left is not None or (self.is_script and is_about_number and not WORDS_ON_NUMBER.search(text)):
+            self._settle(State.ANSWERED)
+        elif number:
+            self.hint = int(number[2], 16)
+            self.is_ahead = number[1] == "ERR ticket ahead"
+            self.state = State.GIVEN_UP if self.may_have_run else State.NEEDS_NEW_NUMBER
+        elif text.startswith(NOT_RUN) and self.missing_script is not None:
             self.cause = self.missing_script
             self._settle(State.GIVEN_UP)
+        elif text.startswith("SUPERSEDED") or (text.startswith(NOT_RUN) and self.may_have_run):
+            # The number is shut out, by a fence or by the stand-in. A try that had run would have left its receipt.
+            self.hint = 0
+            self.is_ahead = False
+            self._settle(State.NEEDS_NEW_NUMBER)
+        elif LASTING_REFUSAL.match(text):
+            # If the user may run no scripts, the write itself is sent again.
+            self._try_again_if(self.is_settling and self.missing_script is None)
+            self.is_settling = self.may_settle = False
+        elif text.startswith("NOSCRIPT") and self.is_by_hash and self.may_have_run:
+            self.missing_script = error
+            self.is_settling = True
+            self._try_again_if(self.may_settle)
         else:
             self._settle(State.ANSWERED)
+
+    def overtake(self) -> None:
+        self.state = State.GIVEN_UP
+        self.cause = redis.ResponseError("TRYAGAIN: nothing was changed, and a later command has run")
+
+    def is_patient(self, try_began_at: float) -> bool:
+        """Whether it has time for another try. A wait in good order is no failure, so the time begins anew."""
+        now = time.monotonic()
+        if math.isinf(self.deadline) or HAS_BLOCKED < now - try_began_at < self.blocks_for:
+            self.deadline = now + PATIENCE
+        return now <= self.deadline
 
     def failure(self) -> Exception | None:
         """The error to report once the tries have ended, or None if the last reply stands."""
@@ -202,125 +298,13 @@ class Call:
 
     def _settle(self, state: State) -> None:
         self.state = state
-        self.may_have_run = False
+        self.may_have_run = self.is_settling = False
+        self.missing_script = None
 
     def _try_again_if(self, is_worth_it: bool) -> None:
-        is_safe = self.tag is not None or not self.may_have_run
+        is_safe = self.has_ticket or not self.may_have_run
         self.state = State.NEEDS_TRY if is_worth_it and is_safe else State.GIVEN_UP
-
-
-def stages_of(calls: Sequence[Call]) -> list[list[int]]:
-    """Divides a pipeline, by the positions of its calls.
-
-    A read that is sent again must not see a later write of its pipeline. So such a write goes in a later stage.
-    Nothing passes a command with no key, such as FLUSHALL, in either direction. So it shares no stage with keys.
-    """
-    stages: list[list[int]] = [[]]
-    is_any_wide = any(call.is_wide for call in calls)
-    latest: dict[str, int] = {}
-    is_reading: dict[str, bool] = {}
-    floor = 0
-    for position, call in enumerate(calls):
-        if position and call.is_barrier != calls[position - 1].is_barrier:
-            floor = len(stages)
-        stage = max(len(stages) - 1, floor)
-        if call.tag is not None:
-            tag = "" if is_any_wide else call.tag
-            stage = max(latest.get(tag, 0) + (is_reading.get(tag, False) and not call.is_read), floor)
-            latest[tag] = stage
-            is_reading[tag] = call.is_read
-        if stage == len(stages):
-            stages.append([])
-        stages[stage].append(position)
-    return stages
-
-
-def end_overtaken(calls: Sequence[Call]) -> None:
-    """Ends each call of a pipeline that would now run after a later call on the same keys."""
-    answered_tags: set[str | None] = set()
-    for call in reversed(calls):
-        if call.is_answered and call.tag is not None:
-            answered_tags.add(call.tag)
-        elif call.is_pending and call.tag in answered_tags and not call.may_have_run:
-            call.state = State.GIVEN_UP
-            call.cause = redis.ResponseError("TRYAGAIN: nothing was changed, and a later command has run")
 
 
 def pause_after(round_number: int) -> float:
     return random.uniform(0.5, 1) * 0.005 * (1 << min(round_number, 6)) if round_number else 0
-
-
-class Issuer:
-    """Gives out the tickets of one client. The local clock stands in only while TIME fails."""
-
-    def __init__(self) -> None:
-        self._start_afresh()
-        self._set_clock(time.time_ns() // 1000)
-        self._next_reading: float | None = None
-
-    def _start_afresh(self) -> None:
-        self._lock = threading.Lock()
-        self._series = Series()
-        # A call that may block has a series to itself, so that it keeps no receipt from being freed. The next such call
-        # takes that series again, which frees the last one's receipt.
-        self._spares: list[Series] = []
-        self._process = os.getpid()
-
-    def wants_clock(self) -> bool:
-        """Until the first reading has ended, every caller makes one. Later ones fall to a single caller."""
-        if self._next_reading is None:
-            return True
-        if time.monotonic() < self._next_reading:
-            return False
-        self._next_reading = time.monotonic() + CLOCK_LIFETIME
-        return True
-
-    def note_clock(self, micros: int | None) -> None:
-        if micros is not None:
-            self._set_clock(micros)
-        self._next_reading = time.monotonic() + (TRY_TIMEOUT if micros is None else CLOCK_LIFETIME)
-
-    def begin(self, call: Call) -> None:
-        if call.tag is None:
-            return
-        # A child that kept its parent's id would get the replies to its parent's writes. No hook would tell of the
-        # fork if it was made in C, as by uWSGI.
-        if self._process != os.getpid():
-            self._start_afresh()
-        with self._lock:
-            series = self._series
-            if call.may_block:
-                series = self._spares.pop() if self._spares else Series()
-            call.series = series
-            call.number = series.last = max(series.last + 1, self._now())
-            series.waiting[call.number] = None
-            call.ticket = f"{series.client:x}.{call.number:x}.{next(iter(series.waiting)):x}.{series.fence:x}"
-
-    def end(self, call: Call) -> None:
-        if call.series is None:
-            return
-        with self._lock:
-            call.series.waiting.pop(call.number, None)
-            # A try may still be on its way, and must not undo a later write.
-            if call.may_have_run:
-                call.series.fence = max(call.series.fence, call.number)
-            if call.may_block:
-                self._spares.append(call.series)
-
-    def renumber(self, call: Call) -> None:
-        self.end(call)
-        with self._lock:
-            if call.is_ahead and (call.may_block or call.series is self._series):
-                self._series = Series()
-                self._spares = []
-                self._set_clock(call.hint)
-            elif not call.is_ahead and call.hint > self._now():
-                self._set_clock(call.hint)
-        self.begin(call)
-        call.state = State.NEEDS_TRY
-
-    def _set_clock(self, micros: int) -> None:
-        self._offset = micros - time.monotonic_ns() // 1000
-
-    def _now(self) -> int:
-        return self._offset + time.monotonic_ns() // 1000

@@ -31,6 +31,7 @@ class _Client:
 
     async def execute_command(self, *args: Any, **options: Any) -> Any:
         if is_for_library(args):
+            self._sender.logins.note(args)
             return await super().execute_command(*args, **options)  # type: ignore[misc]
         return await self._sender.command(args, options)
 
@@ -51,6 +52,7 @@ class Redis(_Client, redis.asyncio.Redis):  # type: ignore[misc]
     def __init__(self, **options: Any) -> None:
         self._sender = Sender(Gateway(self))
         super().__init__(**DEFAULTS | options)
+        self._sender.logins.watch(self.connection_pool.connection_kwargs)
 
     @classmethod
     def from_url(cls, url: str, *args: Any, **options: Any) -> Any:
@@ -64,9 +66,15 @@ class RedisCluster(_Client, redis.asyncio.RedisCluster):  # type: ignore[misc]
     """redis.asyncio.RedisCluster with tickets."""
 
     def __init__(self, *args: Any, **options: Any) -> None:
-        self._sender = Sender(Nodes(self))
+        self._nodes = Nodes(self)
+        self._sender = Sender(self._nodes)
+        self._sender.logins.watch(options)
         super().__init__(*args, **CLUSTER_DEFAULTS | options)
         self._encoding = redis.asyncio.ConnectionPool(**encoding_of(self.get_connection_kwargs()))
+
+    async def aclose(self) -> None:
+        self._nodes.stop()
+        await super().aclose()
 
     def pipeline(self, transaction: Any = None, shard_hint: Any = None) -> Pipeline:  # type: ignore[override]
         return self._pipeline(self._encoding, bool(transaction))

@@ -1,12 +1,16 @@
-"""The application of crates/stripewell/tests/real/exactly_once, whose player.rs has the protocol.
+"""The application of crates/stripewell/tests/real/exactly_once, and of clients/packages/tests.
+
+The protocol is in player.rs and table.py there.
 
 player.py redis-py|asyncio nodes|gateway|plain ADDRESS...
 """
 
 import asyncio
+import ctypes
 import os
 import sys
 import threading
+import time
 from typing import Any
 
 import redis
@@ -16,19 +20,63 @@ import stripewell.asyncio
 from stripewell._servers import finish, outcome
 
 PURCHASE = "redis.call('DECRBY', KEYS[2], 60) return redis.call('INCR', KEYS[1])"
+OUTPUT = threading.Lock()
+
+
+class Vault(redis.CredentialProvider):
+    user = "blue"
+
+    def get_credentials(self) -> tuple[str, str]:
+        return (self.user, "secret")
+
+    async def get_credentials_async(self) -> tuple[str, str]:
+        return self.get_credentials()
+
 
 library, mode, *addresses = sys.argv[1:]
 package: Any = stripewell.asyncio if library == "asyncio" else stripewell
 stock: Any = redis.asyncio if library == "asyncio" else redis
+options: dict[str, Any] = {}
+if "LOGIN" in os.environ:
+    options["credential_provider"] = Vault()
+if "POOL_SIZE" in os.environ:
+    options["max_connections"] = int(os.environ["POOL_SIZE"])
+if "TIMEOUT_SECONDS" in os.environ:
+    options["socket_timeout"] = int(os.environ["TIMEOUT_SECONDS"])
 if mode == "nodes":
-    seeds = [address.split(":") for address in addresses]
-    client = package.RedisCluster(startup_nodes=[stock.cluster.ClusterNode(host, int(port)) for host, port in seeds])
+    seeds = [stock.cluster.ClusterNode(host, int(port)) for host, port in (it.split(":") for it in addresses)]
+    client = package.RedisCluster(startup_nodes=seeds, **options)
 else:
-    client = (package if mode == "gateway" else stock).Redis.from_url(f"redis://{addresses[0]}")
+    client = (package if mode == "gateway" else stock).Redis.from_url(f"redis://{addresses[0]}", **options)
 purchase = client.register_script(PURCHASE)
 
 
-async def play(move: str, own: str, shared: str) -> list[int]:
+def commands_of(text: str) -> list[list[str]]:
+    return [command.split(",") for command in text.split(";") if command != "AWAIT"]
+
+
+def shown(reply: Any) -> str:
+    if isinstance(reply, Exception):
+        return f"!{reply}"
+    if isinstance(reply, bytes):
+        return reply.decode()
+    return "OK" if reply is True else str(reply) if isinstance(reply, int) else "*"
+
+
+async def send(commands: list[list[Any]], milliseconds: int) -> list[Any]:
+    if len(commands) > 1:
+        pipeline = client.pipeline(transaction=False)
+        for words in commands:
+            pipeline.execute_command(*words)
+        return list(await outcome(pipeline.execute(raise_on_error=False)))
+    try:
+        call = client.execute_command(*commands[0])
+        return [await asyncio.wait_for(call, milliseconds / 1000 or None) if library == "asyncio" else call]
+    except Exception as error:
+        return [error]
+
+
+async def play(move: str, own: str, shared: str) -> list[Any]:
     match move:
         case "count":
             return [await outcome(client.incr(own))]
@@ -53,12 +101,36 @@ async def play(move: str, own: str, shared: str) -> list[int]:
         case "peek":
             seen, count = await outcome(client.pipeline(transaction=False).get(own).incr(own).execute())
             return [int(seen or 0), count]
+        case "send":
+            return ["|".join(map(shown, await send(commands_of(own), int(shared))))]
+        case "transact":
+            pipeline = client.pipeline(transaction=True)
+            await outcome(pipeline.watch(shared))
+            for key in (shared, "{farther}rate"):
+                await outcome(pipeline.get(key))
+            pipeline.multi()
+            for words in commands_of(own):
+                pipeline.execute_command(*words)
+            return list(await outcome(pipeline.execute()))
+        case "aside":
+            kind = package.RedisCluster if mode == "nodes" else package.Redis
+            return [await outcome(kind.from_url(f"redis://{addresses[0]}").execute_command("INCR", own))]
+        case "rotate":
+            Vault.user = "green"
+            return []
+        case "send-none":
+            return await send([["INCR", own], ["GET", own], ["SET", own, None]], 0)
+        case "buy-and-count":
+            pipeline = client.pipeline(transaction=False)
+            await outcome(purchase([own], client=pipeline))
+            return list(await outcome(pipeline.execute_command("INCR", own).execute()))
         case "fork":
-            if os.fork() == 0:
-                client.incr(own)
+            # This runs none of Python's hooks, as with uWSGI.
+            if ctypes.PyDLL(None).fork() == 0:
+                client.execute_command("INCR", own)
                 os._exit(0)
             os.wait()
-            return [client.incr(own)]
+            return [client.execute_command("INCR", own)]
     pipeline = client.pipeline(transaction=True)
     try:
         await outcome(pipeline.watch(shared))
@@ -80,7 +152,8 @@ async def answer(line: str) -> None:
         reply = f"uncertain {error}"
     except Exception as error:
         reply = f"error {getattr(error, 'status_code', None) or type(error).__name__} {error}"
-    os.write(1, f"{caller} {reply}\n".encode())
+    with OUTPUT:
+        print(caller, reply, flush=True)
 
 
 async def serve() -> None:
@@ -93,4 +166,10 @@ if library == "asyncio":
     asyncio.run(serve())
 else:
     for line in sys.stdin:
-        threading.Thread(target=finish, args=[answer(line)]).start()
+        if line.split()[1] != "fork":
+            threading.Thread(target=finish, args=[answer(line)]).start()
+            continue
+        # A child that is forked in C would wait for ever for any other thread that wanted the interpreter.
+        while len(os.listdir("/proc/self/task")) > 1:
+            time.sleep(0.01)
+        finish(answer(line))

@@ -1,4 +1,5 @@
-// Player is the application of crates/stripewell/tests/real/exactly_once, whose player.rs has the protocol.
+// Player is the application of crates/stripewell/tests/real/exactly_once, and of clients/packages/tests.
+// The protocol is in player.rs and table.py there.
 //
 //	player go-redis|valkey-go nodes|gateway|plain ADDRESS...
 package main
@@ -36,11 +37,22 @@ func main() {
 	if os.Args[1] == "valkey-go" {
 		connect = withValkeyGo
 	}
-	play := connect(os.Args[2], os.Args[3:])
-	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+	play, sceneMoves := connect(os.Args[2], os.Args[3:])
+	sceneMoves["rotate"] = rotate
+	lines := bufio.NewScanner(os.Stdin)
+	lines.Buffer(nil, 1<<25)
+	for lines.Scan() {
 		words := strings.Fields(lines.Text())
 		go func() {
-			numbers, err := play(words[1], words[2], words[3])
+			var value string
+			var err error
+			if move := sceneMoves[words[1]]; move != nil {
+				value, err = move(words[2], words[3])
+			} else {
+				var numbers []int64
+				numbers, err = play(words[1], words[2], words[3])
+				value = strings.Trim(fmt.Sprint(numbers), "[]")
+			}
 			switch {
 			case errors.Is(err, errConflict), errors.Is(err, redis.TxFailedErr):
 				fmt.Println(words[0], "conflict")
@@ -49,19 +61,19 @@ func main() {
 			case err != nil:
 				fmt.Println(words[0], "error", err)
 			default:
-				fmt.Println(words[0], "ok", strings.Trim(fmt.Sprint(numbers), "[]"))
+				fmt.Println(words[0], "ok", value)
 			}
 		}()
 	}
 }
 
-func withGoRedis(mode string, addresses []string) playFunc {
+func withGoRedis(mode string, addresses []string) (playFunc, moves) {
 	var client redis.UniversalClient
 	switch mode {
 	case "nodes":
-		client = goredis.NewClusterClient(&redis.ClusterOptions{Addrs: addresses})
+		client = goredis.NewClusterClient(&redis.ClusterOptions{Addrs: addresses, ReadTimeout: timeout})
 	case "gateway":
-		client = goredis.NewClient(&redis.Options{Addr: addresses[0]})
+		client = goredis.NewClient(gatewayOptions(addresses[0]))
 	default:
 		client = redis.NewClient(&redis.Options{Addr: addresses[0]})
 	}
@@ -135,15 +147,22 @@ func withGoRedis(mode string, addresses []string) playFunc {
 			return []int64{number, seen + 1}, err
 		}
 		return []int64{number}, err
-	}
+	}, movesOfGoRedis(client)
 }
 
-func withValkeyGo(mode string, addresses []string) playFunc {
+func withValkeyGo(mode string, addresses []string) (playFunc, moves) {
 	connect := valkeygo.NewClient
 	if mode == "plain" {
 		connect = valkey.NewClient
 	}
-	client, err := connect(valkey.ClientOption{InitAddress: addresses, DisableCache: mode != "nodes"})
+	option := valkey.ClientOption{InitAddress: addresses, DisableCache: mode != "nodes", ConnWriteTimeout: timeout}
+	if hasLogin {
+		option.AuthCredentialsFn = func(valkey.AuthCredentialsContext) (valkey.AuthCredentials, error) {
+			user, password := credentials()
+			return valkey.AuthCredentials{Username: user, Password: password}, nil
+		}
+	}
+	client, err := connect(option)
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -203,7 +222,7 @@ func withValkeyGo(mode string, addresses []string) playFunc {
 			return err
 		})
 		return numbers, err
-	}
+	}, movesOfValkeyGo(client)
 }
 
 func numbersOf(results ...valkey.ValkeyResult) ([]int64, error) {

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // ErrUncertain is in the error of a call that may or may not have run.
@@ -15,37 +15,27 @@ var ErrUncertain = errors.New("UNCERTAIN the request may or may not have run")
 var (
 	errOvertaken = errors.New("TRYAGAIN: nothing was changed, and a later command of the pipeline has run")
 
-	errNotSent = errors.New("TRYAGAIN: nothing was changed, since an earlier command of the pipeline has failed")
-
-	// These leave no receipt, so a repeat reads again.
-	reads = strings.Fields(`
-		bitcount bitfield_ro bitpos dump eval_ro evalsha_ro exists expiretime get getbit getrange hexists
-		hexpiretime hget hgetall hkeys hlen hmget hpexpiretime hpttl hrandfield hscan hstrlen httl hvals lcs lindex
-		llen lpos lrange mget object pexpiretime pfcount pttl scard sdiff sinter sintercard sismember smembers
-		smismember sort_ro srandmember sscan strlen substr sunion touch ttl type xinfo xlen xpending xrange xread
-		xrevrange zcard zcount zdiff zinter zintercard zlexcount zmscore zrandmember zrange zrangebylex
-		zrangebyscore zrank zrevrange zrevrangebylex zrevrangebyscore zrevrank zscan zscore zunion`)
-
-	// These have no key, and so no receipt. Neither has a command with no argument.
-	keyless = regexp.MustCompile(`^(acl|auth|client|cluster|clusterscan|command|config|debug|echo|flushall|flushdb|` +
-		`function|hello|info|keys|latency|memory|once|ping|s?publish|pubsub|scan|script|select|slowlog|wait|.*subscribe)$`)
-	// Of those, these neither change nor show any key, so a later command may pass them.
-	passable    = regexp.MustCompile(`^(s?publish|ping|echo|time)$`)
-	blocking    = regexp.MustCompile(`^(bl(pop|move|mpop)|brpop(lpush)?|bz(pop(min|max)|mpop)|xread(group)?)$`)
-	keyIsSecond = regexp.MustCompile(`^(object|xinfo|xgroup|bitop|[lz]mpop|zunion|zinter|zdiff|[sz]intercard)$`)
-	manyKeys    = regexp.MustCompile(`^(mget|mset|del|unlink|exists|touch)$`)
-	script      = regexp.MustCompile(`^(eval|evalsha|fcall)(_ro)?$`)
+	errNotSent = errors.New("TRYAGAIN: nothing was changed, since an earlier command has failed")
 
 	// Each of these says that one try has not run, and nothing of an earlier try. valkey-go strips the code ERR.
-	passingRefusal = regexp.MustCompile(`^(MOVED|ASK|TRYAGAIN|CLUSTERDOWN|NOREPLICAS|LOADING)\b`)
-	lackOfRoom     = regexp.MustCompile(`^(OVERLOADED|OOM|BUSY|(ERR )?max number of clients)\b`)
-	lastingRefusal = regexp.MustCompile(`^(NOAUTH|NOPERM|WRONGPASS|EXECABORT|(ERR )?(tickets need|unknown command))\b`)
-	wrongNumber    = regexp.MustCompile(`^(?:UNCERTAIN|ERR)? ?(forgotten|ticket ahead) ([0-9a-fA-F]+)`)
+	passingRefusal = regexp.MustCompile(`^(MOVED|ASK|TRYAGAIN|CLUSTERDOWN|NOREPLICAS)\b`)
+	// The application has to act on these, unless a try may have run.
+	handedOnRefusal = regexp.MustCompile(`^(OVERLOADED|OOM|LOADING|BUSY|(ERR )?max number of clients)\b`)
+	lastingRefusal  = regexp.MustCompile(`^(NOAUTH|NOPERM|WRONGPASS|EXECABORT|(ERR )?(tickets need|unknown command))\b`)
+	wrongNumber     = regexp.MustCompile(`^(?:UNCERTAIN|ERR)? ?(forgotten|ticket ahead) ([0-9a-fA-F]+)`)
+	// A node of 0.4.0 gives no script's error the mark below. So a script gets a new number only after a node's words.
+	wordsOnNumber = regexp.MustCompile(`this ticket is (behind its client's|too old to have)|ticket's number from TIME`)
 )
 
-// If a script's reply is lost and the next node lacks the script, this is sent under the same ticket. It gets the
-// script's receipt, or leaves a receipt of its own, after which the script cannot run.
-const standIn = "return redis.error_reply('NOTRUN the script has not run')"
+const (
+	// A node puts this before a script's own error, if that begins as a refusal does.
+	scriptErrorMark = "SCRIPTERROR "
+
+	notRun = "NOTRUN the script has not run"
+	// This script settles a write when it is sent under that write's ticket. It gets the write's receipt, or leaves a
+	// receipt of its own, after which the write cannot run.
+	standIn = "return redis.error_reply('" + notRun + "')"
+)
 
 type state int
 
@@ -55,6 +45,8 @@ const (
 	answered
 	givenUp
 )
+
+type taggedKey struct{ tag, key string }
 
 // A Call is one command or one transaction, with all its tries.
 type Call struct {
@@ -67,20 +59,30 @@ type Call struct {
 	// Index is for the caller of Run, to find the command again.
 	Index int
 
-	tag       string
-	isByHash  bool
-	mayBlock  bool
-	isRead    bool
+	name string
+	// The keys by which it keeps its place in a pipeline. A barrier with no ticket has one, which is empty.
+	keys        []taggedKey
+	keyPosition int
+	// A barrier may use any key: it is a command such as FLUSHALL, or a script that names no key.
 	isBarrier bool
-	// Whether it may use keys of any tag. A gateway takes some commands with keys of many, and a script may name none.
-	isWide bool
+	isRead    bool
+	// Whether it writes keys of several tags, which a gateway may divide into shares.
+	isDivided bool
+	blocksFor time.Duration
+
 	series *series
+	fence  uint64
 	ticket string
 
-	state      state
-	mayHaveRun bool
-	cause      error
-	// The NOSCRIPT that the stand-in is sent for.
+	state       state
+	mayHaveRun  bool
+	cause       error
+	deadline    time.Time
+	wasLastSent bool
+	slowTries   int
+	maySettle   bool
+	// Whether the stand-in is sent in its place, and the NOSCRIPT that it is sent for, if that is why.
+	isSettling    bool
 	missingScript error
 	// What a node has said of a number that it would not take.
 	hint    uint64
@@ -88,89 +90,132 @@ type Call struct {
 }
 
 // NewCall makes the call of a command.
-func NewCall(words []string) *Call {
-	if len(words) == 0 {
+func NewCall(words Words) *Call {
+	if words.Count == 0 {
 		return &Call{}
 	}
-	name := strings.ToLower(words[0])
-	if len(words) < 2 || keyless.MatchString(name) {
-		return &Call{isBarrier: !passable.MatchString(name)}
+	name := strings.ToLower(words.At(0))
+	call := &Call{name: name, HasTicket: words.Count > 1 && !keyless[name], isRead: reads[name] || name == "watch"}
+	if call.HasTicket {
+		first, end, step := words.keyPositions(name)
+		for position := first; position < end; position += step {
+			key := words.At(position)
+			call.keys = append(call.keys, taggedKey{hashTag(key), key})
+		}
+		call.keyPosition = first
+		call.blocksFor = words.blockingTime(name)
 	}
-	call := &Call{
-		HasTicket: true,
-		isByHash:  strings.HasPrefix(name, "evalsha"),
-		mayBlock:  blocking.MatchString(name),
-		isRead:    slices.Contains(reads, name),
-		isWide:    len(words) > 2 && manyKeys.MatchString(name),
+	call.isBarrier = len(call.keys) == 0 && !passable[name]
+	if call.isBarrier && !call.HasTicket {
+		call.keys = []taggedKey{{}}
 	}
-	position := 1
-	switch {
-	case script.MatchString(name) && (len(words) < 3 || words[2] == "0"):
-		call.isWide = true
-		return call
-	case script.MatchString(name) || name == "blmpop" || name == "bzmpop":
-		position = 3
-	case strings.HasPrefix(name, "xread"):
-		position = slices.IndexFunc(words, func(word string) bool { return strings.EqualFold(word, "streams") }) + 1
-	case keyIsSecond.MatchString(name):
-		position = 2
-	}
-	call.tag = hashTag(words[min(position, len(words)-1)])
+	call.isDivided = !call.isRead && hasManyTags(call.keys)
+	call.maySettle = call.HasTicket && !call.isRead && !call.isBarrier && !call.isDivided
 	return call
 }
 
-// NewTransaction makes the call of a transaction from those of its commands.
+// NewTransaction makes the call of a transaction from those of its commands. It is never in a pipeline.
 func NewTransaction(queued []*Call) *Call {
+	transaction := &Call{name: "exec"}
 	for _, call := range queued {
-		if call.HasTicket {
-			return &Call{HasTicket: true, tag: call.tag}
+		transaction.HasTicket = transaction.HasTicket || call.HasTicket
+		if !call.isBarrier {
+			transaction.keys = append(transaction.keys, call.keys...)
 		}
 	}
-	return &Call{}
+	transaction.isDivided = hasManyTags(transaction.keys)
+	return transaction
 }
 
-func hashTag(key string) string {
-	_, rest, _ := strings.Cut(key, "{")
-	if tag, _, isClosed := strings.Cut(rest, "}"); isClosed && tag != "" {
-		return tag
+func hasManyTags(keys []taggedKey) bool {
+	for _, key := range keys {
+		if key.tag != keys[0].tag {
+			return true
+		}
 	}
-	return key
+	return false
 }
 
-// Prefix returns the words that go before the command in this try, and how many of its own words they replace.
-func (it *Call) Prefix() (words []string, replaced int) {
+// IsMessage tells whether it publishes. It then has no ticket, and yet must not be left to the library's retries.
+func (it *Call) IsMessage() bool { return strings.HasSuffix(it.name, "publish") }
+
+// Key returns the first key, or "" if there is none.
+func (it *Call) Key() string {
+	if len(it.keys) == 0 {
+		return ""
+	}
+	return it.keys[0].key
+}
+
+// Tag returns the hash tag of the first key.
+func (it *Call) Tag() string { return hashTag(it.Key()) }
+
+// BlocksFor returns how long the server may hold this try back. A repeat of XREAD could miss entries, so only that may
+// block for ever.
+func (it *Call) BlocksFor() time.Duration {
+	switch {
+	case it.isSettling || it.blocksFor == 0:
+		// A slow request gets longer in each try.
+		return TryTimeout<<min(it.slowTries, 3) - TryTimeout
+	case it.blocksFor == Forever && !it.isRead:
+		return longestWait
+	}
+	return it.blocksFor
+}
+
+// Wire returns what this try sends: the prefix, and then the command's own words from start to end.
+func (it *Call) Wire(count int) (prefix []string, start, end int) {
 	if !it.HasTicket {
-		return nil, 0
+		return nil, 0, count
+	}
+	if it.isSettling {
+		return standInFor(it.ticket), it.keyPosition, it.keyPosition + 1
 	}
 	ticket := it.ticket
 	for _, watch := range it.Watches {
 		ticket += "." + strconv.FormatUint(watch, 16)
 	}
-	if it.missingScript != nil {
-		return []string{"ONCE", ticket, "EVAL", standIn}, 2
-	}
-	return []string{"ONCE", ticket}, 0
+	return []string{"ONCE", ticket}, 0, count
 }
+
+// standInFor returns the words that go before the key.
+func standInFor(ticket string) []string { return []string{"ONCE", ticket, "EVAL", standIn, "1"} }
 
 // IsRefusal tells whether a server's error says that the try has not run.
 func IsRefusal(reply error) bool {
 	text := reply.Error()
-	return passingRefusal.MatchString(text) || lackOfRoom.MatchString(text) || lastingRefusal.MatchString(text) ||
+	return passingRefusal.MatchString(text) || handedOnRefusal.MatchString(text) || lastingRefusal.MatchString(text) ||
 		wrongNumber.MatchString(text) || strings.HasPrefix(text, "NOSCRIPT") || strings.HasPrefix(text, "SUPERSEDED")
 }
 
 // IsPassingRefusal tells whether it also says that a later try may run.
 func IsPassingRefusal(reply error) bool { return passingRefusal.MatchString(reply.Error()) }
 
+// isWorthRepeating tells whether a write in doubt learns more from another try after this reply.
+func isWorthRepeating(reply error) bool {
+	text := reply.Error()
+	isUncertain := strings.HasPrefix(text, "UNCERTAIN") && !wrongNumber.MatchString(text)
+	return isUncertain || passingRefusal.MatchString(text) || handedOnRefusal.MatchString(text)
+}
+
 // MayHaveRun records a try that the library has made by itself, and that was not refused.
-func (it *Call) MayHaveRun() { it.mayHaveRun = true }
+func (it *Call) MayHaveRun() {
+	it.mayHaveRun = true
+	it.wasLastSent = true
+}
 
 // Failed records a try with no reply. One that isPassing is worth another try.
 func (it *Call) Failed(cause error, wasSent, isPassing bool) {
 	it.cause = cause
-	it.mayHaveRun = it.mayHaveRun || wasSent
+	if wasSent {
+		it.MayHaveRun()
+	}
 	it.tryAgainIf(isPassing)
 }
+
+// FoundNoRoom records a try that got no connection from a full pool. An outage fills the pool, so a call in doubt
+// waits for room.
+func (it *Call) FoundNoRoom(cause error) { it.Failed(cause, false, it.mayHaveRun) }
 
 // Replied records a server's reply, which is nil unless it is an error.
 func (it *Call) Replied(reply error) {
@@ -181,34 +226,39 @@ func (it *Call) Replied(reply error) {
 	}
 	text := reply.Error()
 	number := wrongNumber.FindStringSubmatch(text)
+	isSuperseded := strings.HasPrefix(text, "SUPERSEDED")
 	switch {
+	case scripts[it.name] && (number != nil || isSuperseded) && !wordsOnNumber.MatchString(text):
+		it.settle(answered)
 	case number != nil && it.mayHaveRun:
 		it.state = givenUp
 	case number != nil:
 		it.hint, _ = strconv.ParseUint(number[2], 16, 64)
 		it.isAhead = number[1] == "ticket ahead"
 		it.state = needsNewNumber
-	case strings.HasPrefix(text, "SUPERSEDED"):
-		// Another caller has given up on a later number. A try that had run would have left its receipt.
+	case strings.HasPrefix(text, notRun) && it.missingScript != nil:
+		it.cause = it.missingScript
+		it.settle(givenUp)
+	case isSuperseded || (strings.HasPrefix(text, notRun) && it.mayHaveRun):
+		// The number is shut out, by a fence or by the stand-in. A try that had run would have left its receipt.
 		it.hint = 0
 		it.isAhead = false
-		it.missingScript = nil
 		it.settle(needsNewNumber)
 	case strings.HasPrefix(text, "UNCERTAIN"):
 		it.Failed(reply, true, true)
 	case passingRefusal.MatchString(text):
 		it.tryAgainIf(true)
-	case lackOfRoom.MatchString(text):
+	case handedOnRefusal.MatchString(text):
 		it.tryAgainIf(it.mayHaveRun)
 	case lastingRefusal.MatchString(text):
-		it.state = givenUp
-	case strings.HasPrefix(text, "NOSCRIPT") && it.isByHash && it.mayHaveRun:
+		// If the user may run no scripts, the write itself is sent again.
+		it.tryAgainIf(it.isSettling && it.missingScript == nil)
+		it.isSettling = false
+		it.maySettle = false
+	case strings.HasPrefix(text, "NOSCRIPT") && strings.HasPrefix(it.name, "evalsha") && it.mayHaveRun:
 		it.missingScript = reply
-		// The stand-in could not find the receipt of a script that names no key.
-		it.tryAgainIf(!it.isWide)
-	case strings.HasPrefix(text, "NOTRUN") && it.missingScript != nil:
-		it.cause = it.missingScript
-		it.settle(givenUp)
+		it.isSettling = true
+		it.tryAgainIf(it.maySettle)
 	default:
 		it.settle(answered)
 	}
@@ -217,6 +267,8 @@ func (it *Call) Replied(reply error) {
 func (it *Call) settle(next state) {
 	it.state = next
 	it.mayHaveRun = false
+	it.isSettling = false
+	it.missingScript = nil
 }
 
 func (it *Call) tryAgainIf(isWorthIt bool) {
@@ -229,9 +281,27 @@ func (it *Call) tryAgainIf(isWorthIt bool) {
 // IsPending tells whether the call needs another try.
 func (it *Call) IsPending() bool { return it.state == needsTry || it.state == needsNewNumber }
 
+// isPatient tells whether it has time for another try. A wait in good order is no failure, so the time begins anew.
+func (it *Call) isPatient(tryBeganAt, now time.Time) bool {
+	if took := now.Sub(tryBeganAt); it.deadline.IsZero() || (hasBlocked < took && took < it.blocksFor) {
+		it.deadline = now.Add(Patience)
+	}
+	return !now.After(it.deadline)
+}
+
+// A scriptError is a script's own error, without its mark.
+type scriptError string
+
+func (it scriptError) Error() string { return string(it) }
+
+// RedisError makes it a server's error to go-redis.
+func (scriptError) RedisError() {}
+
 // Failure returns the error to report after Run, or nil if the last reply stands.
 func (it *Call) Failure() error {
 	switch {
+	case it.state == answered && it.cause != nil && strings.HasPrefix(it.cause.Error(), scriptErrorMark):
+		return scriptError(strings.TrimPrefix(it.cause.Error(), scriptErrorMark))
 	case it.state == answered:
 		return nil
 	case it.mayHaveRun && IsRefusal(it.cause):

@@ -1,9 +1,9 @@
-// Package tickets numbers a client's calls, and decides what to do after each try. See docs/tickets.md.
 package tickets
 
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -11,149 +11,80 @@ import (
 )
 
 const (
-	// TryTimeout is how long a try waits for its reply. A node holds a request for up to 1.5 s before it refuses it.
-	TryTimeout = 2 * time.Second
-	// DialTimeout is how long a try waits for a connection.
-	DialTimeout = time.Second
-	// Patience is how long a call is tried again after its first failure. Receipts last longer.
-	Patience = 30 * time.Second
-
 	clockLifetime = time.Minute
+	// How many tags' given-up writes are remembered, and how many of each tag.
+	mostLeftTags  = 10_000
+	mostLeftOfTag = 1_000
 )
 
-// An Issuer gives out the tickets of one client.
+// An Issuer gives out the tickets of one client, and remembers the writes that it has given up.
 type Issuer struct {
-	readClock func(context.Context) (time.Time, error)
+	Logins  *Logins
+	library Library
 
 	mutex  sync.Mutex
 	series *series
 	// A call that may block has a series to itself, so that it keeps no receipt from being freed. The next such call
 	// takes that series again, which frees the last one's receipt.
 	spares []*series
+	// The writes that were given up, and may yet take effect, by their tags.
+	left map[string][]leftWrite
 	// The cluster's time was clusterMicros at the local instant anchor.
 	clusterMicros int64
 	anchor        time.Time
 	nextReading   time.Time
 }
 
+// A leftWrite is a given-up write, in the slot of one of its keys.
+type leftWrite struct {
+	taggedKey
+	call *Call
+}
+
 // A series is the rising numbers of one id. A client begins a new series if its numbers must go back.
 type series struct {
-	client, last, fence uint64
-	// The numbers of the calls that have not ended, in rising order.
-	waiting []uint64
+	client, last, givenUp uint64
+	// The numbers of the calls that have not ended, and of those of them that a gateway may divide.
+	waiting, divided openNumbers
 }
 
-// NewIssuer takes a function that sends TIME. The local clock stands in only while that fails.
-func NewIssuer(readClock func(context.Context) (time.Time, error)) *Issuer {
-	now := time.Now()
-	first := &series{client: rand.Uint64()}
-	return &Issuer{readClock: readClock, series: first, clusterMicros: now.UnixMicro(), anchor: now}
+// fence stays under each divided write, of which it could shut out one share after another has run.
+func (it *series) fence() uint64 {
+	if len(it.divided.rising) == 0 {
+		return it.givenUp
+	}
+	return min(it.givenUp, it.divided.rising[0]-1)
 }
 
-// Run tries the calls of one pipeline until each has ended. The function try sends the calls that it is given, in
-// their order, and reports to each with Replied or Failed.
-func (it *Issuer) Run(ctx context.Context, calls []*Call, try func(pending []*Call)) {
-	it.checkClock(ctx)
-	for _, stage := range stagesOf(calls) {
-		if it.runStage(ctx, stage, try); slices.ContainsFunc(stage, (*Call).IsPending) {
-			return
-		}
-	}
+// openNumbers finds its lowest number at once. Numbers are added in rising order, and removed in any.
+type openNumbers struct {
+	rising  []uint64
+	removed map[uint64]bool
 }
 
-// stagesOf divides a pipeline. A read that is sent again must not see a later write of its pipeline, so such a write
-// goes in a later stage. Nothing passes a command with no key, such as FLUSHALL, so it shares no stage with keys.
-func stagesOf(calls []*Call) [][]*Call {
-	if len(calls) == 1 {
-		return [][]*Call{calls}
+func (it *openNumbers) remove(number uint64) {
+	if number != it.rising[0] {
+		if it.removed == nil {
+			it.removed = map[uint64]bool{}
+		}
+		it.removed[number] = true
+		if len(it.removed) > len(it.rising)/2+64 {
+			it.rising = slices.DeleteFunc(it.rising, func(other uint64) bool { return it.removed[other] })
+			it.removed = nil
+		}
+		return
 	}
-	stages := [][]*Call{nil}
-	isAnyWide := slices.ContainsFunc(calls, func(call *Call) bool { return call.isWide })
-	latest, isReading := map[string]int{}, map[string]bool{}
-	floor := 0
-	for index, call := range calls {
-		if index > 0 && call.isBarrier != calls[index-1].isBarrier {
-			floor = len(stages)
-		}
-		stage := max(len(stages)-1, floor)
-		if tag := call.tag; call.HasTicket {
-			if isAnyWide {
-				tag = ""
-			}
-			if isReading[tag] && !call.isRead {
-				latest[tag]++
-			}
-			isReading[tag] = call.isRead
-			latest[tag] = max(latest[tag], floor)
-			stage = latest[tag]
-		}
-		if stage == len(stages) {
-			stages = append(stages, nil)
-		}
-		stages[stage] = append(stages[stage], call)
-	}
-	return stages
-}
-
-func (it *Issuer) runStage(ctx context.Context, calls []*Call, try func(pending []*Call)) {
-	for _, call := range calls {
-		it.begin(call)
-	}
-	defer func() {
-		for _, call := range calls {
-			it.end(call)
-		}
-	}()
-	var deadline time.Time
-	for round, pending := 0, calls; ; round++ {
-		try(pending)
-		if pending = unfinished(calls); len(pending) == 0 {
-			return
-		}
-		if round == 0 {
-			deadline = time.Now().Add(Patience)
-		}
-		if time.Now().After(deadline) || !pause(ctx, round) {
-			return
-		}
-		for _, call := range pending {
-			if call.state == needsNewNumber {
-				it.renumber(call)
-			}
-		}
+	for it.rising = it.rising[1:]; len(it.rising) > 0 && it.removed[it.rising[0]]; it.rising = it.rising[1:] {
+		delete(it.removed, it.rising[0])
 	}
 }
 
-// unfinished returns the calls to try again. It ends those that would now run after a later call on the same keys.
-func unfinished(calls []*Call) (pending []*Call) {
-	if !slices.ContainsFunc(calls, (*Call).IsPending) {
-		return nil
-	}
-	answeredTags := map[string]bool{}
-	for _, call := range slices.Backward(calls) {
-		switch {
-		case call.state == answered && call.HasTicket:
-			answeredTags[call.tag] = true
-		case call.IsPending() && answeredTags[call.tag] && !call.mayHaveRun:
-			call.state, call.cause = givenUp, errOvertaken
-		case call.IsPending():
-			pending = append(pending, call)
-		}
-	}
-	slices.Reverse(pending)
-	return pending
-}
-
-// pause waits between two tries, and tells whether the caller still wants an answer.
-func pause(ctx context.Context, round int) bool {
-	if round > 0 {
-		longest := 5 * time.Millisecond << min(round, 6)
-		select {
-		case <-ctx.Done():
-		case <-time.After(longest/2 + rand.N(longest/2)):
-		}
-	}
-	return ctx.Err() == nil
+// NewIssuer goes by the local clock only while the library cannot read the cluster's.
+func NewIssuer(library Library, logins *Logins) *Issuer {
+	own := &Issuer{Logins: logins, library: library, series: &series{client: rand.Uint64()}}
+	own.left = map[string][]leftWrite{}
+	own.setClock(time.Now().UnixMicro())
+	return own
 }
 
 func (it *Issuer) checkClock(ctx context.Context) {
@@ -167,7 +98,7 @@ func (it *Issuer) checkClock(ctx context.Context) {
 	if !isDue {
 		return
 	}
-	reading, err := it.readClock(ctx)
+	reading, err := it.library.ReadClock(ctx)
 	it.mutex.Lock()
 	defer it.mutex.Unlock()
 	if err != nil {
@@ -187,14 +118,19 @@ func (it *Issuer) now() uint64 {
 	return uint64(it.clusterMicros + time.Since(it.anchor).Microseconds())
 }
 
-func (it *Issuer) begin(call *Call) {
-	if !call.HasTicket {
-		return
-	}
+func (it *Issuer) begin(calls []*Call) {
 	it.mutex.Lock()
 	defer it.mutex.Unlock()
+	for _, call := range calls {
+		if call.HasTicket {
+			it.beginOne(call)
+		}
+	}
+}
+
+func (it *Issuer) beginOne(call *Call) {
 	own := it.series
-	if call.mayBlock {
+	if call.blocksFor > 0 {
 		own = &series{client: rand.Uint64()}
 		if last := len(it.spares) - 1; last >= 0 {
 			own = it.spares[last]
@@ -202,42 +138,121 @@ func (it *Issuer) begin(call *Call) {
 		}
 	}
 	own.last = max(own.last+1, it.now())
-	own.waiting = append(own.waiting, own.last)
+	own.waiting.rising = append(own.waiting.rising, own.last)
+	if call.isDivided {
+		own.divided.rising = append(own.divided.rising, own.last)
+	}
 	call.series = own
 	call.Number = own.last
-	call.ticket = fmt.Sprintf("%x.%x.%x.%x", own.client, own.last, own.waiting[0], own.fence)
+	call.fence = own.fence()
+	call.ticket = fmt.Sprintf("%x.%x.%x.%x", own.client, own.last, own.waiting.rising[0], call.fence)
 }
 
-func (it *Issuer) end(call *Call) {
-	if !call.HasTicket {
-		return
-	}
+func (it *Issuer) end(calls []*Call) {
 	it.mutex.Lock()
 	defer it.mutex.Unlock()
+	for _, call := range calls {
+		if call.HasTicket {
+			it.endOne(call)
+		}
+	}
+}
+
+func (it *Issuer) endOne(call *Call) {
 	own := call.series
-	if index, isFound := slices.BinarySearch(own.waiting, call.Number); isFound {
-		own.waiting = slices.Delete(own.waiting, index, index+1)
+	own.waiting.remove(call.Number)
+	if call.isDivided {
+		own.divided.remove(call.Number)
 	}
-	// A try may still be on its way, and must not undo a later write.
-	if call.mayHaveRun {
-		own.fence = max(own.fence, call.Number)
-	}
-	if call.mayBlock {
+	if call.blocksFor > 0 {
 		it.spares = append(it.spares, own)
 	}
+	switch {
+	case call.isRead:
+	case call.mayHaveRun:
+		// A try may still be on its way, or waiting at a node, and must not undo a later write.
+		own.givenUp = max(own.givenUp, call.Number)
+		it.remember(call)
+	case call.state == answered && len(it.left) > 0:
+		isShutOut := func(left leftWrite) bool { return left.call.series == own && left.call.Number <= call.fence }
+		for _, key := range call.keys {
+			it.forgetAll(key.tag, isShutOut)
+		}
+	}
+}
+
+func (it *Issuer) remember(call *Call) {
+	for _, key := range call.keys {
+		ofTag := it.left[key.tag]
+		if len(ofTag) == 0 || ofTag[len(ofTag)-1].call != call {
+			it.left[key.tag] = append(ofTag[max(0, len(ofTag)-mostLeftOfTag):], leftWrite{key, call})
+		}
+	}
+	if len(it.left) > mostLeftTags {
+		it.forgetOlderHalf()
+	}
+}
+
+func (it *Issuer) forgetOlderHalf() {
+	latestOf := func(ofTag []leftWrite) uint64 { return ofTag[len(ofTag)-1].call.Number }
+	var numbers []uint64
+	for _, ofTag := range it.left {
+		numbers = append(numbers, latestOf(ofTag))
+	}
+	slices.Sort(numbers)
+	maps.DeleteFunc(it.left, func(_ string, ofTag []leftWrite) bool { return latestOf(ofTag) <= numbers[len(numbers)/2] })
+}
+
+func (it *Issuer) forget(shutOut leftWrite) {
+	it.mutex.Lock()
+	defer it.mutex.Unlock()
+	it.forgetAll(shutOut.tag, func(left leftWrite) bool { return left == shutOut })
+}
+
+func (it *Issuer) forgetAll(tag string, isShutOut func(leftWrite) bool) {
+	if rest := slices.DeleteFunc(it.left[tag], isShutOut); len(rest) > 0 {
+		it.left[tag] = rest
+	} else {
+		delete(it.left, tag)
+	}
+}
+
+// leftWritesBefore returns each given-up write that the fences of these calls would not shut out.
+func (it *Issuer) leftWritesBefore(calls []*Call) (missed []leftWrite) {
+	it.mutex.Lock()
+	defer it.mutex.Unlock()
+	if len(it.left) == 0 {
+		return nil
+	}
+	hasOwnSeries := map[string]bool{}
+	for _, call := range calls {
+		for _, key := range call.keys {
+			if !call.isRead && it.left[key.tag] != nil {
+				hasOwnSeries[key.tag] = hasOwnSeries[key.tag] || call.blocksFor > 0
+			}
+		}
+	}
+	for tag, isApart := range hasOwnSeries {
+		for _, left := range it.left[tag] {
+			if isApart || left.call.series != it.series || left.call.Number > it.series.fence() {
+				missed = append(missed, left)
+			}
+		}
+	}
+	return missed
 }
 
 func (it *Issuer) renumber(call *Call) {
-	it.end(call)
 	it.mutex.Lock()
-	if call.isAhead && (call.mayBlock || call.series == it.series) {
+	defer it.mutex.Unlock()
+	it.endOne(call)
+	if call.isAhead && (call.blocksFor > 0 || call.series == it.series) {
 		it.series = &series{client: rand.Uint64()}
 		it.spares = nil
 		it.setClock(int64(call.hint))
 	} else if !call.isAhead && call.hint > it.now() {
 		it.setClock(int64(call.hint))
 	}
-	it.mutex.Unlock()
-	it.begin(call)
+	it.beginOne(call)
 	call.state = needsTry
 }

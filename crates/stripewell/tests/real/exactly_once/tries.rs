@@ -262,9 +262,9 @@ fn each_package_knows_every_command_that_only_reads() -> Result<()> {
     let mut node = cluster.target().connect(&cluster.address(0), TEST_TIMEOUT)?;
     let table: Vec<Vec<redis::Value>> = redis::cmd("COMMAND").query(&mut node)?;
     for source in [
-        "go/internal/tickets/call.go",
+        "go/internal/tickets/words.go",
         "python/stripewell/_tickets.py",
-        "ioredis/tickets.js",
+        "ioredis/words.js",
         "java/src/main/java/stripewell/Words.java",
     ] {
         let text = std::fs::read_to_string(root().join("clients/packages").join(source))?;

@@ -16,6 +16,8 @@ import redis.clients.jedis.util.JedisClusterCRC16;
 
 /** One command, or a transaction from its MULTI to its EXEC. The last command has the ticket. */
 final class JedisRequest {
+  private static final int TICKET_BYTES = 80;
+
   final Call call;
   final int slot;
 
@@ -30,7 +32,7 @@ final class JedisRequest {
     var words = wordsOf(arguments);
     commands = List.of(words);
     call = new Call(words);
-    slot = arguments.getKeyHashSlots().stream().findAny().orElseGet(() -> slotOf(call.tag));
+    slot = arguments.getKeyHashSlots().stream().findAny().orElseGet(() -> slotOf(call.key()));
   }
 
   JedisRequest(List<CommandObject<?>> queued, List<JedisRequest> watches) {
@@ -40,15 +42,26 @@ final class JedisRequest {
     commands.add(wordsOf(new CommandArguments(Protocol.Command.EXEC)));
     call = new Call(commands, watches.stream().map(watch -> watch.call).toList());
     var slots = queued.stream().flatMap(command -> command.getArguments().getKeyHashSlots().stream());
-    slot = watches.isEmpty() ? slots.findFirst().orElseGet(() -> slotOf(call.tag)) : watches.get(0).slot;
+    slot = watches.isEmpty() ? slots.findFirst().orElseGet(() -> slotOf(call.key())) : watches.get(0).slot;
+  }
+
+  JedisRequest(Issuer.Left left) {
+    commands = List.of(Call.standInAt(left.key()));
+    call = new Call(left);
+    slot = slotOf(left.key());
   }
 
   private static Words wordsOf(CommandArguments arguments) {
     return new Words(StreamSupport.stream(arguments.spliterator(), false).map(Rawable::getRaw).toList());
   }
 
-  private static int slotOf(String tag) {
-    return tag == null ? 0 : JedisClusterCRC16.getSlot(Words.bytesOf(tag));
+  private static int slotOf(byte[] key) {
+    return key == null ? 0 : JedisClusterCRC16.getSlot(key);
+  }
+
+  /** About how much a try sends. */
+  long bytes() {
+    return commands.stream().mapToLong(words -> words.bytes() + 16L * words.all().size()).sum() + TICKET_BYTES;
   }
 
   String name() {
@@ -59,11 +72,16 @@ final class JedisRequest {
     return commands.get(commands.size() - 1);
   }
 
+  /** The stand-in takes the place of a whole transaction. */
+  private List<Words> onWire() {
+    return call.isSettling ? List.of(last()) : commands;
+  }
+
   void send(Connection connection) {
     if (isAsked) {
       connection.sendCommand(Protocol.Command.ASKING);
     }
-    for (var words : commands) {
+    for (var words : onWire()) {
       var wire = words == last() ? call.wrap(words) : words.all();
       connection.sendCommand(() -> wire.get(0), wire.subList(1, wire.size()).toArray(byte[][]::new));
     }
@@ -71,12 +89,12 @@ final class JedisRequest {
 
   void receive(Connection connection) {
     var usualTimeout = connection.getSoTimeout();
-    var blocksFor = last().blocksForMillis();
+    var blocksFor = call.tryBlocksForMillis();
     if (blocksFor > 0) {
       var limit = blocksFor + usualTimeout;
       connection.setSoTimeout(usualTimeout == 0 || limit > Integer.MAX_VALUE ? 0 : (int) limit);
     }
-    var replies = connection.getMany(commands.size() + (isAsked ? 1 : 0));
+    var replies = connection.getMany(onWire().size() + (isAsked ? 1 : 0));
     if (blocksFor > 0) {
       connection.setSoTimeout(usualTimeout);
     }

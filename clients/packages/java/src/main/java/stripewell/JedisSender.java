@@ -1,10 +1,11 @@
 package stripewell;
 
+import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.Set;
 import java.util.TreeMap;
 import redis.clients.jedis.BuilderFactory;
 import redis.clients.jedis.CommandArguments;
@@ -36,11 +37,13 @@ final class JedisSender implements CommandExecutor {
   }
 
   final JedisServers servers;
+  private final JedisLogins logins;
   private final Issuer issuer = new Issuer();
   private volatile boolean isClosed;
 
-  JedisSender(JedisServers servers) {
+  JedisSender(JedisServers servers, JedisLogins logins) {
     this.servers = servers;
+    this.logins = logins;
   }
 
   @Override
@@ -51,7 +54,7 @@ final class JedisSender implements CommandExecutor {
   <T> T execute(CommandObject<T> command, Pin pin) {
     var request = new JedisRequest(command.getArguments());
     // A message has no ticket either, but Jedis would send it twice.
-    if (request.call.tag == null && !request.name().endsWith("publish")) {
+    if (!request.call.hasTicket && !request.name().endsWith("publish")) {
       return servers.library.executeCommand(command);
     }
     run(List.of(request), pin);
@@ -67,59 +70,58 @@ final class JedisSender implements CommandExecutor {
   /** With a pin, the connection that answers stays borrowed there. */
   void run(List<JedisRequest> requests, Pin pin) {
     checkClock();
-    for (var stage : stagesOf(requests)) {
+    for (var stage : JedisOrder.stagesOf(requests)) {
+      if (!shutOutLeftWrites(stage)) {
+        return;
+      }
       runStage(stage, pin);
-      if (stage.stream().anyMatch(request -> request.call.isPending())) {
+      // A flush that is still on its way would delete the later writes.
+      if (stage.stream().anyMatch(it -> it.call.isPending() || (it.call.isFlush && it.call.mayHaveRun))) {
         return;
       }
     }
   }
 
-  /** A read that is sent again must not see a later write of its pipeline. So such a write goes in a later stage. */
-  private static List<List<JedisRequest>> stagesOf(List<JedisRequest> requests) {
-    var stages = new ArrayList<List<JedisRequest>>(List.of(new ArrayList<>()));
-    var isAnyWide = requests.stream().anyMatch(request -> request.call.isWide);
-    var latest = new HashMap<String, Integer>();
-    var isReading = new HashMap<String, Boolean>();
-    var floor = 0;
-    var wasBarrier = requests.get(0).call.isBarrier;
-    for (var request : requests) {
-      // Nothing passes a command with no key, such as FLUSHALL, so it shares no stage with keys.
-      if (request.call.isBarrier != wasBarrier) {
-        floor = stages.size();
-      }
-      wasBarrier = request.call.isBarrier;
-      var tag = isAnyWide ? "" : request.call.tag;
-      var stage = Math.max(stages.size() - 1, floor);
-      if (request.call.tag != null) {
-        var followsRead = isReading.getOrDefault(tag, false) && !request.call.isRead;
-        stage = Math.max(latest.getOrDefault(tag, 0) + (followsRead ? 1 : 0), floor);
-        latest.put(tag, stage);
-        isReading.put(tag, request.call.isRead);
-      }
-      if (stage == stages.size()) {
-        stages.add(new ArrayList<>());
-      }
-      stages.get(stage).add(request);
+  private boolean shutOutLeftWrites(List<JedisRequest> stage) {
+    var left = stage.stream().flatMap(request -> issuer.leftBefore(request.call).stream()).distinct();
+    var standIns = left.map(JedisRequest::new).toList();
+    if (!standIns.isEmpty()) {
+      runStage(standIns, null);
     }
-    return stages;
+    return standIns.stream().allMatch(request -> request.call.state == Call.State.ANSWERED);
   }
 
-  private void runStage(List<JedisRequest> requests, Pin pin) {
-    var calls = requests.stream().map(request -> request.call).toList();
+  private void runStage(List<JedisRequest> stage, Pin pin) {
+    var hasFailed = false;
+    var mayRepeat = false;
     try {
-      for (var pending = requests; !pending.isEmpty(); ) {
-        pending.forEach(request -> issuer.prepare(request.call));
-        var failed = tryOnce(pending, pin);
-        Call.endOvertaken(calls);
-        pending = pending.stream().filter(request -> request.call.isPending()).toList();
-        if (pending.isEmpty() || !sleep(pending.stream().mapToLong(it -> it.call.nextPause()).min().orElseThrow())) {
+      for (var due = stage; ; ) {
+        due.forEach(request -> issuer.prepare(request.call));
+        var beganAt = System.nanoTime();
+        var failed = tryOnce(due, pin);
+        if (stage.stream().noneMatch(request -> request.call.isPending())) {
+          return;
+        }
+        if (!hasFailed) {
+          hasFailed = true;
+          mayRepeat = logins.beginRepeats();
+        }
+        for (var request : stage) {
+          if (request.call.isPending() && request.call.mayHaveRun && !request.call.isRead && !mayRepeat) {
+            request.call.state = Call.State.GIVEN_UP;
+          }
+        }
+        due = JedisOrder.nextTries(stage);
+        if (!sleep(due.stream().mapToLong(request -> request.call.nextPause(beganAt)).max().orElse(-1))) {
           return;
         }
         servers.refresh(failed);
       }
     } finally {
-      calls.forEach(issuer::end);
+      stage.forEach(request -> issuer.end(request.call));
+      if (hasFailed) {
+        logins.endRepeats();
+      }
     }
   }
 
@@ -171,8 +173,8 @@ final class JedisSender implements CommandExecutor {
   /** The share of one node in a try. */
   private final class Exchange {
     final HostAndPort address;
-    final Pin pin;
     final List<JedisRequest> requests = new ArrayList<>();
+    Pin pin;
     Connection connection;
     int answered;
     boolean hasFailed;
@@ -188,14 +190,22 @@ final class JedisSender implements CommandExecutor {
           connection = pin.connection;
           pin.connection = null;
         } else {
-          if (pin != null) {
+          // A read of another node's key leaves the watches where they are.
+          if (pin != null && Set.of("watch", "exec").contains(requests.get(0).name())) {
             pin.drop();
+          } else {
+            pin = null;
           }
           connection = servers.borrow(address);
         }
-        requests.forEach(request -> request.send(connection));
-        // This flushes, and reads nothing.
-        connection.getMany(0);
+        try (var upload = new JedisUpload(connection)) {
+          for (var request : requests) {
+            upload.allow(request);
+            request.send(connection);
+          }
+          // This flushes, and reads nothing.
+          connection.getMany(0);
+        }
       } catch (JedisException failure) {
         fail(failure);
       }
@@ -207,6 +217,9 @@ final class JedisSender implements CommandExecutor {
           requests.get(answered).receive(connection);
         }
       } catch (JedisException failure) {
+        if (failure.getCause() instanceof SocketTimeoutException) {
+          requests.get(answered).call.slowTries++;
+        }
         fail(failure);
       }
     }
@@ -214,8 +227,11 @@ final class JedisSender implements CommandExecutor {
     void fail(JedisException failure) {
       hasFailed = true;
       var isPoolFull = failure.getCause() instanceof NoSuchElementException;
-      var isPassing = !isPoolFull && !(failure instanceof JedisAccessControlException);
-      requests.subList(answered, requests.size()).forEach(it -> it.fail(failure, connection != null, isPassing));
+      for (var request : requests.subList(answered, requests.size())) {
+        // An outage fills the pool, so a call in doubt waits for room.
+        var isPassing = isPoolFull ? request.call.mayHaveRun : !(failure instanceof JedisAccessControlException);
+        request.fail(failure, connection != null, isPassing);
+      }
     }
 
     void end() {

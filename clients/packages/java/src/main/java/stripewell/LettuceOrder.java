@@ -1,9 +1,9 @@
 package stripewell;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
@@ -12,96 +12,214 @@ import java.util.TreeMap;
  * <p>A try is written only right behind the try of the request before it, on the same connection, or once that request
  * has ended. Lettuce buffers, reconnects and redirects by itself, so the rule is checked as the try is written.
  *
- * <p>No other lock is taken under this one, so that Lettuce may call it with its own locks held.
+ * <p>Each method that changes a request's state returns the requests that were waiting for that. No other lock is taken
+ * under this one, so that Lettuce may call it with its own locks held.
  */
 final class LettuceOrder {
-  /** Stands for the tag of the requests whose keys may have any tags. */
-  private static final Object ANY_TAG = new Object();
+  /** A thread's requests of one tag that have not ended, by their sequence. */
+  private static final class Queue {
+    final TreeMap<Long, LettuceRequest> open = new TreeMap<>();
+    final TreeMap<Long, LettuceRequest> flying = new TreeMap<>();
+    /** The writes that may have run, and that the stand-in can settle. */
+    final TreeMap<Long, LettuceRequest> doubted = new TreeMap<>();
+    /** No write before this sequence may run any more. */
+    long passedUpTo;
+  }
 
-  /** The requests that have not ended, by their thread, their tag and their sequence. */
-  private final Map<Thread, Map<Object, TreeMap<Long, LettuceRequest>>> open = new HashMap<>();
+  /** A thread's requests that have not ended. */
+  private static final class Caller {
+    final Map<String, Queue> queues = new HashMap<>();
+    /** This leaves out those that block, which may be waiting for a later write. */
+    final TreeMap<Long, LettuceRequest> open = new TreeMap<>();
+    final TreeMap<Long, LettuceRequest> unsent = new TreeMap<>();
+    /** Those of them that block, which no later request may pass. */
+    final TreeMap<Long, LettuceRequest> unsentPops = new TreeMap<>();
+    Call.Phase phase;
+    long phaseStart;
+    int unfinished;
+  }
+
+  /** The requests of the package's own have no caller, and no place in the order. */
+  private final Map<Thread, Caller> callers = new HashMap<>();
+
+  private final boolean isOneServer;
+
+  LettuceOrder(boolean isOneServer) {
+    this.isOneServer = isOneServer;
+  }
 
   synchronized void begin(LettuceRequest request) {
-    if (request.call.tag != null) {
-      var queues = open.computeIfAbsent(request.caller, thread -> new HashMap<>());
-      queues.computeIfAbsent(tagOf(request), tag -> new TreeMap<>()).put(request.sequence, request);
+    var caller = callers.computeIfAbsent(request.caller, thread -> new Caller());
+    if (caller.phase != request.call.phase) {
+      caller.phase = request.call.phase;
+      caller.phaseStart = request.sequence;
+    }
+    caller.unfinished++;
+    request.phaseStart = caller.phaseStart;
+    caller.unsent.put(request.sequence, request);
+    (request.call.mayBlock ? caller.unsentPops : caller.open).put(request.sequence, request);
+    for (var tag : request.call.tags()) {
+      caller.queues.computeIfAbsent(tag, it -> new Queue()).open.put(request.sequence, request);
     }
   }
 
-  synchronized void end(LettuceRequest request) {
-    var queue = queueOf(request);
-    if (queue == null) {
-      return;
+  /**
+   * Returns the tries to make now: none, the request's own, or the stand-ins that settle its queue. It ends the call if
+   * that has been overtaken. A request that must wait is returned later, by another method.
+   */
+  synchronized List<LettuceRequest> dueFor(LettuceRequest request) {
+    if (request.isFlying || request.hasEnded) {
+      return List.of();
     }
-    queue.remove(request.sequence);
-    if (request.call.state == Call.State.ANSWERED) {
-      var earlier = queue.headMap(request.sequence).values();
-      earlier.stream().filter(it -> it.call.tag.equals(request.call.tag)).forEach(it -> it.isPassed = true);
+    if (request.caller == null || request.call.isSettling || !request.call.isPending() || request.last().isDone()) {
+      return List.of(request);
     }
-    var queues = open.get(request.caller);
-    if (queue.isEmpty() && queues.remove(tagOf(request), queue) && queues.isEmpty()) {
-      open.remove(request.caller);
-    }
-  }
-
-  /** Whether the request may be handed to Lettuce. If not, the request that it waits for is marked as awaited. */
-  synchronized boolean maySend(LettuceRequest request) {
     var obstacle = obstacleTo(request, null);
     if (obstacle != null) {
-      obstacle.isAwaited = true;
+      obstacle.waiters.add(request);
+      return List.of();
     }
-    return obstacle == null;
+    if (isOvertaken(request)) {
+      request.call.state = Call.State.OVERTAKEN;
+      return List.of(request);
+    }
+    for (var queue : queuesOf(request)) {
+      // Lost replies leave it open whether this would run behind a later write. The last write is settled first, so
+      // that no late try can run behind a write that was shut out.
+      var isFollowed = request.sequence < queue.passedUpTo || queue.doubted.higherKey(request.sequence) != null;
+      var doubted = queue.doubted.tailMap(request.sequence, true);
+      if (isFollowed && !request.call.isRead && !doubted.isEmpty()) {
+        var settling = doubted.descendingMap().values().stream().filter(it -> !it.call.isSettling).toList();
+        settling.forEach(it -> it.call.isSettling = true);
+        doubted.lastEntry().getValue().waiters.add(request);
+        return settling;
+      }
+    }
+    return List.of(request);
   }
 
   synchronized boolean mayWrite(LettuceRequest request, LettuceWire wire) {
-    return obstacleTo(request, wire) == null && !request.isOvertaken();
+    // If its caller has just stopped waiting, it may have been numbered too late for any fence to shut it out.
+    if (request.hasEnded || request.last().isDone()) {
+      return false;
+    }
+    var isAside = request.caller == null || request.call.isSettling;
+    return isAside || (obstacleTo(request, wire) == null && !isOvertaken(request));
+  }
+
+  synchronized List<LettuceRequest> sent(LettuceRequest request) {
+    request.isFlying = true;
+    for (var queue : queuesOf(request)) {
+      queue.flying.put(request.sequence, request);
+      queue.doubted.remove(request.sequence);
+    }
+    if (request.caller != null) {
+      callers.get(request.caller).unsent.remove(request.sequence);
+      callers.get(request.caller).unsentPops.remove(request.sequence);
+    }
+    return takeWaiters(request);
+  }
+
+  /** The try has ended, and the call needs another. */
+  synchronized List<LettuceRequest> cameBack(LettuceRequest request) {
+    request.isFlying = false;
+    for (var queue : queuesOf(request)) {
+      queue.flying.remove(request.sequence);
+      if (request.call.needsSettling()) {
+        queue.doubted.put(request.sequence, request);
+      }
+    }
+    return takeWaiters(request);
+  }
+
+  synchronized List<LettuceRequest> end(LettuceRequest request) {
+    if (request.caller != null && !request.hasEnded) {
+      leave(callers.get(request.caller), request);
+    }
+    request.hasEnded = true;
+    return takeWaiters(request);
+  }
+
+  private void leave(Caller caller, LettuceRequest request) {
+    for (var tag : request.call.tags()) {
+      var queue = caller.queues.get(tag);
+      List.of(queue.open, queue.flying, queue.doubted).forEach(it -> it.remove(request.sequence));
+      if (request.call.state == Call.State.ANSWERED) {
+        queue.passedUpTo = Math.max(queue.passedUpTo, request.sequence);
+      }
+      if (queue.open.isEmpty()) {
+        caller.queues.remove(tag);
+      }
+    }
+    // A flush that is still on its way would delete the later writes.
+    if (request.call.isFlush && request.call.mayHaveRun) {
+      caller.unsent.tailMap(request.sequence, false).values().forEach(it -> it.call.state = Call.State.GIVEN_UP);
+    }
+    List.of(caller.open, caller.unsent, caller.unsentPops).forEach(it -> it.remove(request.sequence));
+    if (--caller.unfinished == 0) {
+      callers.remove(request.caller);
+    }
+  }
+
+  private static List<LettuceRequest> takeWaiters(LettuceRequest request) {
+    var waiters = List.copyOf(request.waiters);
+    request.waiters.clear();
+    return waiters;
   }
 
   /** The wire is null while Lettuce has yet to choose one. */
   private LettuceRequest obstacleTo(LettuceRequest request, LettuceWire wire) {
-    var queue = queueOf(request);
-    if (queue == null) {
-      return null;
+    var call = request.call;
+    var caller = callers.get(request.caller);
+    var obstacle = lastAwaited(caller.open, request.phaseStart);
+    if (obstacle == null && wire == null) {
+      obstacle = lastAwaited(call.followsAll(isOneServer) ? caller.unsent : caller.unsentPops, request.sequence);
     }
-    for (var earlier : justBefore(request)) {
-      var isAhead = earlier.isOnItsWay() && (wire == null ? !request.goesAlone : earlier.attempt.awaits(wire));
-      // A read has no receipt, so one that was sent again would see the write.
-      if (!isAhead || (earlier.call.isRead && !request.call.isRead)) {
+    if (obstacle != null) {
+      return obstacle;
+    }
+    for (var queue : queuesOf(request)) {
+      var earlier = lastAwaited(queue.open, request.sequence);
+      if (earlier != null && !mayFollow(request, earlier, wire)) {
         return earlier;
       }
-    }
-    // After a refusal, the replies to the later requests tell whether this one has been overtaken.
-    if (request.attempt != null && !request.call.mayHaveRun) {
-      for (var later : queue.tailMap(request.sequence, false).values()) {
-        if (later.isOnItsWay() && later.attempt.isOnWire()) {
-          // One that blocks may be waiting for this very request.
-          request.isPassed |= later.call.mayBlock;
-          return later.call.mayBlock ? null : later;
-        }
+      // The replies to the later requests tell whether this one has been overtaken.
+      var latest = queue.flying.lastEntry();
+      if (wire == null && latest != null && latest.getKey() > request.sequence) {
+        return latest.getValue();
       }
     }
     return null;
   }
 
-  /** Of each tag that the request may use, the last earlier request for which the application still waits. */
-  private List<LettuceRequest> justBefore(LettuceRequest request) {
-    var queues = open.get(request.caller);
-    var found = new ArrayList<LettuceRequest>();
-    for (var tag : request.call.isWide ? queues.keySet() : List.of(request.call.tag, ANY_TAG)) {
-      if (queues.containsKey(tag)) {
-        var earlier = queues.get(tag).headMap(request.sequence, false).descendingMap().values();
-        earlier.stream().filter(it -> !it.last().isDone()).findFirst().ifPresent(found::add);
-      }
+  private static boolean mayFollow(LettuceRequest request, LettuceRequest earlier, LettuceWire wire) {
+    // If the earlier write were refused, a call that blocks could be waiting for it, and it for that call's reply.
+    var mayDeadlock = request.call.mayBlock && !earlier.call.mayBlock;
+    if (!earlier.isFlying || earlier.call.isSettling || mayDeadlock || request.call.mustAwait(earlier.call)) {
+      return false;
     }
-    return found;
+    return wire == null ? !request.goesAlone : earlier.attempt.awaits(wire);
   }
 
-  private TreeMap<Long, LettuceRequest> queueOf(LettuceRequest request) {
-    var queue = request.call.tag == null ? null : open.getOrDefault(request.caller, Map.of()).get(tagOf(request));
-    return queue != null && queue.containsKey(request.sequence) ? queue : null;
+  /** The last request before a sequence for which the application still waits. */
+  private static LettuceRequest lastAwaited(NavigableMap<Long, LettuceRequest> requests, long before) {
+    var entry = requests.lowerEntry(before);
+    while (entry != null && entry.getValue().last().isDone()) {
+      entry = requests.lowerEntry(entry.getKey());
+    }
+    return entry == null ? null : entry.getValue();
   }
 
-  private static Object tagOf(LettuceRequest request) {
-    return request.call.isWide ? ANY_TAG : request.call.tag;
+  /** Whether it must not run any more, since it has not run yet and would now follow a later request. */
+  private boolean isOvertaken(LettuceRequest request) {
+    var mustKeepItsPlace = !request.call.isRead && !request.call.mayHaveRun;
+    return mustKeepItsPlace && queuesOf(request).stream().anyMatch(queue -> request.sequence < queue.passedUpTo);
+  }
+
+  private List<Queue> queuesOf(LettuceRequest request) {
+    if (request.caller == null) {
+      return List.of();
+    }
+    return request.call.tags().stream().map(callers.get(request.caller).queues::get).toList();
   }
 }

@@ -1,6 +1,7 @@
 package stripewell;
 
 import io.lettuce.core.protocol.RedisCommand;
+import java.util.ArrayList;
 import java.util.List;
 
 /** One command, or a transaction from its MULTI to its EXEC. The last command has the ticket. */
@@ -19,23 +20,25 @@ final class LettuceRequest {
   /** A try was out of turn at its connection. The next is not pipelined behind earlier requests. */
   volatile boolean goesAlone;
 
-  /** A later request on the same keys has been answered. */
-  volatile boolean isPassed;
+  /** The user of the latest try that was written. A receipt belongs to its user. */
+  volatile String user;
 
-  /** Another request is held until this one has ended. */
-  volatile boolean isAwaited;
+  /** How many pauses, stand-ins and readings of the clock it waits for. Its sender's lock guards this. */
+  int delays;
+
+  // The lock of LettuceOrder guards the rest.
+  /** The sequence at which its phase began. */
+  long phaseStart;
+
+  /** Whether a try has begun, of whose end the order has yet to hear. */
+  boolean isFlying;
+
+  boolean hasEnded;
+
+  /** The requests that are held until this one has been sent, has come back, or has ended. */
+  final List<LettuceRequest> waiters = new ArrayList<>(0);
 
   RedisCommand<?, ?, ?> last() {
     return commands.get(commands.size() - 1);
-  }
-
-  boolean isOnItsWay() {
-    var latest = attempt;
-    return latest != null && !latest.isDone();
-  }
-
-  /** Whether it must not run any more, since it has not run yet and would now follow a later request. */
-  boolean isOvertaken() {
-    return isPassed && !call.mayHaveRun;
   }
 }

@@ -18,18 +18,21 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Sends the commands of one connection, and sends them again, in their first order, until each has ended. */
 final class LettuceSender {
   /** A first try goes on the application's connection. A later one goes to the writer, which may be null for now. */
-  record Routes(Issuer issuer, Supplier<RedisChannelWriter> laterWriter, Runnable refresh) {}
+  record Routes(Issuer issuer, Supplier<RedisChannelWriter> laterWriter, Runnable refresh, boolean isGateway) {
+    static Routes toGateway(Issuer issuer, RedisChannelWriter writer) {
+      return new Routes(issuer, () -> writer, () -> {}, true);
+    }
+  }
 
   /** These set up a connection. Lettuce sends some of them by itself, and keeps track of the others. */
   private static final Set<String> FOR_LIBRARY =
@@ -42,27 +45,21 @@ final class LettuceSender {
   /** The commands since a MULTI whose EXEC has yet to come. They are held, so that no break can tear them apart. */
   private volatile List<RedisCommand<?, ?, ?>> open;
 
-  /** The requests that wait for another try, and those behind them on the same keys, by their sequence. */
-  private final TreeMap<Long, LettuceRequest> backlog = new TreeMap<>();
-
-  private final Set<String> backlogTags = new HashSet<>();
-
-  private final LettuceOrder order = new LettuceOrder();
-
-  private boolean isAnyOutOfTurn;
-  private boolean isBarrierHeld;
+  private final LettuceOrder order;
   private long sequence;
-  private boolean isAwaitingClock;
-  private boolean isWakeUpSet;
-  private long wakeUpAt;
+
+  /** The requests that wait for the client's first reading of the clock, or null if that is not under way. */
+  private List<LettuceRequest> awaitingClock;
 
   LettuceSender(RedisChannelHandler<?, ?> connection, Routes routes) {
     this.connection = connection;
     this.routes = routes;
+    order = new LettuceOrder(routes.isGateway);
   }
 
   boolean isForLibrary(RedisCommand<?, ?, ?> command) {
-    return open == null && FOR_LIBRARY.contains(command.getType().toString());
+    var name = command.getType().toString();
+    return open == null && (FOR_LIBRARY.contains(name) || name.endsWith("SUBSCRIBE"));
   }
 
   synchronized <K, V, T> RedisCommand<K, V, T> take(RedisCommand<K, V, T> command) {
@@ -111,14 +108,14 @@ final class LettuceSender {
     }
     request.call = new Call(request.words, watches.stream().map(watch -> watch.call).toList());
     for (var index = commands.size() - 1; index >= 0; index--) {
-      if (request.words.get(index).tag() != null) {
+      if (!request.words.get(index).keys().isEmpty()) {
         request.keyed = commands.get(index);
       }
     }
     return request;
   }
 
-  private static Words wordsOf(RedisCommand<?, ?, ?> command) {
+  static Words wordsOf(RedisCommand<?, ?, ?> command) {
     var encoded = Unpooled.buffer();
     command.encode(encoded);
     var words = new ArrayList<byte[]>();
@@ -137,43 +134,36 @@ final class LettuceSender {
   }
 
   private void submit(LettuceRequest request) {
-    if (!isAwaitingClock && routes.issuer.wantsClock()) {
+    if (awaitingClock == null && routes.issuer.wantsClock()) {
       readClock();
-    }
-    // An application that stops waiting may write again at once, and that write needs the fence.
-    if (request.last() instanceof CompleteableCommand<?> awaited) {
-      awaited.onComplete((value, error) -> routes.issuer.abandon(request.call));
     }
     request.caller = Thread.currentThread();
     order.begin(request);
-    if (mustWait(request)) {
-      hold(request);
-    } else {
-      tryOnce(request);
+    if (awaitingClock != null) {
+      awaitingClock.add(request);
+      request.delays++;
     }
+    if (request.last() instanceof CompleteableCommand<?> awaited) {
+      awaited.onComplete((value, error) -> abandonIfOpen(request));
+    }
+    advance(List.of(request));
   }
 
-  private boolean mustWait(LettuceRequest request) {
-    if (!order.maySend(request)) {
-      isAnyOutOfTurn = true;
-      return true;
+  /** An application that stops waiting may write again at once, and that write must shut this one out. */
+  private void abandonIfOpen(LettuceRequest request) {
+    if (!request.call.isPending()) {
+      return;
     }
-    // A message must not overtake the write that it tells of.
-    var isBehind = request.call.tag == null ? isAnyOutOfTurn : backlogTags.contains(request.call.tag);
-    return isBehind || isBarrierHeld || (isAwaitingClock && request.attempt == null);
+    routes.issuer.abandon(request.call);
+    var attempt = request.attempt;
+    if (attempt != null && request.call.mayBlock) {
+      attempt.completeExceptionally(new RedisCommandTimeoutException("the caller has stopped waiting"));
+    }
+    wake(List.of(request));
   }
 
-  private void end(LettuceRequest request) {
-    routes.issuer.end(request.call);
-    order.end(request);
-    if (request.isAwaited) {
-      resources().eventExecutorGroup().execute(this::sendBacklog);
-    }
-  }
-
-  /** Only a client's first reading holds other requests up. */
   private void readClock() {
-    isAwaitingClock = !routes.issuer.hasTriedClock();
+    awaitingClock = routes.issuer.hasTriedClock() ? null : new ArrayList<>();
     var time = new AsyncCommand<>(new Command<>(CommandType.TIME, new StringListOutput<>(StringCodec.UTF8)));
     time.whenCompleteAsync(this::noteClock, resources().eventExecutorGroup());
     tryOnce(requestOf(List.of(time), null));
@@ -185,60 +175,91 @@ final class LettuceSender {
     } else {
       routes.issuer.noteClockFailure();
     }
-    isAwaitingClock = false;
-    sendBacklog();
+    var held = awaitingClock == null ? List.<LettuceRequest>of() : awaitingClock;
+    awaitingClock = null;
+    endDelayOf(held);
   }
 
-  private void hold(LettuceRequest request) {
-    backlog.put(request.sequence, request);
-    isBarrierHeld |= request.call.isBarrier;
-    if (request.call.tag != null) {
-      backlogTags.add(request.call.tag);
-    }
-  }
-
-  private synchronized void sendBacklog() {
-    var requests = List.copyOf(backlog.values());
-    backlog.clear();
-    backlogTags.clear();
-    isAnyOutOfTurn = false;
-    isBarrierHeld = false;
-    isWakeUpSet = false;
-    for (var request : requests) {
-      if (request.last().isDone()) {
-        end(request);
-      } else if (mustWait(request)) {
-        hold(request);
-      } else if (request.isOvertaken()) {
-        request.call.state = Call.State.OVERTAKEN;
-        resources().eventExecutorGroup().execute(() -> finish(request, null));
-      } else {
-        tryOnce(request);
-        // The application may have flushed while the request was held.
-        connection.flushCommands();
+  /** Sends those of these requests that are due, and those that this makes due. Tells whether it has sent any. */
+  private boolean advance(List<LettuceRequest> requests) {
+    var hasSent = false;
+    for (var offered = new ArrayDeque<>(requests); !offered.isEmpty(); ) {
+      var next = offered.remove();
+      for (var request : next.delays > 0 ? List.<LettuceRequest>of() : order.dueFor(next)) {
+        if (request.last().isDone() || !request.call.isPending()) {
+          offered.addAll(end(request));
+          resources().eventExecutorGroup().execute(() -> report(request, null));
+          continue;
+        }
+        var left = routes.issuer.leftBefore(request.call);
+        left.forEach(it -> sendStandIn(it, request));
+        offered.addAll(left.isEmpty() ? tryOnce(request) : List.of());
+        hasSent = true;
       }
     }
+    return hasSent;
   }
 
-  private void tryOnce(LettuceRequest request) {
-    var isLater = request.attempt != null && request.call.tag != null;
+  private synchronized void resume(List<LettuceRequest> requests) {
+    // The application may have flushed while the requests were held.
+    if (advance(requests)) {
+      connection.flushCommands();
+    }
+  }
+
+  /** Lettuce may hold its own locks when it calls, so this sender's is taken on another thread. */
+  private void wake(List<LettuceRequest> requests) {
+    if (!requests.isEmpty()) {
+      resources().eventExecutorGroup().execute(() -> resume(requests));
+    }
+  }
+
+  private synchronized void endDelayOf(List<LettuceRequest> requests) {
+    requests.forEach(request -> request.delays--);
+    resume(requests);
+  }
+
+  private void sendStandIn(Issuer.Left left, LettuceRequest follower) {
+    var command = new AsyncCommand<>(new Command<>(CommandType.EVAL, new LettuceReply()));
+    var standIn = new LettuceRequest();
+    standIn.commands = List.of(command);
+    standIn.words = List.of(Call.standInAt(left.key()));
+    standIn.call = new Call(left);
+    standIn.keyed = follower.keyed;
+    follower.delays++;
+    command.whenCompleteAsync(
+        (reply, error) -> {
+          if (standIn.call.state != Call.State.ANSWERED) {
+            follower.call.state = Call.State.GIVEN_UP;
+          }
+          endDelayOf(List.of(follower));
+        },
+        resources().eventExecutorGroup());
+    tryOnce(standIn);
+  }
+
+  /** Returns the requests that were waiting for this one to be sent. */
+  private List<LettuceRequest> tryOnce(LettuceRequest request) {
+    var isLater = request.attempt != null && request.call.hasTicket;
     routes.issuer.prepare(request.call);
     var attempt = new LettuceTry(request, order);
     request.attempt = attempt;
+    var waiters = order.sent(request);
     attempt.whenComplete((done, error) -> onEnd(request, attempt, error));
     try {
       var writer = isLater ? routes.laterWriter.get() : connection.getChannelWriter();
       if (writer == null) {
         throw new RedisConnectionException("there is no connection to the cluster yet");
       }
-      attempt.watchWith(resources().timer());
+      attempt.failUnlessWrittenInTime(resources().timer());
       writer.write(attempt);
     } catch (RuntimeException failure) {
       attempt.completeExceptionally(failure);
     }
+    return waiters;
   }
 
-  /** Lettuce may hold its own locks here, so anything but a plain answer moves to another thread. */
+  /** Lettuce may hold its own locks here, so anything but an answer moves to another thread. */
   private void onEnd(LettuceRequest request, LettuceTry attempt, Throwable error) {
     if (error == null) {
       request.call.replied(null);
@@ -247,17 +268,18 @@ final class LettuceSender {
     }
     if (error instanceof LettuceTry.OutOfTurn) {
       request.goesAlone = true;
-      resources().eventExecutorGroup().execute(() -> holdFor(request, 0));
+      resources().eventExecutorGroup().execute(() -> tryAgainIn(0, request));
       return;
     }
     var text = attempt.reply().getError();
     if (text != null) {
       request.call.replied(ExceptionFactory.createExecutionException(text));
     } else {
-      var isPassing = !connection.isClosed() && !(error instanceof RedisCommandTimeoutException);
-      request.call.failed(error, attempt.isOnWire(), isPassing);
+      var isLasting = error instanceof RedisCommandTimeoutException || error instanceof LettuceTry.OtherUser;
+      request.call.failed(error, attempt.isOnWire(), !connection.isClosed() && !isLasting);
+      attempt.freeItsConnection();
     }
-    if (text != null && !request.call.isPending() || connection.isClosed()) {
+    if ((text != null && !request.call.isPending()) || connection.isClosed()) {
       finish(request, null);
     } else {
       resources().eventExecutorGroup().execute(() -> afterFailure(request));
@@ -265,35 +287,39 @@ final class LettuceSender {
   }
 
   private void afterFailure(LettuceRequest request) {
-    var pause = request.call.nextPause();
+    var pause = request.call.nextPause(request.attempt.beganAt);
     if (pause < 0) {
       finish(request, null);
-      return;
-    }
-    if (request.last().getType() == CommandType.WATCH) {
+    } else if (request.last().getType() == CommandType.WATCH) {
       // A WATCH that was sent again could land after a read that it should guard. So it counts as made and then lost:
       // the EXEC names it, is discarded, and the application begins again.
-      end(request);
+      wake(end(request));
       answerOk(request.last());
     } else {
-      holdFor(request, pause);
+      tryAgainIn(pause, request);
     }
     routes.refresh.run();
   }
 
-  private synchronized void holdFor(LettuceRequest request, long pause) {
-    hold(request);
-    var dueAt = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(pause);
-    if (!isWakeUpSet || dueAt - wakeUpAt < 0) {
-      isWakeUpSet = true;
-      wakeUpAt = dueAt;
-      resources().eventExecutorGroup().schedule(this::sendBacklog, pause, TimeUnit.MILLISECONDS);
-    }
+  private synchronized void tryAgainIn(long millis, LettuceRequest request) {
+    request.delays++;
+    resources().eventExecutorGroup().schedule(() -> endDelayOf(List.of(request)), millis, TimeUnit.MILLISECONDS);
+    resume(order.cameBack(request));
+  }
+
+  /** Returns the requests that were waiting for this one. */
+  private List<LettuceRequest> end(LettuceRequest request) {
+    routes.issuer.end(request.call);
+    return order.end(request);
   }
 
   private void finish(LettuceRequest request, LettuceReply reply) {
-    end(request);
-    var failure = request.call.failure(RedisCommandExecutionException::new);
+    wake(end(request));
+    report(request, reply);
+  }
+
+  private static void report(LettuceRequest request, LettuceReply reply) {
+    var failure = request.call.failure(ExceptionFactory::createExecutionException);
     if (failure == null) {
       try {
         reply.replayInto(request.last().getOutput());

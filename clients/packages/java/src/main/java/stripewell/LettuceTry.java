@@ -17,11 +17,21 @@ import java.util.concurrent.TimeUnit;
  * a transaction before it, so that nothing can tear the transaction or come between its commands.
  */
 final class LettuceTry extends AsyncCommand<byte[], byte[], Void> {
-  private static final long TICK_MILLIS = 250;
+  /** A command such as KEYS may be slow, and has no second try. */
+  private static final long ONLY_TRY_TIMEOUT_MILLIS = 10_000;
 
   /** Ends a try that was not written, since it would have left its place among its thread's requests. */
   static final class OutOfTurn extends RuntimeException {
     private static final long serialVersionUID = 1;
+  }
+
+  /** Ends a try that was not written, since its user would not find the receipt of the try before it. */
+  static final class OtherUser extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    OtherUser() {
+      super("the client's user has changed");
+    }
   }
 
   /** A command that is already in words. */
@@ -66,22 +76,28 @@ final class LettuceTry extends AsyncCommand<byte[], byte[], Void> {
     }
   }
 
-  final double blocksForMillis;
+  final long beganAt = System.nanoTime();
+
+  /** How long its connection may be silent while this is the oldest try there. */
+  final double allowanceMillis;
+
   private final LettuceRequest request;
   private final LettuceOrder order;
   private final Reply reply;
   private final List<Words> start;
   private volatile LettuceWire wire;
-  private volatile Timeout tick;
-  private long unsentMillis;
+  private volatile Timeout timeout;
 
   LettuceTry(LettuceRequest request, LettuceOrder order) {
     super(lastPartOf(request));
     this.request = request;
     this.order = order;
     reply = (Reply) getOutput();
-    start = request.words.subList(0, request.words.size() - 1);
-    blocksForMillis = request.words.get(start.size()).blocksForMillis();
+    var call = request.call;
+    // The stand-in takes the place of a whole transaction.
+    start = call.isSettling ? List.of() : request.words.subList(0, request.words.size() - 1);
+    var usual = call.tryBlocksForMillis() + Call.TRY_TIMEOUT.toMillis();
+    allowanceMillis = call.phase == Call.Phase.KEYLESS_COMMAND ? ONLY_TRY_TIMEOUT_MILLIS : usual;
   }
 
   private static Part lastPartOf(LettuceRequest request) {
@@ -111,36 +127,39 @@ final class LettuceTry extends AsyncCommand<byte[], byte[], Void> {
       completeExceptionally(new OutOfTurn());
       return null;
     }
+    if (request.call.mayHaveRun && !request.call.isRead && !wire.user().equals(request.user)) {
+      completeExceptionally(new OtherUser());
+      return null;
+    }
+    request.user = wire.user();
     this.wire = wire;
     reply.isOnWire = true;
     reply.start = start.stream().map(it -> new Part(CommandType.MULTI, null, it.all(), new LettuceReply())).toList();
     return reply.start;
   }
 
-  /** Ends the try if it finds no connection in time, or if its connection falls silent. */
-  void watchWith(Timer timer) {
-    whenComplete((done, error) -> cancelTick());
-    scheduleTick(timer);
+  void noteSilence() {
+    request.call.slowTries++;
   }
 
-  private void cancelTick() {
-    if (tick != null) {
-      tick.cancel();
+  /** A command that blocks would stay at its node after this try has ended, and hold up all that is sent behind it. */
+  void freeItsConnection() {
+    if (reply.isOnWire && request.call.mayBlock) {
+      wire.reset();
     }
   }
 
-  private void scheduleTick(Timer timer) {
-    if (!isDone()) {
-      tick = timer.newTimeout(timeout -> onTick(timer), TICK_MILLIS, TimeUnit.MILLISECONDS);
-    }
+  void failUnlessWrittenInTime(Timer timer) {
+    timeout = timer.newTimeout(it -> failUnlessOnWire(timer), Call.TRY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    whenComplete((done, error) -> timeout.cancel());
   }
 
-  private synchronized void onTick(Timer timer) {
-    if (reply.isOnWire) {
-      wire.closeIfSilent();
-    } else if ((unsentMillis += TICK_MILLIS) > Call.TRY_TIMEOUT.toMillis()) {
+  private synchronized void failUnlessOnWire(Timer timer) {
+    if (!reply.isOnWire) {
       completeExceptionally(new RedisConnectionException("no connection was ready in time"));
+    } else if (!isDone()) {
+      // Lettuce may yet redirect it to a node that it cannot reach.
+      timeout = timer.newTimeout(it -> failUnlessOnWire(timer), Call.TRY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
-    scheduleTick(timer);
   }
 }

@@ -34,8 +34,9 @@ public class StripewellJedis extends UnifiedJedis {
   }
 
   public static UnifiedJedis toCluster(Set<HostAndPort> seeds, JedisClientConfig config, ConnectionPoolConfig pool) {
-    var nodes = new JedisServers.Nodes(new ClusterConnectionProvider(seeds, config, pool), config);
-    return new StripewellJedis(new JedisSender(nodes), config) {
+    var logins = new JedisLogins(config);
+    var nodes = new JedisServers.Nodes(new ClusterConnectionProvider(seeds, logins.config, pool), logins.config);
+    return new StripewellJedis(new JedisSender(nodes, logins), config) {
       @Override
       protected CommandObjects newCommandObjects(RedisProtocol protocol) {
         return new ClusterCommandObjects(protocol);
@@ -48,8 +49,9 @@ public class StripewellJedis extends UnifiedJedis {
   }
 
   public static UnifiedJedis toGateway(HostAndPort address, JedisClientConfig config, ConnectionPoolConfig pool) {
-    var gateway = new JedisServers.Gateway(new PooledConnectionProvider(address, config, pool), address);
-    return new StripewellJedis(new JedisSender(gateway), config);
+    var logins = new JedisLogins(config);
+    var gateway = new JedisServers.Gateway(new PooledConnectionProvider(address, logins.config, pool), address);
+    return new StripewellJedis(new JedisSender(gateway, logins), config);
   }
 
   @Override

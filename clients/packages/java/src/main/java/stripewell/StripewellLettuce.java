@@ -14,18 +14,24 @@ import io.lettuce.core.cluster.ClusterPushHandler;
 import io.lettuce.core.cluster.ClusterTopologyRefreshOptions;
 import io.lettuce.core.cluster.RedisClusterClient;
 import io.lettuce.core.cluster.StatefulRedisClusterConnectionImpl;
+import io.lettuce.core.cluster.models.partitions.Partitions;
+import io.lettuce.core.cluster.models.partitions.RedisClusterNode;
 import io.lettuce.core.codec.ByteArrayCodec;
 import io.lettuce.core.codec.RedisCodec;
 import io.lettuce.core.codec.StringCodec;
 import io.lettuce.core.json.JsonParser;
 import io.lettuce.core.protocol.PushHandler;
 import io.lettuce.core.protocol.RedisCommand;
+import io.lettuce.core.pubsub.PubSubEndpoint;
+import io.lettuce.core.pubsub.StatefulRedisPubSubConnectionImpl;
 import io.lettuce.core.resource.ClientResources;
 import io.lettuce.core.resource.Delay;
 import io.lettuce.core.resource.NettyCustomizer;
 import io.netty.channel.Channel;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -41,6 +47,8 @@ import java.util.function.Supplier;
  */
 public final class StripewellLettuce {
   private static final SocketOptions SOCKETS = SocketOptions.builder().connectTimeout(Duration.ofSeconds(1)).build();
+
+  private static final int NODES_PER_REFRESH = 3;
 
   private static final PushHandler NO_PUSHES =
       new PushHandler() {
@@ -67,7 +75,7 @@ public final class StripewellLettuce {
   /** The resources get this package's customizer of Netty, and its delays between connections. */
   public static RedisClusterClient toCluster(List<RedisURI> seeds, ClientResources.Builder resources) {
     var client = new ToCluster(build(resources), seeds);
-    // A refresh waits for every node that it asks, so it asks only the seeds.
+    // A refresh waits for every node that it asks, so it asks only the few that getTopologyRefreshSource names.
     var refresh = ClusterTopologyRefreshOptions.builder().dynamicRefreshSources(false).build();
     client.setOptions(ClusterClientOptions.builder().socketOptions(SOCKETS).topologyRefreshOptions(refresh).build());
     return client;
@@ -126,8 +134,30 @@ public final class StripewellLettuce {
     @Override
     protected <K, V> StatefulRedisConnectionImpl<K, V> newStatefulRedisConnection(
         RedisChannelWriter writer, PushHandler pushes, RedisCodec<K, V> codec, Duration timeout) {
-      var routes = new LettuceSender.Routes(issuer, () -> writer, () -> {});
+      var routes = LettuceSender.Routes.toGateway(issuer, writer);
       return new ToOneServer<>(writer, pushes, codec, callTimeout, getOptions().getJsonParser(), routes);
+    }
+
+    @Override
+    protected <K, V> StatefulRedisPubSubConnectionImpl<K, V> newStatefulRedisPubSubConnection(
+        PubSubEndpoint<K, V> endpoint, RedisChannelWriter writer, RedisCodec<K, V> codec, Duration timeout) {
+      var routes = LettuceSender.Routes.toGateway(issuer, writer);
+      return new StatefulRedisPubSubConnectionImpl<>(endpoint, writer, codec, callTimeout) {
+        private final LettuceSender sender = new LettuceSender(this, routes);
+
+        @Override
+        public <T> RedisCommand<K, V, T> dispatch(RedisCommand<K, V, T> command) {
+          if (sender.isForLibrary(command)) {
+            return super.dispatch(command);
+          }
+          return postProcessCommand(sender.take(preProcessCommand(command)));
+        }
+
+        @Override
+        public Collection<RedisCommand<K, V, ?>> dispatch(Collection<? extends RedisCommand<K, V, ?>> commands) {
+          return commands.stream().<RedisCommand<K, V, ?>>map(this::dispatch).toList();
+        }
+      };
     }
 
     @Override
@@ -142,6 +172,8 @@ public final class StripewellLettuce {
     private final Duration callTimeout;
     private final AtomicBoolean isRefreshing = new AtomicBoolean();
     private CompletableFuture<RedisChannelWriter> detour;
+    private volatile List<RedisURI> knownNodes = List.of();
+    private volatile boolean hasRefreshFailed = true;
 
     ToCluster(ClientResources resources, List<RedisURI> seeds) {
       super(resources, seeds.stream().map(StripewellLettuce::withShortTimeout).toList());
@@ -155,7 +187,7 @@ public final class StripewellLettuce {
         RedisCodec<K, V> codec,
         Duration timeout,
         Supplier<JsonParser> parser) {
-      var routes = new LettuceSender.Routes(issuer, this::detour, this::refresh);
+      var routes = new LettuceSender.Routes(issuer, this::detour, this::refresh, false);
       return new ToOneServer<>(writer, pushes, codec, callTimeout, parser, routes);
     }
 
@@ -166,7 +198,7 @@ public final class StripewellLettuce {
         RedisCodec<K, V> codec,
         Duration timeout,
         Supplier<JsonParser> parser) {
-      var routes = new LettuceSender.Routes(issuer, () -> writer, this::refresh);
+      var routes = new LettuceSender.Routes(issuer, () -> writer, this::refresh, false);
       return new StatefulRedisClusterConnectionImpl<>(writer, pushes, codec, callTimeout, parser) {
         private final LettuceSender sender = new LettuceSender(this, routes);
 
@@ -182,10 +214,34 @@ public final class StripewellLettuce {
       };
     }
 
+    /** A few nodes of the current map, since the seeds may all have been replaced. The seeds are the last resort. */
+    @Override
+    protected Iterable<RedisURI> getTopologyRefreshSource() {
+      var nodes = new ArrayList<>(knownNodes);
+      Collections.shuffle(nodes);
+      var asked = new ArrayList<>(nodes.subList(0, Math.min(nodes.size(), NODES_PER_REFRESH)));
+      if (hasRefreshFailed || asked.isEmpty()) {
+        getInitialUris().forEach(asked::add);
+      }
+      return asked;
+    }
+
+    @Override
+    protected CompletableFuture<Partitions> loadPartitionsAsync() {
+      return super.loadPartitionsAsync()
+          .whenComplete(
+              (map, error) -> {
+                hasRefreshFailed = error != null;
+                if (error == null) {
+                  knownNodes = map.getPartitions().stream().map(RedisClusterNode::getUri).toList();
+                }
+              });
+    }
+
     <K, V> StatefulRedisConnection<K, V> connectForTransactions(RedisCodec<K, V> codec) {
       var routed = (RedisChannelHandler<?, ?>) connect(codec);
       var writer = routed.getChannelWriter();
-      var routes = new LettuceSender.Routes(issuer, () -> writer, this::refresh);
+      var routes = new LettuceSender.Routes(issuer, () -> writer, this::refresh, false);
       var connection = new ToOneServer<>(writer, NO_PUSHES, codec, callTimeout, getOptions().getJsonParser(), routes);
       connection.setOptions(getOptions());
       connection.registerCloseables(closeableResources, routed);

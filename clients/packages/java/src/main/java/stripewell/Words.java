@@ -2,8 +2,10 @@ package stripewell;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -13,7 +15,7 @@ record Words(List<byte[]> all) {
   private static final Pattern KEYLESS =
       Pattern.compile(
           "acl|auth|client|cluster|clusterscan|command|config|debug|echo|flushall|flushdb|function|hello|info|keys"
-              + "|latency|memory|once|ping|s?publish|pubsub|scan|script|select|slowlog|wait|.*subscribe");
+              + "|latency|memory|once|ping|s?publish|pubsub|scan|script|select|slowlog|stripewell|wait|.*subscribe");
   // Of those, these neither change nor show any key, so a later command may pass them.
   private static final Pattern PASSABLE = Pattern.compile("s?publish|ping|echo|time");
   private static final Pattern KEY_IS_SECOND =
@@ -42,39 +44,72 @@ record Words(List<byte[]> all) {
     return text(0).toLowerCase(Locale.ROOT);
   }
 
-  /** Whether it may use keys of any tag. A gateway takes some commands with many, and a script may name no key. */
-  boolean isWide() {
-    var name = name();
-    return all.size() > 2
-        && (MANY_KEYS.matcher(name).matches() || (SCRIPT.matcher(name).matches() && text(2).equals("0")));
+  /** Whether it can have a receipt. */
+  boolean hasTicket() {
+    return all.size() > 1 && !KEYLESS.matcher(name()).matches();
   }
 
-  /** Whether no request may pass it, in either direction. */
-  boolean isBarrier() {
-    return tag() == null && !PASSABLE.matcher(name()).matches();
+  boolean isPassable() {
+    return PASSABLE.matcher(name()).matches();
+  }
+
+  boolean isScript() {
+    return SCRIPT.matcher(name()).matches();
   }
 
   boolean isRead() {
-    return READS.contains(name());
+    return READS.contains(name()) || name().equals("watch");
   }
 
-  /** The hash tag of the first key, or null if the command can have no receipt. */
-  String tag() {
+  /** The first key by its hash tag, or a key of each tag if a gateway may divide the command. */
+  Map<String, byte[]> keys() {
     var name = name();
-    if (all.size() < 2 || KEYLESS.matcher(name).matches()) {
-      return null;
+    if (!hasTicket()) {
+      return Map.of();
+    }
+    if (MANY_KEYS.matcher(name).matches()) {
+      var keys = new LinkedHashMap<String, byte[]>();
+      for (var position = 1; position < all.size(); position += name.equals("mset") ? 2 : 1) {
+        keys.put(tagAt(position), all.get(position));
+      }
+      return keys;
     }
     var position = KEY_IS_SECOND.matcher(name).matches() ? 2 : 1;
-    if (SCRIPT.matcher(name).matches() || name.equals("blmpop") || name.equals("bzmpop")) {
-      position = 3;
+    if (isScript() || name.equals("blmpop") || name.equals("bzmpop")) {
+      position = all.size() > 3 && !text(2).equals("0") ? 3 : all.size();
+    } else if (name.startsWith("xread")) {
+      position = streamsAt() + 1;
     }
-    while (name.startsWith("xread") && position < all.size() && !text(position - 1).equalsIgnoreCase("streams")) {
-      position++;
+    return position < all.size() ? Map.of(tagAt(position), all.get(position)) : Map.of();
+  }
+
+  /** The user that it logs in as, or null if it is no login. */
+  String user() {
+    if (name().equals("auth")) {
+      return all.size() == 3 ? text(1) : "default";
     }
-    var key = text(Math.min(position, all.size() - 1));
+    return name().equals("hello") && all.size() > 4 && text(2).equalsIgnoreCase("auth") ? text(3) : null;
+  }
+
+  long bytes() {
+    return all.stream().mapToLong(word -> word.length).sum();
+  }
+
+  private String tagAt(int position) {
+    var key = text(position);
     var start = key.indexOf('{') + 1;
     var end = key.indexOf('}', start);
     return start > 0 && end > start ? key.substring(start, end) : key;
+  }
+
+  /** Returns 0 if the word is not there. */
+  private int streamsAt() {
+    for (var position = name().equals("xreadgroup") ? 4 : 1; position < all.size(); position++) {
+      if (text(position).equalsIgnoreCase("streams")) {
+        return position;
+      }
+    }
+    return 0;
   }
 
   /** How long the server may block before it answers, which is infinite for a timeout of 0. */
@@ -93,7 +128,7 @@ record Words(List<byte[]> all) {
   }
 
   private double streamTimeout() {
-    for (var position = 1; !text(position).equalsIgnoreCase("streams"); position++) {
+    for (var position = streamsAt() - 2; position > 0; position--) {
       if (text(position).equalsIgnoreCase("block")) {
         return timeoutAt(position + 1);
       }
@@ -106,7 +141,7 @@ record Words(List<byte[]> all) {
     return timeout == 0 ? Double.POSITIVE_INFINITY : Math.max(timeout, 0);
   }
 
-  private String text(int position) {
+  String text(int position) {
     return new String(all.get(position), ISO_8859_1);
   }
 }

@@ -1,0 +1,350 @@
+// Keeps a client's requests in their order, through any tries.
+//
+// Each tag has a queue. A request is sent right behind the one before it, on the same connection, or once that has
+// ended. After a failed try, a queue sends nothing until all its tries are back, and then begins again from its head.
+// A turn is what the application asks for with no `await` in between, such as a pipeline.
+
+const { Line } = require("./line.js");
+
+/** @typedef {import("./sender.js").Request} Request */
+/** @typedef {InstanceType<typeof Line<Entry>>} Entries */
+
+/**
+ * What the order has its sender do.
+ * @typedef {object} Actions
+ * @property {(request: Request, behind: Request[]) => boolean} sendIfBehind
+ *   Sends a try, unless it would not follow the tries of those requests on their connection.
+ * @property {(request: Request) => void} finish
+ */
+
+/**
+ * @typedef {object} Entry
+ * @property {Request} request
+ * @property {number} sequence
+ * @property {Turn} turn
+ * @property {Queue[]} queues
+ * @property {Phase[]} phases The phases that wait for its end.
+ * @property {Entry[]} followers The entries that wait for its first try.
+ * @property {number} obstacles How many things it waits for, besides its queues.
+ * @property {"held" | "flying" | "ended"} state
+ */
+
+class Queue {
+  /** @type {Entries} */
+  entries = new Line();
+  flying = 0;
+  isTroubled = false;
+  round = 0;
+  /** No write before this sequence may run any more. */
+  passedUpTo = 0;
+
+  /** @param {unknown} tag */
+  constructor(tag) {
+    this.tag = tag;
+  }
+}
+
+/** Neighbouring requests that need not wait for each other. A phase opens once the one before it has ended. */
+class Phase {
+  unfinished = 0;
+  /** Undefined once it is open. @type {Entry[] | undefined} */
+  waiters;
+  /** @type {Phase | undefined} */
+  next;
+
+  /** @param {string} kind */
+  constructor(kind) {
+    this.kind = kind;
+  }
+
+  get hasEnded() {
+    return !this.waiters && this.unfinished === 0;
+  }
+
+  /**
+   * Adds an entry to this phase, or to a new one after it, and returns that phase.
+   * @type {(entry: Entry, kind: string) => Phase}
+   */
+  take(entry, kind) {
+    if (kind !== this.kind) {
+      const next = new Phase(kind);
+      if (!this.hasEnded) this.next = Object.assign(next, { waiters: [] });
+      return next.take(entry, kind);
+    }
+    // A call that blocks may be waiting for a later write.
+    if (!entry.request.call.blocksForMs) {
+      this.unfinished++;
+      entry.phases.push(this);
+    }
+    this.waiters?.push(entry);
+    entry.obstacles += Number(Boolean(this.waiters));
+    return this;
+  }
+}
+
+class Turn {
+  phase = new Phase("");
+  /** Its requests that have had no try. @type {Entries} */
+  unsent = new Line();
+  /** The last of those that blocks, which no later request may pass. @type {Entry | undefined} */
+  unsentPop;
+  /** A flush of this turn may yet arrive, and would delete its later writes. */
+  isCutShort = false;
+}
+
+class Order {
+  #actions;
+  #isOneServer;
+  /** @type {Map<Request, Entry>} */
+  #entries = new Map();
+  /** @type {Map<unknown, Queue>} */
+  #queues = new Map();
+  /** @type {Turn | undefined} */
+  #turn;
+  /** A flush is a barrier to every turn. Any other barrier holds up only its own. */
+  #flushPhase = new Phase("");
+  /** @type {Entries} */
+  #unsentMessages = new Line();
+  #sequence = 0;
+  /** The entries to look at, which are kept here so that a long chain needs no deep stack. @type {Entry[]} */
+  #offered = [];
+
+  /**
+   * @param {Actions} actions
+   * @param {boolean} isOneServer Only then do two scripts of different tags have an order, which their messages show.
+   */
+  constructor(actions, isOneServer) {
+    this.#isOneServer = isOneServer;
+    this.#actions = actions;
+  }
+
+  get isIdle() {
+    return this.#entries.size === 0;
+  }
+
+  /**
+   * Takes a request of the application, which waits for so many calls of `release`.
+   * @type {(request: Request, obstacles: number) => void}
+   */
+  add(request, obstacles) {
+    if (!this.#turn) queueMicrotask(() => this.#endTurn());
+    this.#turn ??= new Turn();
+    const { call } = request;
+    const tags = call.isBarrier && !call.hasTicket ? [this.#turn] : [...call.keys.keys()];
+    const entry = this.#enter(request, this.#turn, call.hasTicket || call.isBarrier ? tags : []);
+    entry.obstacles = obstacles;
+    this.#turn.phase = this.#turn.phase.take(entry, call.phase);
+    this.#flushPhase = this.#flushPhase.take(entry, call.isFlush ? "flush" : "");
+    this.#turn.unsent.add(entry);
+    this.#turn.unsentPop?.followers.push(entry);
+    entry.obstacles += Number(Boolean(this.#turn.unsentPop));
+    if (call.blocksForMs) this.#turn.unsentPop = entry;
+    if (call.name.endsWith("publish")) this.#unsentMessages.add(entry);
+    this.#offer(entry);
+  }
+
+  /**
+   * Takes a request of the package's own, which waits for no other.
+   * @param {Request} request
+   */
+  addAside(request) {
+    this.#offer(this.#enter(request, new Turn(), []));
+  }
+
+  /** @param {Request} request */
+  hold(request) {
+    const entry = this.#entries.get(request);
+    if (entry) entry.obstacles++;
+  }
+
+  /** @param {Request} request */
+  release(request) {
+    const entry = this.#entries.get(request);
+    if (entry) this.#release(entry);
+  }
+
+  /**
+   * Hears that a try has ended, and has told its call.
+   * @param {Request} request
+   */
+  tried(request) {
+    const entry = /** @type {Entry} */ (this.#entries.get(request));
+    entry.state = "held";
+    for (const queue of entry.queues) {
+      queue.flying--;
+      queue.isTroubled ||= request.call.isPending;
+      if (request.call.state !== "answered") continue;
+      // A read of a later turn may be another caller's, and is concurrent with the write before it.
+      const mustFollow = !request.call.isRead || queue.entries.before(entry)?.turn === entry.turn;
+      if (mustFollow) queue.passedUpTo = Math.max(queue.passedUpTo, entry.sequence);
+      if (!queue.isTroubled) queue.round = 0;
+    }
+    if (!request.call.isPending) this.#end(entry);
+    for (const queue of entry.queues) if (queue.isTroubled && queue.flying === 0) this.#recover(queue);
+  }
+
+  #endTurn() {
+    this.#turn = undefined;
+  }
+
+  /** @type {(request: Request, turn: Turn, tags: unknown[]) => Entry} */
+  #enter(request, turn, tags) {
+    // A request with no tag has a queue to itself, which paces its tries.
+    const queues = (tags.length ? tags : [request]).map((tag) => this.#queues.get(tag) ?? new Queue(tag));
+    /** @type {Entry} */
+    const entry = {
+      request,
+      sequence: ++this.#sequence,
+      turn,
+      queues,
+      phases: [],
+      followers: [],
+      obstacles: 0,
+      state: "held",
+    };
+    for (const queue of queues) {
+      this.#queues.set(queue.tag, queue);
+      queue.entries.add(entry);
+    }
+    this.#entries.set(request, entry);
+    return entry;
+  }
+
+  /** @param {Entry} entry */
+  #release(entry) {
+    entry.obstacles--;
+    this.#offer(entry);
+  }
+
+  /** @param {Entry | undefined} entry */
+  #offer(entry) {
+    if (entry?.state !== "held" || this.#offered.push(entry) > 1) return;
+    // This also visits the entries that are offered meanwhile.
+    for (const offered of this.#offered) this.#sendIfDue(offered);
+    this.#offered = [];
+  }
+
+  /** @param {Entry} entry */
+  #sendIfDue(entry) {
+    const { call } = entry.request;
+    if (entry.state !== "held" || entry.obstacles > 0) return;
+    if (entry.turn.isCutShort && call.isPending) call.giveUp("since an earlier command has failed");
+    if (!call.isPending) return this.#end(entry);
+    // Such a call passes no earlier one of any tag, since it may publish news of that call, or wait for its effects.
+    const followsAll = !call.hasTicket || call.blocksForMs || (call.mayPublish && this.#isOneServer);
+    if (followsAll && (entry.turn.unsent.before(entry) || this.#unsentMessages.before(entry))) return;
+    const behind = [];
+    for (const queue of entry.queues) {
+      const earlier = queue.entries.before(entry);
+      if (queue.isTroubled || (earlier && (earlier.state !== "flying" || mustAwait(entry, earlier)))) return;
+      if (earlier) behind.push(earlier.request);
+    }
+    if (!this.#send(entry, behind)) return;
+    for (const queue of entry.queues) this.#offer(queue.entries.after(entry));
+    this.#leaveUnsent(entry);
+  }
+
+  /** @type {(entry: Entry, behind: Request[]) => boolean} */
+  #send(entry, behind) {
+    if (!this.#actions.sendIfBehind(entry.request, behind)) return false;
+    entry.state = "flying";
+    for (const queue of entry.queues) queue.flying++;
+    return true;
+  }
+
+  /** @param {Entry} entry */
+  #leaveUnsent(entry) {
+    if (entry.turn.unsentPop === entry) entry.turn.unsentPop = undefined;
+    for (const follower of entry.followers.splice(0)) this.#release(follower);
+    for (const line of [entry.turn.unsent, this.#unsentMessages]) {
+      const wasFirst = line.first === entry;
+      line.delete(entry);
+      if (wasFirst) this.#offer(line.first);
+    }
+  }
+
+  /** @param {Entry} entry */
+  #end(entry) {
+    const { call } = entry.request;
+    entry.state = "ended";
+    entry.turn.isCutShort ||= call.isFlush && call.mayHaveRun;
+    this.#entries.delete(entry.request);
+    const followers = entry.queues.map((queue) => queue.entries.after(entry));
+    for (const queue of entry.queues) {
+      queue.entries.delete(entry);
+      if (!queue.entries.first) this.#queues.delete(queue.tag);
+    }
+    this.#actions.finish(entry.request);
+    for (const follower of followers) this.#offer(follower);
+    this.#leaveUnsent(entry);
+    for (let phase of entry.phases) {
+      for (phase.unfinished--; phase.hasEnded && phase.next?.waiters; phase = phase.next) {
+        const { waiters } = phase.next;
+        phase.next.waiters = undefined;
+        for (const waiter of waiters) this.#release(waiter);
+      }
+    }
+  }
+
+  /**
+   * Ends the calls that may not be tried again, and tries the others after a pause.
+   * @param {Queue} queue
+   */
+  #recover(queue) {
+    const entries = queue.entries.items();
+    const cause = entries[0]?.request.call.cause;
+    for (const entry of entries) {
+      const { call } = entry.request;
+      if (!call.isRead && !call.mayHaveRun && entry.sequence < queue.passedUpTo) {
+        call.giveUp("and a later command has run");
+      }
+      if (!call.isPending || !call.isPatient()) {
+        call.cause ??= cause;
+        this.#end(entry);
+      }
+    }
+    const pauseMs = queue.round && ((1 + Math.random()) / 2) * (5 << Math.min(queue.round, 6));
+    queue.round++;
+    if (queue.entries.first) setTimeout(() => this.#resume(queue), pauseMs);
+  }
+
+  /** @param {Queue} queue */
+  #resume(queue) {
+    const entries = queue.entries.items();
+    const doubted = entries.filter((entry) => entry.request.call.needsSettling);
+    if (doubted.length === 0 || !isUnclear(queue, entries, doubted)) {
+      queue.isTroubled = false;
+      return this.#offer(queue.entries.first);
+    }
+    // The last write is settled first, so that no late try can run behind a write that was shut out.
+    for (const entry of doubted.reverse()) {
+      entry.request.call.isSettling = true;
+      this.#send(entry, []);
+    }
+  }
+}
+
+/**
+ * Whether an entry must wait for the end of the one before it, and cannot just be sent behind it.
+ * @type {(entry: Entry, earlier: Entry) => boolean}
+ */
+function mustAwait({ request: { call }, turn }, earlier) {
+  const before = earlier.request.call;
+  // If the earlier write were refused, this could be waiting for it, and its queue for this.
+  if (call.blocksForMs && !before.blocksForMs) return true;
+  if (call.isRead) return false;
+  // A read has no receipt, so its repeat would see this write. A divided write cannot be settled.
+  return before.isRead ? turn === earlier.turn : before.isDivided || call.isDivided;
+}
+
+/**
+ * Whether lost replies leave it open if a write would run behind a later one.
+ * @type {(queue: Queue, entries: Entry[], doubted: Entry[]) => boolean}
+ */
+function isUnclear(queue, entries, doubted) {
+  const firstWrite = entries.find((entry) => !entry.request.call.isRead) ?? doubted[0];
+  const isFollowed = firstWrite.sequence < Math.max(queue.passedUpTo, doubted[doubted.length - 1].sequence);
+  return isFollowed || doubted.some((entry) => entry.request.call.isSettling);
+}
+
+module.exports = { Order };

@@ -1,0 +1,58 @@
+"""Keeps the calls of one pipeline in their order, through any tries. It does no I/O."""
+
+from collections.abc import Sequence
+
+from ._tickets import Call
+
+# A lane keeps the receipts of this many writes, so a fault leaves none of them uncertain.
+LARGEST_STAGE = 4096
+
+
+def stages_of(calls: Sequence[Call]) -> list[list[int]]:
+    """Divides a pipeline, by the positions of its calls. Each stage is sent once the one before it has ended."""
+    stages: list[list[int]] = [[]]
+    latest: dict[str, tuple[int, Call]] = {}
+    floor = 0
+    for position, call in enumerate(calls):
+        if position and (call.phase != calls[position - 1].phase or position % LARGEST_STAGE == 0):
+            floor = len(stages)
+        stage = max(floor, len(stages) - 1) if call.follows_all else floor
+        for tag in call.tags:
+            if tag in latest:
+                earlier_stage, earlier = latest[tag]
+                stage = max(stage, earlier_stage + call.must_await(earlier))
+        for tag in call.tags:
+            latest[tag] = (stage, call)
+        if call.blocks_for:
+            floor = stage
+        if stage == len(stages):
+            stages.append([])
+        stages[stage].append(position)
+    return stages
+
+
+def next_tries(calls: Sequence[Call]) -> list[int]:
+    """The positions of the calls of a stage to send next, in the order in which to send them.
+
+    A write that has not run must not run behind a later call on its keys. If lost replies leave that open, the writes
+    in doubt are settled first, and the last one first, so that no late try can run behind a write that was shut out.
+    """
+    answered: set[str] = set()
+    doubted: set[str] = set()
+    unclear: set[str] = set()
+    for call in reversed(calls):
+        if call.is_answered:
+            answered.update(call.tags)
+        elif call.is_pending and not call.may_have_run and not answered.isdisjoint(call.tags):
+            call.overtake()
+        elif call.is_pending:
+            is_followed = not (answered.isdisjoint(call.tags) and doubted.isdisjoint(call.tags))
+            if call.is_settling or (is_followed and not call.is_read):
+                unclear.update(call.tags)
+            if call.needs_settling:
+                doubted.update(call.tags)
+    settling = [at for at, call in enumerate(calls) if call.needs_settling and call.tags[0] in unclear]
+    for position in settling:
+        calls[position].is_settling = True
+    held = {calls[position].tags[0] for position in settling}
+    return settling[::-1] + [at for at, call in enumerate(calls) if call.is_pending and held.isdisjoint(call.tags)]

@@ -1,0 +1,489 @@
+"""The rules that every package keeps, each as a scene. docs/tickets.md lists them.
+
+A scene waits for events, and judges only what was stored and what the application was told. It asserts no time. One
+that sleeps makes its server slow, and holds just as well if the sleep is longer. The longest scenes come first.
+"""
+
+import threading
+import time
+from typing import Any
+
+from scripted import FAR, Error, Fate, Request, Servers, fall_silent, lose_reply, lose_request, move_to, refuse
+from table import Table, scene
+
+TRY_AGAIN = refuse("TRYAGAIN nothing was changed")
+# These make any package give a call up at once, while its first try may yet arrive.
+GIVE_UP = (lose_request, refuse("NOPERM this user has no permissions"))
+
+
+def expect(seen: object, expected: object) -> None:
+    assert seen == expected, f"{seen!r:.500} is not {expected!r:.500}"
+
+
+def expect_uncertain(replies: list[str]) -> None:
+    assert replies[0].startswith("!UNCERTAIN"), replies
+
+
+def until(event: threading.Event, fate: Fate) -> Fate:
+    """Meets every try of a command, until the event."""
+
+    def again(servers: Servers, request: Request) -> Any:
+        if event.is_set():
+            return servers.run(request)
+        servers.plan(f"{request.name} {request.words[1]}", again)
+        return fate(servers, request)
+
+    return again
+
+
+# Every try has a deadline, and a call outlasts the failure of any node.
+
+
+@scene(at="nodes")
+def a_pop_with_no_timeout_outlasts_a_silent_node_and_two_moves(table: Table) -> None:
+    """The silence lasts longer than a package's patience."""
+    table.servers.keys["jobs"] = ["job"]
+    table.servers.plan("BLPOP", TRY_AGAIN, fall_silent, TRY_AGAIN, move_to(1))
+    expect(table.send("BLPOP jobs 0"), ["*"])
+    expect(table.servers.keys["jobs"], [])
+
+
+@scene()
+def a_pop_with_a_timeout_leaves_a_silent_connection(table: Table) -> None:
+    table.servers.keys["jobs"] = ["job"]
+    table.servers.plan("BLPOP", fall_silent)
+    expect(table.send("BLPOP jobs 1"), ["*"])
+
+
+@scene(at="nodes")
+def a_write_that_a_frozen_node_does_not_read_goes_to_its_heir(table: Table) -> None:
+    table.warm_up()
+    table.servers.frozen.add(0)
+    table.servers.owner = 1
+    expect(table.send(f"SET world {'x' * 6_000_000}"), ["OK"])
+
+
+@scene(at="nodes", TIMEOUT_SECONDS="60")
+def an_upload_may_take_longer_than_a_try_waits(table: Table) -> None:
+    table.warm_up()
+    table.servers.bytes_per_second = 2_000_000
+    expect(table.send(f"SET world {'x' * 8_000_000}"), ["OK"])
+
+
+@scene()
+def a_read_may_take_longer_than_a_try_waits(table: Table) -> None:
+    def take_long(servers: Servers, request: Request) -> Any:
+        time.sleep(3)
+        return "found"
+
+    table.servers.plan("GET", until(threading.Event(), take_long))
+    expect(table.send("GET needle"), ["found"])
+
+
+@scene()
+def a_cluster_that_an_import_has_closed_says_so_at_once(table: Table) -> None:
+    table.warm_up()
+    table.servers.plan("INCR", until(threading.Event(), refuse("LOADING an import has closed this cluster")))
+    [error] = table.send("INCR gold")
+    assert "an import has closed" in error, error
+    # go-redis makes a few tries of its own. Half a minute has over a hundred.
+    assert len(table.servers.arrived("INCR")) < 20
+
+
+@scene(at="nodes")
+def calls_that_give_up_early_still_learn_of_the_heir(table: Table) -> None:
+    table.warm_up()
+    table.servers.frozen.add(0)
+    table.servers.owner = 1
+    assert any(table.send("SET gold 1", milliseconds=300) == ["OK"] for _ in range(200))
+
+
+@scene(at="nodes")
+def the_map_comes_from_any_node_once_the_seed_is_dead(table: Table) -> None:
+    table.warm_up()
+    table.servers.dead.add(0)
+    table.servers.owner = 1
+    expect(table.send("INCR gold"), ["1"])
+
+
+@scene(at="nodes")
+def a_call_needs_no_node_but_its_keys_owner(table: Table) -> None:
+    table.warm_up()
+    table.servers.dead.update({0, 2})
+    replies = table.send(f"XREADGROUP GROUP shop worker STREAMS {FAR}orders >")
+    assert not replies[0].startswith("!"), replies
+
+
+@scene(at="gateway", only=["go-redis", "redis-py", "asyncio", "jedis"], POOL_SIZE="1")
+def a_write_in_doubt_waits_for_room_in_the_pool(table: Table) -> None:
+    is_pool_taken = threading.Event()
+
+    def keep_the_connection(servers: Servers, request: Request) -> Any:
+        is_pool_taken.set()
+        time.sleep(1)
+
+    table.warm_up()
+    table.servers.plan("INCR", lose_reply, until(is_pool_taken, TRY_AGAIN))
+    table.servers.plan("GET", keep_the_connection)
+    answer = table.begin("send", "INCR gold")
+    table.servers.wait_until(lambda: len(table.servers.arrived("INCR")) > 1)
+    while not is_pool_taken.is_set():
+        table.send("GET other")
+    expect(answer(), "ok 1")
+
+
+# With no fault, a program gets the library's own results, at any depth.
+
+
+@scene(at="nodes")
+def a_deep_pipeline_of_reads_and_writes_ends(table: Table) -> None:
+    """A package whose work grows with the square of the depth would take minutes here, and in the next scene."""
+    count = 15_000
+    table.servers.keys = {f"key{index}": index for index in range(count)}
+    replies = table.send("; ".join(f"GET key{index}; DEL key{index}" for index in range(count)))
+    expect(replies, [reply for index in range(count) for reply in (str(index), "1")])
+
+
+@scene(at="nodes")
+def a_deep_pipeline_to_one_key_ends_in_order(table: Table) -> None:
+    entries = [str(index) for index in range(60_000)]
+    table.warm_up()
+    table.send("; ".join(f"RPUSH log {entry}" for entry in entries))
+    expect(table.servers.keys["log"], entries)
+
+
+@scene()
+def a_scripts_own_error_is_no_refusal(table: Table) -> None:
+    """A node of 0.4.0 does not mark such an error, and later ones do."""
+    for runs, (reply, shown) in enumerate(
+        [
+            ("SUPERSEDED by a newer save", "SUPERSEDED by a newer save"),
+            ("ERR ticket ahead 1 of the queue", "ticket ahead 1 of the queue"),
+            ("SCRIPTERROR SUPERSEDED this ticket is behind its client's", "SUPERSEDED this ticket is"),
+        ],
+        start=1,
+    ):
+        [error] = table.send(f"EVAL fail 1 stale {reply}")
+        assert error.removeprefix("!").removeprefix("ERR ").startswith(shown), error
+        expect(table.servers.keys["stale"], runs)
+
+
+@scene()
+def a_transaction_that_has_run_is_no_conflict(table: Table) -> None:
+    """Its first reply is null, and its last is an error."""
+    table.warm_up()
+    table.servers.keys["{ada}level"] = "high"
+    answer = table.play("transact", "EVAL add 1 {ada}gold; INCR {ada}level", "{ada}price")
+    expect(answer == "conflict", "{ada}gold" not in table.servers.keys)
+
+
+@scene(at="gateway")
+def scripts_that_name_no_key_keep_their_place_and_spoil_no_other(table: Table) -> None:
+    table.warm_up()
+    table.servers.plan("EVAL one", TRY_AGAIN)
+    expect(table.send("EVAL one 0 ada; EVAL other 0 bob; GET ada"), ["*", "*", "1"])
+
+
+@scene(only=["redis-py", "asyncio"])
+def a_registered_script_runs_before_a_later_command_of_its_pipeline(table: Table) -> None:
+    expect(table.play("buy-and-count", "gold"), "ok None 2")
+
+
+@scene(only=["ioredis"])
+def a_transaction_whose_first_try_was_refused_still_has_its_script(table: Table) -> None:
+    table.warm_up()
+    table.servers.plan("EXEC", TRY_AGAIN)
+    expect(table.play("buy-in-transaction", "gold"), "ok")
+    expect(table.servers.keys, {"gold": 1})
+
+
+@scene(only=["redis-py", "asyncio"])
+def a_pipeline_with_an_argument_that_cannot_be_sent_sends_nothing(table: Table) -> None:
+    assert table.play("send-none", "gold").startswith("error DataError")
+    expect(table.servers.keys, {})
+
+
+@scene(at="nodes")
+def a_read_at_another_node_spoils_no_watch(table: Table) -> None:
+    table.warm_up()
+    assert any(table.play("transact", "SET {ada}order placed", "{ada}gold").startswith("ok") for _ in range(5))
+
+
+@scene(only=["valkey-go"], at="gateway")
+def a_helper_for_many_keys_sends_one_command(table: Table) -> None:
+    table.servers.keys["{table}1"] = "bob"
+    assert table.play("claim", "{table}1", "{table}2").startswith("error MSETNX: no key was set")
+    expect(table.servers.keys, {"{table}1": "bob"})
+
+
+@scene(only=["ioredis"])
+def a_client_that_is_disconnected_gives_the_librarys_error(table: Table) -> None:
+    table.servers.plan("BLPOP", until(threading.Event(), fall_silent))
+    answer = table.begin("send", "BLPOP jobs 0")
+    table.servers.wait_until(lambda: table.servers.arrived("BLPOP"))
+    table.play("disconnect")
+    expect(answer(), "ok !Connection is closed.")
+
+
+# A write has a ticket of its own, and runs once.
+
+
+def expect_one_count_or_a_refusal(table: Table) -> None:
+    answer = table.play("aside", "gold")
+    if answer.startswith("error this connection gives no tickets"):
+        expect(table.servers.arrived("INCR"), [])
+    else:
+        expect((answer, table.servers.keys["gold"]), ("ok 1", 1))
+        assert all(request.ticket for request in table.servers.arrived("INCR"))
+
+
+@scene()
+def every_way_to_a_client_gives_tickets_or_refuses_writes(table: Table) -> None:
+    table.servers.plan("INCR", lose_reply)
+    expect_one_count_or_a_refusal(table)
+
+
+@scene(at="nodes")
+def every_way_to_a_client_follows_a_move(table: Table) -> None:
+    table.servers.plan("INCR", move_to(1))
+    expect_one_count_or_a_refusal(table)
+
+
+@scene(only=["redis-py"])
+def a_process_that_is_forked_in_c_has_its_own_id(table: Table) -> None:
+    table.warm_up()
+    expect(table.play("fork", "gold"), "ok 2")
+    expect(len({request.ticket[0] for request in table.servers.arrived("INCR")}), 2)
+
+
+@scene(at="gateway", LOGIN="1")
+def a_repeat_does_not_run_as_another_user(table: Table) -> None:
+    table.warm_up()
+    table.play("rotate")
+    table.servers.plan("INCR", lose_reply)
+    [reply] = table.send("INCR gold")
+    assert reply == "1" or reply.startswith("!UNCERTAIN"), reply
+    expect(table.servers.keys["gold"], 1)
+
+
+@scene()
+def a_message_is_not_sent_twice(table: Table) -> None:
+    table.warm_up()
+    for messages in ("PUBLISH news 1", "PUBLISH news 2; PUBLISH news 3"):
+        table.servers.plan("PUBLISH", lose_reply)
+        table.send(messages)
+    expect(sorted(table.servers.messages), sorted(set(table.servers.messages)))
+
+
+@scene(at="nodes")
+def no_transaction_runs_without_its_watch_at_another_node(table: Table) -> None:
+    def change_the_price(servers: Servers, request: Request) -> Any:
+        servers.keys[f"{FAR}price"] = 100
+
+    table.servers.plan("GET", change_the_price)
+    answer = table.play("transact", "SET order placed", f"{FAR}price")
+    assert not answer.startswith("ok") and "order" not in table.servers.keys, answer
+
+
+# One caller's requests for one tag keep their order, and nothing passes a request with no key.
+
+
+@scene(at="gateway")
+def nothing_passes_a_flush(table: Table) -> None:
+    table.warm_up()
+    expect(table.send("GET season; INCR season; FLUSHALL; SET ada gold"), ["*", "1", "OK", "OK"])
+    expect(table.servers.keys, {"ada": "gold"})
+
+
+@scene(at="gateway")
+def nothing_passes_a_refused_flush(table: Table) -> None:
+    table.warm_up()
+    table.servers.plan("SET bob", TRY_AGAIN)
+    table.servers.plan("FLUSHALL", TRY_AGAIN)
+    table.send("SET bob gold; FLUSHALL; SET ada gold")
+    expect(table.servers.keys, {"ada": "gold"})
+
+
+@scene(at="gateway")
+def no_write_of_its_pipeline_follows_a_flush_that_may_yet_arrive(table: Table) -> None:
+    table.warm_up()
+    table.servers.plan("FLUSHALL", lose_request)
+    replies = table.send("FLUSHALL; SET ada gold")
+    expect_uncertain(replies)
+    assert replies[1].startswith("!TRYAGAIN") and not table.servers.keys, replies
+
+
+@scene(at="gateway")
+def a_read_with_no_key_sees_no_later_write(table: Table) -> None:
+    table.warm_up()
+    expect(table.send("GET season; INCR season; DBSIZE; SET ada gold"), ["*", "1", "1", "OK"])
+
+
+@scene(at="gateway")
+def a_message_follows_the_write_that_it_tells_of(table: Table) -> None:
+    table.warm_up()
+    table.servers.plan("PUBLISH", lambda servers, request: servers.keys.get("{news}season", 0))
+    expect(table.send("GET {news}season; INCR {news}season; PUBLISH news begun"), ["*", "1", "1"])
+
+
+@scene(at="gateway")
+def a_pop_and_a_script_keep_their_places_among_other_tags(table: Table) -> None:
+    """The pop may wait for what the earlier write brings about, and the script may publish news of it."""
+    table.warm_up()
+    for commands, expected in [
+        ("GET jobs; RPUSH jobs 7; BLPOP result 1; DEL order", ["GET", "RPUSH", "BLPOP", "DEL"]),
+        ("GET ada; INCR ada; EVAL publish 1 bob", ["GET", "INCR", "EVAL"]),
+    ]:
+        table.servers.requests.clear()
+        table.send(commands)
+        expect(list(dict.fromkeys(request.name for request in table.servers.requests if request.ticket)), expected)
+
+
+@scene()
+def a_read_that_is_sent_again_sees_no_later_write(table: Table) -> None:
+    table.warm_up()
+    table.servers.plan("GET", fall_silent)
+    expect(table.send("GET gold; INCR gold"), ["*", "1"])
+
+
+def expect_pushes_in_order(table: Table, commands: str = "RPUSH log 1; RPUSH log 2; RPUSH log 3") -> None:
+    """Each push is stored in its turn, or is refused and not stored."""
+    replies = table.send(commands)[-commands.count("RPUSH") :]
+    assert all(reply.isdigit() or reply.startswith("!TRYAGAIN") for reply in replies), replies
+    expect(table.servers.keys["log"], [str(turn) for turn, reply in enumerate(replies, 1) if reply.isdigit()])
+
+
+@scene()
+def a_refused_write_does_not_run_behind_a_later_one(table: Table) -> None:
+    table.warm_up()
+    table.servers.plan("RPUSH", TRY_AGAIN)
+    expect_pushes_in_order(table)
+
+
+@scene()
+def nor_does_it_if_the_replies_are_lost(table: Table) -> None:
+    table.warm_up()
+    table.servers.plan("RPUSH", fall_silent, lose_reply)
+    expect_pushes_in_order(table)
+
+
+@scene()
+def nor_does_a_write_that_was_answered_as_uncertain(table: Table) -> None:
+    table.warm_up()
+    table.servers.plan("RPUSH", refuse("UNCERTAIN the owner has failed"))
+    expect_pushes_in_order(table)
+
+
+@scene(at="nodes")
+def nor_does_a_write_that_was_redirected(table: Table) -> None:
+    """The lane arrives between the two writes."""
+
+    def send_away(servers: Servers, request: Request) -> Any:
+        servers.owner = 1
+        reply = servers.run(request)
+        servers.owner = 0
+        return reply
+
+    table.warm_up()
+    table.servers.plan("RPUSH", send_away)
+    expect_pushes_in_order(table)
+
+
+@scene()
+def writes_whose_replies_are_lost_all_run_in_order(table: Table) -> None:
+    table.warm_up()
+    table.servers.plan("RPUSH", lose_reply)
+    expect(table.send("RPUSH log 1; RPUSH log 2; RPUSH log 3"), ["1", "2", "3"])
+
+
+@scene()
+def they_do_so_for_a_user_who_may_run_no_scripts(table: Table) -> None:
+    table.warm_up()
+    table.servers.plan("RPUSH", lose_reply)
+    table.servers.plan("EVAL", *[refuse("NOPERM this user may not run EVAL")] * 100)
+    expect(table.send("RPUSH log 1; RPUSH log 2; RPUSH log 3"), ["1", "2", "3"])
+
+
+@scene(at="nodes")
+def a_new_map_lets_no_write_pass_one_that_awaits_its_redirection(table: Table) -> None:
+    table.warm_up()
+    table.servers.plan("INCR", move_to(1))
+    table.servers.plan("RPUSH", fall_silent)
+    expect_pushes_in_order(table, "INCR other; RPUSH log 1; AWAIT; RPUSH log 2")
+
+
+@scene(at="gateway")
+def a_divided_write_keeps_its_place_among_the_writes_to_each_of_its_keys(table: Table) -> None:
+    table.warm_up()
+    table.servers.plan("MSET", TRY_AGAIN)
+    expect(table.send("MSET ada old bob old; SET bob new"), ["OK", "OK"])
+    expect(table.servers.keys, {"ada": "old", "bob": "new"})
+
+
+# A call that was given up never takes effect after that client's later write.
+
+
+@scene()
+def a_write_that_was_given_up_undoes_no_later_one(table: Table) -> None:
+    table.warm_up()
+    table.servers.plan("SET gold", *GIVE_UP)
+    expect_uncertain(table.send("SET gold old"))
+    late = table.servers.arrived("SET")[-1]
+    expect(table.send("SET gold new"), ["OK"])
+    table.servers.run(late)
+    expect(table.servers.keys["gold"], "new")
+
+
+@scene()
+def a_pop_that_was_given_up_takes_no_later_job(table: Table) -> None:
+    table.warm_up()
+    table.servers.plan("BLPOP", *GIVE_UP)
+    expect_uncertain(table.send("BLPOP jobs 0"))
+    expect(table.send("RPUSH jobs job"), ["1"])
+    table.servers.run(table.servers.arrived("BLPOP")[0])
+    expect(table.servers.keys["jobs"], ["job"])
+
+
+@scene(only=["go-redis", "valkey-go", "asyncio", "lettuce"])
+def nor_does_a_pop_whose_caller_stopped_waiting(table: Table) -> None:
+    table.warm_up()
+    table.servers.plan("BLPOP", until(threading.Event(), fall_silent))
+    while not table.servers.arrived("BLPOP"):
+        table.send("BLPOP jobs 0", milliseconds=300)
+    expect(table.send("RPUSH jobs job"), ["1"])
+    table.servers.run(table.servers.arrived("BLPOP")[0])
+    expect(table.servers.keys["jobs"], ["job"])
+
+
+@scene()
+def a_write_that_was_given_up_does_not_follow_a_later_pop(table: Table) -> None:
+    table.warm_up()
+    table.servers.plan("RPUSH", *GIVE_UP)
+    expect_uncertain(table.send("RPUSH jobs job"))
+    table.send("BLPOP jobs 1")
+    table.servers.run(table.servers.arrived("RPUSH")[0])
+    assert not table.servers.keys.get("jobs")
+
+
+@scene(at="gateway")
+def giving_up_one_write_tears_no_divided_write(table: Table) -> None:
+    """The first share of the MSET has run. The second waits, while another caller gives up and writes again."""
+    has_written_again = threading.Event()
+
+    def run_last_share(servers: Servers, request: Request) -> Any:
+        if has_written_again.is_set() and not servers.is_shut_out(request):
+            return servers.run(request)
+        return Error("UNCERTAIN some shares have run")
+
+    table.warm_up()
+    table.servers.plan("MSET", until(threading.Event(), run_last_share))
+    divided = table.begin("send", "MSET ada 1 bob 1")
+    table.servers.wait_until(lambda: table.servers.arrived("MSET"))
+    table.servers.plan("SET gold", refuse("UNCERTAIN the owner has failed"), GIVE_UP[1])
+    expect_uncertain(table.send("SET gold old"))
+    late = table.servers.arrived("SET")[-1]
+    expect(table.send("SET gold new"), ["OK"])
+    table.servers.run(late)
+    has_written_again.set()
+    expect(divided(), "ok OK")
+    expect(table.servers.keys["gold"], "new")
