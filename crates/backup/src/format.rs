@@ -146,6 +146,7 @@ mod tests {
             is_mark_new: true,
             checkpoints: Vec::new(),
             segments: 0..0,
+            segment_bytes: Default::default(),
         })
     }
 

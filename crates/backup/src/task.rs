@@ -7,6 +7,7 @@ use std::sync::Arc;
 use cluster::{ClusterId, NodeId};
 use keyspace::Superblock;
 
+use crate::reader::BackupReader;
 use crate::{
     BackupError, CatalogSummary, CheckpointName, ClusterPruning, DoubtChange, LaneLoader,
     LoadedLane, LogName, Mark, NewObject, ObjectInfo, ObjectStore, SlotSpan, StoreError, format,
@@ -87,6 +88,8 @@ pub struct StoreSurvey {
     pub checkpoints: Vec<SoughtCheckpoint>,
     /// The numbers of the stored segments that the node's lanes need.
     pub segments: Range<u64>,
+    /// The sizes of those segments, as far as they are known.
+    pub segment_bytes: BTreeMap<u64, u64>,
     /// The slots whose checkpoints are to be listed, unless all are.
     pub only_slots: Option<crate::ListedSlots>,
 }
@@ -100,6 +103,8 @@ pub struct SoughtCheckpoint {
     pub taken_at_us: u64,
     /// How many parts it has.
     pub parts: u32,
+    /// Their size together.
+    pub part_bytes: u64,
 }
 
 /// What a [`StoreSurvey`] has found.
@@ -109,7 +114,7 @@ pub struct SurveyFindings {
     pub marks: BTreeMap<NodeId, Mark>,
     /// Each checkpoint that was looked for, and whether all of it was found.
     pub checkpoints: BTreeMap<CheckpointName, bool>,
-    /// The last of the segments that does not exist.
+    /// The last of the segments that does not exist, or has another size.
     pub missing_segment: Option<u64>,
     /// The cluster's checkpoints.
     pub catalog: CatalogSummary,
@@ -120,6 +125,11 @@ pub struct SurveyFindings {
 pub enum StoreOutcome {
     /// The task was done, and any objects that were checked exist.
     Done,
+    /// The object has been stored.
+    Stored {
+        /// The size that a listing should show for it.
+        size_bytes: u64,
+    },
     /// An object that was checked does not exist.
     Missing,
     /// The store has been surveyed.
@@ -147,7 +157,12 @@ impl StoreTask {
 
     fn try_run(&self, store: &dyn ObjectStore) -> Result<StoreOutcome, Box<dyn std::error::Error>> {
         match self {
-            Self::Put(object) => store.put(object.name(), object.encode())?,
+            Self::Put(object) => {
+                let pieces = object.encode();
+                let size_bytes = pieces.iter().map(|it| it.len() as u64).sum();
+                store.put(object.name(), pieces)?;
+                return Ok(StoreOutcome::Stored { size_bytes });
+            }
             Self::Check(names) if lacks_any(store, names)? => return Ok(StoreOutcome::Missing),
             Self::Check(_) => {}
             Self::Survey(survey) => return Ok(StoreOutcome::Surveyed(survey.run(store)?)),
@@ -194,8 +209,9 @@ impl StoreSurvey {
         let checkpoints = self.seek_checkpoints(store)?;
         let first = mark.log.segment_prefix(cluster, self.segments.start);
         let listed = store.list(&[(mark.log.folder(cluster), first)])?.concat();
-        let found =
-            BTreeSet::from_iter(mark.log.segments_among(&listed).iter().map(|it| it.0.number));
+        let mut found = mark.log.segments_among(&listed);
+        found.retain(|(it, size)| self.segment_bytes.get(&it.number).is_none_or(|it| it == size));
+        let found = BTreeSet::from_iter(found.iter().map(|it| it.0.number));
         let missing_segment = self.segments.clone().rfind(|it| !found.contains(it));
         let catalog = CatalogSummary::read(store, cluster, self.only_slots.as_ref())?;
         Ok(SurveyFindings { marks, checkpoints, missing_segment, catalog })
@@ -204,14 +220,16 @@ impl StoreSurvey {
     fn seek_checkpoints(
         &self,
         store: &dyn ObjectStore,
-    ) -> Result<BTreeMap<CheckpointName, bool>, StoreError> {
+    ) -> Result<BTreeMap<CheckpointName, bool>, BackupError> {
         let folder = |it: &SoughtCheckpoint| (it.name.parts_folder(self.cluster), String::new());
         let listings = store.list(&Vec::from_iter(self.checkpoints.iter().map(folder)))?;
         let judge = |(sought, listed): (&SoughtCheckpoint, Vec<ObjectInfo>)| {
-            let SoughtCheckpoint { name, taken_at_us, parts } = *sought;
-            let found = BTreeSet::from_iter(listed.into_iter().map(|it| it.name));
-            let has_parts = (0..parts).all(|it| found.contains(&name.part(self.cluster, it)));
-            Ok((name, has_parts && store.contains(&name.manifest(self.cluster, taken_at_us))?))
+            let SoughtCheckpoint { name, taken_at_us, parts, part_bytes } = *sought;
+            let found = BTreeMap::from_iter(listed.into_iter().map(|it| (it.name, it.size_bytes)));
+            let sizes = (0..parts).map(|it| found.get(&name.part(self.cluster, it)));
+            let has_parts = sizes.sum::<Option<u64>>() == Some(part_bytes);
+            let reader = BackupReader { store, cluster: self.cluster };
+            Ok((name, has_parts && reader.manifests(&[(name, taken_at_us)])?[0].is_ok()))
         };
         self.checkpoints.iter().zip(listings).map(judge).collect()
     }

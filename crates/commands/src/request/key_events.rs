@@ -143,8 +143,13 @@ impl CommandTxn<'_, '_> {
             if missing_keys.remove(key) {
                 self.stage_event(flags, NEW, key)?;
             }
-            let events = events_of(command, args, key, || self.keys.expiry(key))?;
-            for mut event in events.into_iter().flatten() {
+            let [usual, last] = events_of(command, args, key, || self.keys.expiry(key))?;
+            // A command of hashes that has named its own events does without its usual one.
+            let mut named = std::mem::take(&mut self.keys.observers.pubsub.named_events);
+            named.retain(|_| command.categories.contains(Category::Hash));
+            let usual = usual.filter(|_| named.is_empty());
+            let named = named.into_iter().map(|(name, _)| (class_of(command), name));
+            for mut event in named.chain(usual).chain(last) {
                 // A time in the past is a deletion to Redis, and an expiry to Valkey. A listener to either hears of it.
                 let is_by_time = matches!(
                     command.name,

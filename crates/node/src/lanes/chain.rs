@@ -65,6 +65,7 @@ pub struct StoredCheckpoint {
     pub name: CheckpointName,
     pub taken_at_us: u64,
     pub parts: u32,
+    pub part_bytes: u64,
     pub stored_at: MonoTime,
     /// When the last look began that found its manifest and all its parts.
     pub found_at: MonoTime,
@@ -236,6 +237,7 @@ mod tests {
             name,
             taken_at_us: 0,
             parts: 1,
+            part_bytes: 0,
             stored_at: MonoTime(0),
             found_at: MonoTime(0),
         };

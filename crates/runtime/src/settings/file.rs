@@ -34,7 +34,14 @@ fn select(text: &str, program: &Command, name: &str) -> anyhow::Result<Vec<FileS
     for (key, value) in file {
         match value {
             Value::Table(table) if key == name => own = table,
-            Value::Table(_) if program.find_subcommand(&key).is_some() => {}
+            // A line that is added at the end of a file lands in its last table.
+            Value::Table(table) if let Some(other) = program.find_subcommand(&key) => {
+                let is_astray =
+                    |it: &&String| find(other, it).is_none() && find(command, it).is_some();
+                if let Some(setting) = table.keys().find(is_astray) {
+                    bail!("`{setting}` is not a setting of [{key}]: move it under [{name}]");
+                }
+            }
             Value::Table(_) => bail!("[{key}] names no command: use [node] or [controller]"),
             value if find(command, &key).is_some() => drop(shared.insert(key, value)),
             _ if program.get_subcommands().any(|other| find(other, &key).is_some()) => {}
@@ -81,6 +88,11 @@ fn words(arg: &Arg, key: &str, value: &Value) -> anyhow::Result<Vec<OsString>> {
     match (is_switch(arg), value) {
         (true, Value::Boolean(on)) => Ok(Vec::from_iter(on.then(|| format!("--{key}").into()))),
         (true, _) => bail!("write true or false"),
+        (false, Value::Boolean(_))
+            if !arg.get_possible_values().iter().any(|it| it.matches("true", false)) =>
+        {
+            bail!("it is no switch: give it a value in quotes, or leave it out")
+        }
         (false, value) => {
             let word = OsString::from(format!("--{key}={}", show(value)));
             check(arg, key, &word)?;

@@ -60,6 +60,8 @@ fn a_mistake_in_the_file_is_named_with_its_remedy() -> Result<()> {
     for (text, advice) in [
         ("memroy = '2GiB'", "`memroy` is not a setting of `node`, which has: "),
         ("[node]\ncode = '4+2'", "`code` is not a setting of `node`"),
+        ("[controller]\nno-scripts = true", "move it under [node]"),
+        ("state-dir = false", "it is no switch"),
         ("[nodes]", "[nodes] names no command"),
         ("memory = 'lots'", "memory = lots: write a size such as"),
         ("memory = 2", "at least 16MiB"),

@@ -1,4 +1,4 @@
-//! One object vanishes from a store that keeps all the others.
+//! One object vanishes, or is cut short, in a store that keeps all the others.
 
 use backup::{BackupKeys, KeySource, SlotSpan};
 use stripe::Geometry;
@@ -17,10 +17,21 @@ enum Object {
     MiddleSegment,
 }
 
-const OBJECTS: [Object; 3] = [Object::LastPart, Object::Manifest, Object::MiddleSegment];
+#[derive(Clone, Copy, Debug)]
+enum Loss {
+    Whole(Object),
+    LastByte(Object),
+}
+
+fn cases() -> impl Iterator<Item = (Loss, &'static str)> {
+    [Object::LastPart, Object::Manifest, Object::MiddleSegment]
+        .into_iter()
+        .flat_map(|it| [Loss::Whole(it), Loss::LastByte(it)])
+        .flat_map(|it| [(it, "/simulated"), (it, "s3://simulated")])
+}
 
 /// A cluster whose store has lost an object that the lane of [`KEY`] needs, well after it was stored.
-fn cluster_that_has_lost(object: Object, url: &'static str) -> World {
+fn cluster_that_has_lost(loss: Loss, url: &'static str) -> World {
     let mut world = backed_up_cluster_with(6, |it| it.backup_url = url);
     world.stop_clients().unwrap();
     DirectClient::fill_every_lane(&mut world, 60, &"v".repeat(1500));
@@ -38,6 +49,7 @@ fn cluster_that_has_lost(object: Object, url: &'static str) -> World {
     let mut objects = world.backup_store.objects.objects.borrow_mut();
     let named =
         |part: String| Vec::from_iter(objects.keys().filter(|it| it.contains(&part)).cloned());
+    let (Loss::Whole(object) | Loss::LastByte(object)) = loss;
     let victim = match object {
         Object::LastPart => named(format!("/pages/{checkpoint}/")).split_off(1).pop(),
         Object::Manifest => named(format!("/checkpoints/{checkpoint}-")).pop(),
@@ -45,17 +57,18 @@ fn cluster_that_has_lost(object: Object, url: &'static str) -> World {
             named(format!("/logs/{}/{:012}-", checkpoint.log, checkpoint.first_segment + 5)).pop()
         }
     };
-    objects.remove(&victim.expect("the lane needs such an object"));
+    let (name, bytes) = objects.remove_entry(&victim.expect("the lane needs one")).unwrap();
+    if let Loss::LastByte(_) = loss {
+        objects.insert(name, bytes.slice(..bytes.len() - 1));
+    }
     drop(objects);
     world
 }
 
 #[test]
 fn a_round_makes_up_for_any_one_object_that_has_vanished() {
-    for (object, url) in
-        OBJECTS.into_iter().flat_map(|it| [(it, "/simulated"), (it, "s3://simulated")])
-    {
-        let mut world = cluster_that_has_lost(object, url);
+    for (loss, url) in cases() {
+        let mut world = cluster_that_has_lost(loss, url);
         world.finish_backup_round().unwrap();
         world.assert_store_has("new", None);
     }
@@ -63,10 +76,8 @@ fn a_round_makes_up_for_any_one_object_that_has_vanished() {
 
 #[test]
 fn status_confirms_nothing_after_an_object_has_vanished_until_it_is_made_up_for() {
-    for (object, url) in
-        OBJECTS.into_iter().flat_map(|it| [(it, "/simulated"), (it, "s3://simulated")])
-    {
-        let mut world = cluster_that_has_lost(object, url);
+    for (loss, url) in cases() {
+        let mut world = cluster_that_has_lost(loss, url);
         let lost_at = world.network.now;
         // A report's age leaves out its own way to the controller.
         let slack = millis(2) + 2 * world.scenario.network.latency;
@@ -75,7 +86,7 @@ fn status_confirms_nothing_after_an_object_has_vanished_until_it_is_made_up_for(
             lag_ms.is_some_and(|it| millis(it) + slack < world.network.now - lost_at)
         };
         while !is_confirmed(&world) {
-            assert!(world.network.now - lost_at < millis(120_000), "{object:?} in {url}");
+            assert!(world.network.now - lost_at < millis(120_000), "{loss:?} in {url}");
             world.wait(50);
         }
         world.assert_store_has("new", None);

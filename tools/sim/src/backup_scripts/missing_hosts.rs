@@ -159,3 +159,23 @@ fn a_lane_that_a_cancel_has_opened_stays_whole_when_the_dead_host_returns() {
     }
     assert!(opened > 0 && emptied > 0, "the deaths miss the writing: {opened}, {emptied}");
 }
+
+/// Every slot takes writes, but a recording has no room for a whole lane (operator9-3).
+#[test]
+#[should_panic(expected = "cannot be written while nodes are missing")]
+fn known_bug_no_restore_begins_while_a_zone_is_lost() {
+    let profile =
+        BackupProfile { retention: millis(60_000), latency: millis(1), flakiness: 0.0, reach: 1 };
+    let mut world = cluster("4+2", 9, |it| {
+        it.layout.racks = Some(3);
+        it.keeps_lanes = true;
+        it.backup = Some(profile);
+    });
+    world.finish_backup_round().unwrap();
+    let layout = world.scenario.layout;
+    let zone = layout.initial_nodes().filter(|&it| layout.rack(it) == Some(0)).map(ActorId::Node);
+    world.end_all(&Vec::from_iter(zone), MachineState::Stopped);
+    world.wait(5000);
+    assert!(world.saves_a_write());
+    world.repeat_admin_request(&restore(&world, RestoreScope::Everything)).unwrap();
+}

@@ -133,6 +133,28 @@ fn writes_are_slowed_to_the_pace_of_a_slow_store() {
     }
 }
 
+/// The value is many times what the log may take at first.
+#[test]
+fn a_large_value_beside_a_slow_store_holds_other_writes_only_briefly() {
+    let profile =
+        BackupProfile { retention: millis(60_000), latency: millis(1), flakiness: 0.0, reach: 1 };
+    let mut world = cluster("3+2", 5, |it| it.backup = Some(profile));
+    world.stop_clients().unwrap();
+    world.backup_store.put_delay = millis(1900);
+    let key = world.key_at(0);
+    let client = crate::direct_client::DirectClient::connect(&mut world, &key);
+    let (large_key, mut rng) = (format!("{{{key}}}large"), crate::rng::SimRng::new(1));
+    for step in 0..100 {
+        if step % 10 == 9 {
+            let value = String::from_iter((0..12_000).map(|_| rng.between(97, 122) as u8 as char));
+            assert_eq!(client.ask(&mut world, &["SET", &large_key, &value]), "+OK\r\n");
+        }
+        let reply = client.ask_briefly(&mut world, &["INCR", &key], millis(1200));
+        assert_eq!(reply, format!(":{}\r\n", step + 1));
+        world.wait(100);
+    }
+}
+
 /// The retention is so short that a checkpoint is often pruned before its successor has been confirmed.
 #[test]
 fn a_checkpoint_that_is_pruned_early_is_not_taken_for_an_emptied_store() {

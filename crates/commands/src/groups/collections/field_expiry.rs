@@ -105,6 +105,13 @@ fn with_expiry(field: Member<'_>, deadline: Option<i64>, now_ms: i64) -> MemberU
     }
 }
 
+/// A time that is not in the future expires its fields at once. That is announced only if the command changes any.
+fn name_expiry(txn: &mut CommandTxn, key: &[u8], deadline: Option<i64>) {
+    if deadline.is_some_and(|it| it <= txn.now_ms()) {
+        txn.name_event("hexpired", key);
+    }
+}
+
 /// Replies with an array, to which `update` adds one item for each field.
 fn update_each(
     txn: &mut CommandTxn,
@@ -123,6 +130,7 @@ fn update_each(
 fn expire(txn: &mut CommandTxn, args: RequestArgs, format: TimeFormat) -> CommandResult {
     let (conditions, fields) = split_fields(args.skip(3), 1, ExpireConditions::parse)?;
     let (deadline, now_ms) = (parse_deadline(txn, args, format, &args[2])?, txn.now_ms());
+    name_expiry(txn, &args[1], Some(deadline));
     txn.with_overdraft(|txn| {
         update_each(txn, &args[1], fields, |reply, field| {
             let allowed = field.filter(|field| conditions.allow(field.expires_at_ms, deadline));
@@ -166,6 +174,7 @@ fn hgetex(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     // Valkey reports a wrong type before a wrong time.
     txn.keys.collection(&args[1], Hash)?;
     let (deadline, now_ms) = (options.deadline(txn, args)?, txn.now_ms());
+    name_expiry(txn, &args[1], deadline);
     txn.with_overdraft(|txn| {
         update_each(txn, &args[1], fields, |reply, field| {
             write_value(reply, field)?;
@@ -196,6 +205,11 @@ fn hsetex(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     if !is_allowed {
         return Ok(());
     }
+    if deadline.is_some() {
+        txn.name_event("hset", &args[1]);
+        txn.name_event("hexpire", &args[1]);
+    }
+    name_expiry(txn, &args[1], deadline);
     if let Some(at_ms) = deadline.filter(|&at_ms| at_ms <= now_ms) {
         txn.keys.record_passed_deadline(at_ms);
     }

@@ -172,6 +172,20 @@ fn events_of_lists_and_streams_match_valkey() {
     }
 }
 
+#[test]
+fn fields_that_get_an_expiry_announce_what_valkey_does() {
+    compare_events(with_valkey(2), "KA", |requests| {
+        let shape = requests.pick(&[
+            "hset {a}0 f 1 g 1",
+            "hsetex {a}0 pxat 4102444800000 fields 1 f|g 1",
+            "hsetex {a}0 keepttl fields 1 f|g 2",
+            "hexpireat {a}0 1|4102444801 fields 1 f|g",
+            "hgetex {a}0 pxat 1 fields 1 f|g",
+        ]);
+        requests.fill(shape)
+    });
+}
+
 fn compare_events(
     mut pair: DifferentialPair,
     letters: &str,

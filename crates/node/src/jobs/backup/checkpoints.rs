@@ -41,6 +41,8 @@ struct Checkpoint {
     /// Whether the chain has no checkpoint yet.
     is_urgent: bool,
     parts: u32,
+    /// The size of those that have been stored.
+    part_bytes: u64,
     /// When the checkpoint's first segment was closed, once it has been.
     first_closed_at_us: Option<u64>,
     stage: CheckpointStage,
@@ -119,6 +121,17 @@ impl CheckpointWriter {
             .for_each(|it| _ = it.first_closed_at_us.get_or_insert(closed_at_us));
     }
 
+    pub fn handle_part_stored(&mut self, name: CheckpointName, size_bytes: u64) {
+        if let Some(checkpoint) = self.unfinished.iter_mut().find(|it| it.name == name) {
+            checkpoint.part_bytes += size_bytes;
+        }
+    }
+
+    /// The first segment that an unfinished checkpoint needs.
+    pub fn first_pending_segment(&self) -> Option<u64> {
+        self.unfinished.iter().map(|it| it.name.first_segment).min()
+    }
+
     pub fn handle_manifest_stored(
         &mut self,
         name: CheckpointName,
@@ -141,11 +154,21 @@ impl CheckpointWriter {
         context: &BackupContext<'_, '_>,
     ) -> Option<(LaneId, StoredCheckpoint)> {
         self.drop_orphans(context);
-        let Checkpoint { lane, parts, stage, .. } =
+        let Checkpoint { lane, parts, part_bytes, stage, .. } =
             self.unfinished.extract_if(.., |it| it.name == name).next()?;
         let CheckpointStage::Confirming { taken_at_us } = stage else { return None };
         let stored_at = context.now.instant;
-        Some((lane, StoredCheckpoint { name, taken_at_us, parts, stored_at, found_at: stored_at }))
+        Some((
+            lane,
+            StoredCheckpoint {
+                name,
+                taken_at_us,
+                parts,
+                part_bytes,
+                stored_at,
+                found_at: stored_at,
+            },
+        ))
     }
 
     /// Sends the manifests that are ready, begins a checkpoint if one is due, and takes a step.
@@ -209,6 +232,7 @@ impl CheckpointWriter {
             },
             is_urgent: earlier.is_none(),
             parts: 0,
+            part_bytes: 0,
             first_closed_at_us: None,
             stage: CheckpointStage::Copying { next_page: 0, spans: Vec::new() },
         });

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use backup::{ChainEntry, CheckpointName, NewObject, SegmentName, StoreTask};
 use bytes::Bytes;
+use cluster::timeouts::REQUEST_HOLD_TIMEOUT;
 use cluster::{LaneId, MonoTime};
 use probes::{RarePath, Rule, follows_rule, reach};
 
@@ -20,8 +21,10 @@ use crate::lanes::data::DataLane;
 /// looks at them this many times meanwhile.
 const LEASE_WAIT_DIVISOR: u32 = 5;
 const LEASE_POLLS: u32 = 40;
-/// Writes wait for a segment to be stored for at most this part of the interval between segments.
+/// Writes of a usual size wait for a segment to be stored for at most this part of the interval between segments.
 const STORE_WAIT_DIVISOR: u32 = 2;
+/// However slow the store is, writes go on after this long, which is well before their deadline.
+const MAX_UNBROKEN_WAIT: Duration = REQUEST_HOLD_TIMEOUT.saturating_sub(Duration::from_millis(500));
 /// A store that takes more than this many intervals for a segment is not slow, but stalled.
 const MAX_PATIENCE_INTERVALS: u32 = 10;
 /// An idle node still stores a segment once in this many intervals, to see that it can.
@@ -39,6 +42,8 @@ pub struct LogWriter {
     in_flight: Option<Vec<SentEntry>>,
     /// How long the store took over each of the last two segments.
     store_times: [Duration; 2],
+    /// Since when writes have been waiting for that segment with no break.
+    full_since: Option<MonoTime>,
     /// The object of the segment that was closed last.
     last_object: String,
     /// That of the stored segment which is to be looked for next.
@@ -106,8 +111,8 @@ impl LogWriter {
     /// The size of the open segment at which [`Self::run`] has something to do.
     pub fn next_threshold_bytes(&self, context: &BackupContext<'_, '_>) -> usize {
         match self.in_flight {
-            Some(_) if context.requests.is_failing() => open_limit_bytes(context),
-            Some(_) => self.paced_limit_bytes(context),
+            Some(_) if self.may_writes_wait(context) => self.paced_limit_bytes(context),
+            Some(_) => open_limit_bytes(context),
             None => context.target.object_bytes,
         }
     }
@@ -174,6 +179,7 @@ impl LogWriter {
         context.send(RequestPurpose::Segment, StoreTask::Put(segment));
         checkpoints.handle_segment_closed(closed_at_us);
         self.open_segment += 1;
+        self.full_since = None;
         (self.open_bytes, self.closed_at, self.in_flight) = (0, context.now.instant, Some(sent));
     }
 
@@ -182,25 +188,32 @@ impl LogWriter {
     fn patience(&self, context: &BackupContext<'_, '_>) -> Duration {
         let interval = context.table.limits().backup_interval;
         let usual = self.store_times[0].min(self.store_times[1]);
-        (2 * usual).clamp(interval / STORE_WAIT_DIVISOR, interval * MAX_PATIENCE_INTERVALS)
+        (2 * usual).clamp(usual_wait(context), interval * MAX_PATIENCE_INTERVALS)
     }
 
     /// How much the open segment may hold by now. A slow store's limit is given out by degrees, so that writes wait often
     /// and briefly, rather than once and beyond their deadline.
     fn paced_limit_bytes(&self, context: &BackupContext<'_, '_>) -> usize {
-        let longest_wait = context.table.limits().backup_interval / STORE_WAIT_DIVISOR;
         let elapsed = context.now.instant - self.closed_at;
-        let share = (elapsed + longest_wait).div_duration_f64(self.patience(context));
+        let share = (elapsed + usual_wait(context)).div_duration_f64(self.patience(context));
         (open_limit_bytes(context) as f64 * share.min(1.0)) as usize
+    }
+
+    /// One large value can fill the log far ahead of its pace. Other writes must not wait for all that time.
+    fn may_writes_wait(&self, context: &BackupContext<'_, '_>) -> bool {
+        let now = context.now.instant;
+        (now - self.closed_at < self.patience(context))
+            && self.full_since.is_none_or(|since| now - since < MAX_UNBROKEN_WAIT)
+            && !context.requests.is_failing()
     }
 
     /// Keeps the open segment within its limit. Writes that outrun a working store wait for it, since
     /// otherwise no checkpoint would ever end. A store that has stalled or is failing is not waited for: the
     /// chains with the most deltas end until the rest fit, which costs those lanes a new checkpoint.
     fn bound(&mut self, context: &mut BackupContext<'_, '_>) {
-        let is_working = (context.now.instant - self.closed_at < self.patience(context))
-            && !context.requests.is_failing();
-        if is_working && (self.open_bytes >= self.paced_limit_bytes(context)) {
+        let is_full = self.open_bytes >= self.paced_limit_bytes(context);
+        self.full_since = self.full_since.or(Some(context.now.instant)).filter(|_| is_full);
+        if is_full && self.may_writes_wait(context) {
             reach(RarePath::WritesAwaitedBackup);
             context.table.set_backup_full(true);
             return;
@@ -222,6 +235,10 @@ impl LogWriter {
             backup.end_chain(owner);
         }
     }
+}
+
+fn usual_wait(context: &BackupContext<'_, '_>) -> Duration {
+    context.table.limits().backup_interval / STORE_WAIT_DIVISOR
 }
 
 /// The most that the open segment may hold. The one in flight counts towards the limit too.

@@ -248,7 +248,7 @@ impl BackupWriter {
         let Self { target, requests, log, checkpoints, surveyor, clock, .. } = self;
         let context = &mut BackupContext { target, requests, table, now };
         let renew_at = log.renew_moments(surveyor.round, context);
-        surveyor.run(log.progress(context).stored_segments, context);
+        surveyor.run(log.progress(context).stored_segments, checkpoints, context);
         checkpoints.run(log.progress(context), context);
         if let Some(clock) = clock.as_mut().filter(|it| !it.has_dated) {
             clock.has_dated = context.table.data_lanes().any(|(_, it)| it.backup().chain.is_some());
@@ -272,8 +272,16 @@ impl BackupWriter {
         let Self { target, requests, log, checkpoints, surveyor, .. } = self;
         let context = &mut BackupContext { target, requests, table, now };
         let is_missing = matches!(outcome, StoreOutcome::Missing);
+        let size_bytes = match *outcome {
+            StoreOutcome::Stored { size_bytes } => size_bytes,
+            _ => 0,
+        };
         match purpose {
-            RequestPurpose::Segment => log.handle_segment_stored(context),
+            RequestPurpose::Segment => {
+                surveyor.handle_segment_stored(log.progress(context).stored_segments, size_bytes);
+                log.handle_segment_stored(context);
+            }
+            RequestPurpose::Part(name) => checkpoints.handle_part_stored(name, size_bytes),
             RequestPurpose::Manifest(name) => checkpoints.handle_manifest_stored(name, context),
             RequestPurpose::Confirmation(name) => match checkpoints.finish(name, context) {
                 Some(_) if is_missing => surveyor.start_afresh(table, now.instant),
@@ -298,7 +306,7 @@ impl BackupWriter {
                 }
             }
             RequestPurpose::Predecessor if is_missing => surveyor.alert(),
-            RequestPurpose::Predecessor | RequestPurpose::Part(_) | RequestPurpose::Prune => {}
+            RequestPurpose::Predecessor | RequestPurpose::Prune => {}
         }
     }
 

@@ -1,7 +1,7 @@
 //! Checks that a restore would take what this node has stored. A store confirms an object as readily if
 //! it is of no use, so no lane counts as backed up before a listing has shown three things:
 //!
-//! - **The store has every object that the lane needs:** its checkpoint's manifest and parts, and each later segment.
+//! - **The store has every object that the lane needs, at its size:** its checkpoint's manifest and parts, and each later segment.
 //! - **No other checkpoint of the lane's slots ranks higher.** One may, if it is from a timeline that the
 //!   cluster has forgotten, or from a recovery that was tried on a copy of the map.
 //! - **It is the store that most owners write to**, and not the empty place where that should be mounted.
@@ -15,7 +15,7 @@
 //! The listing is repeated every few seconds, or in a bucket about every minute, and before each of the operator's rounds, until it shows
 //! that every owner has written there since the round began.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use backup::{
     CatalogSummary, CheckpointName, ListedSlots, LogName, Mark, OBJECTS_PER_LISTING, SlotSpan,
@@ -72,6 +72,8 @@ pub struct StoreSurveyor {
     latest_round: (u64, MonoTime),
     /// The segments below this number have been looked for.
     sought_segments: u64,
+    /// The size of each stored segment that may still be needed.
+    segment_bytes: BTreeMap<u64, u64>,
     /// The last segment that was not found. It may have been pruned.
     missing_segment: Option<u64>,
     surveys: usize,
@@ -106,6 +108,7 @@ impl StoreSurveyor {
             marks: MarkWatcher::new(now),
             latest_round: (0, now),
             sought_segments: 0,
+            segment_bytes: BTreeMap::new(),
             missing_segment: None,
             owners: BTreeSet::new(),
             has_been_reshaped: false,
@@ -162,7 +165,12 @@ impl StoreSurveyor {
     }
 
     /// Begins a survey if one is due. Before a round, it looks for every object that the lanes need.
-    pub fn run(&mut self, stored_segments: u64, context: &mut BackupContext<'_, '_>) {
+    pub fn run(
+        &mut self,
+        stored_segments: u64,
+        writer: &CheckpointWriter,
+        context: &mut BackupContext<'_, '_>,
+    ) {
         let is_bucket = context.target.settings.url.starts_with("s3://");
         if is_bucket {
             self.probe_if_due(context);
@@ -227,18 +235,30 @@ impl StoreSurveyor {
                 name: it.name,
                 taken_at_us: it.taken_at_us,
                 parts: it.parts,
+                part_bytes: it.part_bytes,
             })
             .collect();
         // An unfinished checkpoint needs the new segments too. The last that was found is sought again, since a store
         // that is set back loses its latest first.
         let last_found =
             std::mem::replace(&mut self.sought_segments, stored_segments).saturating_sub(1);
-        let first_segment =
-            served_checkpoints(table).map(|it| it.name.first_segment).fold(last_found, u64::min);
+        let first_segment = served_checkpoints(table)
+            .map(|it| it.name.first_segment)
+            .chain(writer.first_pending_segment())
+            .fold(last_found, u64::min);
+        self.segment_bytes = self.segment_bytes.split_off(&first_segment);
         let segments = first_segment..stored_segments;
         let (mark, is_mark_new) = self.marks.renew(context.target.log, round, period, now);
         let cluster = context.target.cluster;
-        let survey = StoreSurvey { cluster, mark, is_mark_new, checkpoints, segments, only_slots };
+        let survey = StoreSurvey {
+            cluster,
+            mark,
+            is_mark_new,
+            checkpoints,
+            segments,
+            segment_bytes: self.segment_bytes.clone(),
+            only_slots,
+        };
         context.send(RequestPurpose::Survey(round), StoreTask::Survey(survey));
     }
 
@@ -274,6 +294,10 @@ impl StoreSurveyor {
         }
         let has_new_writer = self.beacon.record(beacon, now);
         self.is_alerted |= lacks_object || has_new_writer;
+    }
+
+    pub fn handle_segment_stored(&mut self, number: u64, size_bytes: u64) {
+        self.segment_bytes.insert(number, size_bytes);
     }
 
     /// Has a survey made at once, since an object is missing that may only have been pruned.

@@ -246,3 +246,16 @@ fn known_bug_an_import_that_stops_fails_the_step_of_a_resharding_that_waits_for_
         Ok(if replies.contains("NOREPLICAS") { Outcome::Shown(replies) } else { Outcome::Held })
     })
 }
+
+/// The two sides make the counter dense at different sizes, so its bytes differ (operator9-4).
+#[test]
+fn known_bug_a_source_with_its_own_limit_on_sparse_counters_cannot_cut_over() -> Result<()> {
+    let source = SourceServers::single("redis-server", "--hll-sparse-max-bytes 10000")?;
+    let cluster = TestCluster::start(small_plan())?;
+    cluster.run(&["import", "--from", &source.address(0)])?;
+    let visitors = Vec::from_iter((0..2500).map(|it| it.to_string()));
+    ensure!(source.call(0, &format!("PFADD visitors {}", visitors.join(" ")))? == "1");
+    let refusal = cluster.run(&["cut-over"]).err().context("the bug is gone")?;
+    ensure!(format!("{refusal:#}").contains("visitors"), "{refusal:#}");
+    Ok(())
+}
