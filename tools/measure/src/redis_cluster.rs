@@ -136,5 +136,5 @@ fn wait_to_hear(
 fn call(node: &mut RawClient, words: &str) -> anyhow::Result<String> {
     let reply = node.call(&words.split(' ').collect::<Vec<_>>())?;
     ensure!(!reply.starts_with('-'), "Redis answers `{words}` with {reply}");
-    Ok(reply)
+    Ok(reply.into())
 }

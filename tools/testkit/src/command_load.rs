@@ -82,7 +82,9 @@ impl CommandLoad {
         let mut load = Self {
             connections: (0..connections).map(connect).collect::<Result<_>>()?,
             keys: (0..set.keys).map(key).collect(),
-            script_sha: RawClient::connect(owner)?.call(&["SCRIPT", "LOAD", set.script])?,
+            script_sha: RawClient::connect(owner)?
+                .call(&["SCRIPT", "LOAD", set.script])?
+                .accepted()?,
             random: Rng::new(),
         };
         let (mut batch, mut requests) = (Vec::new(), 0);

@@ -3,10 +3,10 @@
 use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use resp::RespReply;
 
-use crate::TEST_TIMEOUT;
+use crate::{ReplyText, TEST_TIMEOUT};
 
 /// Opens a connection with timeouts on reads and writes.
 pub fn connect(address: impl ToSocketAddrs) -> Result<TcpStream> {
@@ -46,9 +46,31 @@ impl<Stream: Read + Write> RawClient<Stream> {
     }
 
     /// Sends one request, and returns its [reply](Self::reply).
-    pub fn call(&mut self, words: &[&str]) -> Result<String> {
+    pub fn call(&mut self, words: &[&str]) -> Result<ReplyText> {
         self.send(words, 1)?;
         self.reply()
+    }
+
+    /// Sends one request, and fails if its reply is an error.
+    pub fn require(&mut self, words: &[&str]) -> Result<()> {
+        self.send(words, 1)?;
+        self.require_replies(1).with_context(|| format!("`{:.80}` has failed", words.join(" ")))
+    }
+
+    /// Reads `count` replies, and fails at the first that is an error.
+    pub fn require_replies(&mut self, count: usize) -> Result<()> {
+        self.require_replies_or(count, &[])
+    }
+
+    /// Like [`Self::require_replies`], but allows the errors that begin with one of `codes`.
+    pub fn require_replies_or(&mut self, count: usize, codes: &[&str]) -> Result<()> {
+        for _ in 0..count {
+            let reply = self.reply()?;
+            if !codes.iter().any(|code| reply.starts_with(&format!("-{code}"))) {
+                reply.accepted()?;
+            }
+        }
+        Ok(())
     }
 
     /// Sends a request `times` times in one write, and reads nothing.
@@ -66,14 +88,9 @@ impl<Stream: Read + Write> RawClient<Stream> {
         self.next_reply(|_, bytes| bytes.to_vec())
     }
 
-    /// The next reply, as text. An error starts with `-`.
-    pub fn reply(&mut self) -> Result<String> {
-        self.next_reply(|reply, _| match reply {
-            RespReply::Error(error) => format!("-{}", String::from_utf8_lossy(error)),
-            RespReply::Simple(text) | RespReply::Bulk(text) => String::from_utf8_lossy(text).into(),
-            RespReply::Integer(number) => number.to_string(),
-            other => format!("{other:?}"),
-        })
+    /// The next reply, which may be an error.
+    pub fn reply(&mut self) -> Result<ReplyText> {
+        self.next_reply(|reply, _| ReplyText::of(&reply))
     }
 
     fn next_reply<T>(&mut self, convert: impl FnOnce(RespReply<'_>, &[u8]) -> T) -> Result<T> {
@@ -136,5 +153,13 @@ mod tests {
     fn an_interrupted_read_pairs_no_reply_with_a_later_request() {
         let mut client = RawClient::over(InterruptedStream(b"-MOVED\r\n:0\r\n", false));
         assert_eq!(client.own_key().unwrap(), "own:1");
+    }
+
+    #[test]
+    fn an_error_fails_a_required_request() {
+        let mut client = RawClient::over(InterruptedStream(b":-1\r\n-ASK 7\r\n", false));
+        client.require(&["TTL", "key"]).unwrap();
+        let error = client.require(&["LPUSH", "key", "job"]).unwrap_err();
+        assert_eq!(format!("{error:#}"), "`LPUSH key job` has failed: the reply is -ASK 7");
     }
 }

@@ -143,7 +143,7 @@ impl SourceServers {
         let reply =
             RawClient::connect(self.address(server))?.call(&Vec::from_iter(words.split(' ')))?;
         ensure!(!reply.starts_with('-'), "`{words}` got {reply}");
-        Ok(reply)
+        Ok(reply.into())
     }
 
     /// A number in a server's `INFO`.

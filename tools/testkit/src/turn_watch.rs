@@ -33,7 +33,7 @@ impl TurnWatch {
                 if rustix::io::ioctl_fionread(&client.stream)? == 0 {
                     longest = longest.max(spent);
                 } else {
-                    client.reply()?;
+                    client.require_replies(1)?;
                     client.send(&["PING"], 1)?;
                     when_sent = cpu_time(pid)?;
                 }

@@ -9,7 +9,7 @@ use crate::program::small_plan;
 
 pub fn tracking(cluster: &TestCluster, node: usize, options: &[&str]) -> Result<RawClient> {
     let mut client = RawClient::connect(cluster.address(node))?;
-    client.call(&["HELLO", "3"])?;
+    client.require(&["HELLO", "3"])?;
     ensure!(client.call(&[&["CLIENT", "TRACKING", "ON"], options].concat())? == "OK");
     Ok(client)
 }
@@ -35,8 +35,8 @@ fn a_reader_and_a_subscriber_hear_that_a_key_or_a_field_has_expired() -> Result<
         wait_for("the key to be named", TEST_TIMEOUT, || {
             let mut reader = tracking(&cluster, 0, &[])?;
             let mut subscriber = tracking(&cluster, 0, &["BCAST", "PREFIX", "own:", "NOLOOP"])?;
-            subscriber.call(&["HSET", &key, "a", "1", "b", "2"])?;
-            subscriber.call(expire)?;
+            subscriber.require(&["HSET", &key, "a", "1", "b", "2"])?;
+            subscriber.require(expire)?;
             ensure!(reader.call(&["HLEN", &key])? == "2");
             for client in [&mut reader, &mut subscriber] {
                 ensure!(next_invalidation(client)?.as_ref() == Some(&key));

@@ -32,10 +32,10 @@ fn find_and_end_clients(connect: impl Fn() -> Result<RawClient>, key: &str) -> R
     let (mut slow, mut blocked) = (named("slow")?, named("blocked")?);
     blocked.send(&["BLPOP", &format!("{{{key}}}jobs"), "0"], 1)?;
     for _ in 0..100 {
-        busy.call(&["EXISTS", key])?;
+        busy.require(&["EXISTS", key])?;
     }
     busy.send(&["EXISTS", key], 100)?;
-    (0..100).try_for_each(|_| busy.reply().map(drop))?;
+    busy.require_replies(100)?;
     assert_eq!(field_of(&mut operator, "busy", "tot-cmds")?, 201);
     assert_eq!(field_of(&mut operator, "busy", "tot-net-out")?, 5 + 200 * 4);
 
@@ -54,7 +54,7 @@ fn find_and_end_clients(connect: impl Fn() -> Result<RawClient>, key: &str) -> R
         let error = format!("{:#}", closed.expect("the search ends only there"));
         ensure!(error.contains("hung up") || error.contains("reset"), "{name}: {error}");
     }
-    operator.call(&["DEL", key]).map(drop)
+    operator.require(&["DEL", key])
 }
 
 #[test]
@@ -77,7 +77,7 @@ fn a_monitor_that_reads_nothing_takes_little_memory_and_accounts_for_every_comma
     assert_eq!(monitor.call(&["MONITOR"])?, "OK");
     for _ in 0..CALLS / 100 {
         client.send(&["HGET", &key, &word], 100)?;
-        (0..100).try_for_each(|_| client.reply().map(drop))?;
+        client.require_replies(100)?;
     }
     ensure!(field_of(&mut client, "monitor", "omem")? < 1 << 20);
     let (mut shown, mut dropped) = (0, 0);
@@ -107,7 +107,7 @@ fn a_timeout_holds_for_every_node_and_closes_only_clients_that_are_idle() -> Res
 
     // Each connection is used as soon as it is made, so that only `idle` can meet the timeout.
     let mut subscriber = connect()?;
-    subscriber.call(&["SUBSCRIBE", "news"])?;
+    subscriber.require(&["SUBSCRIBE", "news"])?;
     let mut monitor = connect()?;
     assert_eq!(monitor.call(&["MONITOR"])?, "OK");
     let mut blocked = connect()?;

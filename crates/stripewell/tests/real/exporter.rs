@@ -43,13 +43,13 @@ fn the_usual_dashboard_has_its_figures_before_and_after_a_death() -> Result<()> 
     let mut client = RawClient::connect(cluster.address(0))?;
     let key = client.own_key()?;
     let [brief, absent] = ["brief", "absent"].map(|name| format!("{{{key}}}{name}"));
-    client.call(&["SET", &key, &"x".repeat(1000), "EX", "1000"])?;
-    client.call(&["SET", &brief, "1", "PX", "1"])?;
+    client.require(&["SET", &key, &"x".repeat(1000), "EX", "1000"])?;
+    client.require(&["SET", &brief, "1", "PX", "1"])?;
     client.send(&["GET", &key], 5000)?;
-    (0..5000).try_for_each(|_| client.reply().map(drop))?;
-    client.call(&["MGET", &key, &absent, &absent])?;
-    client.call(&["EVAL", "return redis.call('STRLEN', KEYS[1])", "1", &key])?;
-    client.call(&["INCR", &key])?;
+    client.require_replies(5000)?;
+    client.require(&["MGET", &key, &absent, &absent])?;
+    client.require(&["EVAL", "return redis.call('STRLEN', KEYS[1])", "1", &key])?;
+    ensure!(client.call(&["INCR", &key])?.starts_with("-ERR value is not an integer"));
 
     let port = ReservedPort::reserve()?;
     let mut command = Command::new(installed("redis_exporter")?.join("redis_exporter"));
@@ -87,7 +87,7 @@ fn the_usual_dashboard_has_its_figures_before_and_after_a_death() -> Result<()> 
     // The kernel samples CPU time, and may have put all of so little down to the system.
     let mut busy = RawClient::connect(cluster.address(0))?;
     wait_for("CPU time to be counted", TEST_TIMEOUT, || {
-        busy.call(&["EVAL", "for i = 1, 1000000 do end", "0"])?;
+        busy.require(&["EVAL", "for i = 1, 1000000 do end", "0"])?;
         ensure!(metric(&scrape(&port)?, "cpu_user_seconds_total")? > 0.0, "none is");
         Ok(())
     })?;

@@ -62,6 +62,7 @@ fn beside_crowd<T>(slot: Slot, owner: &str, work: impl FnOnce() -> Result<T>) ->
         while !is_over.load(Ordering::Relaxed) {
             conns.iter_mut().try_for_each(|conn| conn.send(&["GET", &hot_key(slot)], 32))?;
             for conn in &mut conns {
+                // The crowd is only load. It is redirected, and refused while the slot moves or has no owner.
                 (0..32).try_for_each(|_| conn.reply().map(drop))?;
             }
             thread::sleep(Duration::from_millis(10));
@@ -187,7 +188,7 @@ fn a_front_carries_shard_channels_and_status_names_it() -> Result<()> {
         ensure!(
             subscriber.exchange(format!("SSUBSCRIBE {channel}\r\n").as_bytes())?.starts_with(b"*3")
         );
-        RawClient::connect(&owner)?.call(&["SPUBLISH", &channel, "hello"])?;
+        RawClient::connect(&owner)?.require(&["SPUBLISH", &channel, "hello"])?;
         ensure!(subscriber.exchange(b"")?.ends_with(b"hello\r\n"));
         await_fronts_in_status(&cluster)
     })

@@ -38,7 +38,7 @@ pub fn write_with_hangup(mut socket: &TcpStream, request: &str) -> Result<()> {
 
 fn used_connection(cluster: &TestCluster) -> Result<TcpStream> {
     let mut client = RawClient::connect(cluster.address(0))?;
-    client.call(&["PING"])?;
+    client.require(&["PING"])?;
     Ok(client.stream)
 }
 
@@ -47,7 +47,7 @@ fn connections_after_outage(address: &str, count: usize) -> Result<Vec<TcpStream
     let mut sockets = Vec::new();
     for _ in 0..count {
         let mut client = RawClient::connect(address)?;
-        client.call(&["PING"])?;
+        client.require(&["PING"])?;
         sockets.push(client.stream);
     }
     sockets.iter().try_for_each(lose_all_input)?;
@@ -129,7 +129,7 @@ fn a_long_pipeline_that_has_timed_out_at_its_node_undoes_nothing() -> Result<()>
     sleep(SILENCES[1]);
     // A shared connection goes on sending until its oldest request times out.
     socket.write_all(b"PING\r\n")?;
-    client.call(&["PING"])?;
+    client.require(&["PING"])?;
     drop(socket);
     assert_eq!(client.call(&["CLIENT", "UNPAUSE"])?, "OK");
     await_only_client(&mut client)?;
@@ -266,7 +266,7 @@ fn nothing_is_popped_for_a_client_that_has_closed_while_its_request_was_held() -
         .write_all(format!("PING\r\nINCR {{{key}}}:count\r\nBLPOP {key} 0\r\n").as_bytes())?;
     assert_eq!(worker.reply()?, "PONG");
     // A request that had to wait for the next turn has been tried by now.
-    client.call(&["PING"])?;
+    client.require(&["PING"])?;
     drop(worker);
     assert_eq!(client.call(&["CLIENT", "UNPAUSE"])?, "OK");
     await_only_client(&mut client)?;
@@ -280,16 +280,16 @@ fn a_write_that_is_left_behind_a_long_request_runs_before_later_ones() -> Result
     let mut client = RawClient::connect(cluster.address(0))?;
     let (key, name) = (client.own_key()?, "a".repeat(1000));
     for number in 0..500 {
-        client.call(&["SET", &format!("{{{key}}}{name}{number}"), ""])?;
+        client.require(&["SET", &format!("{{{key}}}{name}{number}"), ""])?;
     }
     let mut writer = RawClient::connect(cluster.address(0))?;
     writer
         .stream
         .write_all(format!("PING\r\nKEYS *{}b\r\nSET {key} late\r\n", &name[..500]).as_bytes())?;
-    writer.reply()?;
+    writer.require_replies(1)?;
     drop(writer);
     // The node has seen the close by the time that it answers this.
-    client.call(&["PING"])?;
+    client.require(&["PING"])?;
     assert_eq!(client.call(&["SET", &key, "latest", "GET"])?, "late");
     await_only_client(&mut client)?;
     assert_eq!(client.call(&["GET", &key])?, "latest");
@@ -438,7 +438,7 @@ fn known_bug_a_blocked_client_gets_its_element_long_after_an_outage() -> Result<
     let mut worker = used_connection(&cluster)?;
     worker.write_all(format!("BLPOP {key} 0\r\n").as_bytes())?;
     lose_replies(&worker)?;
-    producer.call(&["RPUSH", &key, "job"])?;
+    producer.require(&["RPUSH", &key, "job"])?;
     sleep(Duration::from_secs(15));
     SockRef::from(&worker).detach_filter()?;
     worker.set_read_timeout(Some(Duration::from_secs(6)))?;

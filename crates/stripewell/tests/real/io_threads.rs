@@ -99,7 +99,7 @@ fn a_saturated_node_lends_and_answers_each_client_rightly() -> Result<()> {
             pipeliner.send(&["EVAL", "for i = 1, 2000 do end", "0"], 200)?;
             outcome = std::mem::replace(&mut outcome, Ok(()))
                 .and_then(|()| increment_all(&mut clients, &tag, &mut count));
-            (0..200).try_for_each(|_| pipeliner.reply().map(drop))?;
+            pipeliner.require_replies_or(200, &["OVERLOADED"])?;
         }
         ensure!(thread_time(&cluster, 0, "io-")? > earlier_time + Duration::from_millis(20));
         Ok(())

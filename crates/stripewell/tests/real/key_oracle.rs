@@ -139,7 +139,7 @@ impl KeyOracle {
             match reply.strip_prefix("-MOVED ").and_then(|it| it.split_once(' ')) {
                 Some((_slot, owner)) => address = owner.to_owned(),
                 None if reply.starts_with("-ASK ") => _ = self.client(&address)?.call(&["ASKING"]),
-                None => return Ok(reply),
+                None => return Ok(reply.into()),
             }
         }
         bail!("-TRYAGAIN the nodes send {words:.2?} round in circles")

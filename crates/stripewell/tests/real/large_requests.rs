@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use testkit::known_bug::{Outcome, expect_failure};
 use testkit::raw_client::RawClient;
-use testkit::{ClusterPlan, ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
+use testkit::{ClusterPlan, ProcessId, ReplyText, TEST_TIMEOUT, TestCluster, wait_for};
 
 use crate::fixture::noise;
 use crate::program::small_plan;
@@ -33,7 +33,7 @@ fn expect_long_write_answered(then: impl Fn(&mut RawClient) -> Result<()>) -> Re
     let (cluster, mut client, tag) = start(&[])?;
     for first in (0..MEMBERS).step_by(200) {
         let members = Vec::from_iter((first..first + 200).map(|it| it.to_string()));
-        ask(&mut client, &[vec!["SADD".into(), tag.clone()], members].concat())?;
+        ask(&mut client, &[vec!["SADD".into(), tag.clone()], members].concat())?.accepted()?;
     }
     let (target, mut sources) = (format!("{tag}union"), 4);
     for _ in 0..20 {
@@ -69,7 +69,7 @@ fn a_long_read_of_a_half_closed_client_gets_an_error_and_the_write_behind_it_run
     for number in 0..20_000 {
         client.send(&["SET", &format!("{tag}{}{number}", "a".repeat(1000)), ""], 1)?;
     }
-    (0..20_000).try_for_each(|_| client.reply().map(drop))?;
+    client.require_replies(20_000)?;
 
     let mut client = RawClient::connect(cluster.address(0))?;
     let requests = format!("KEYS *{}b\r\nINCR {tag}count\r\n", "a".repeat(500));
@@ -82,7 +82,7 @@ fn a_long_read_of_a_half_closed_client_gets_an_error_and_the_write_behind_it_run
 }
 
 /// Sends a request until no stall has held it up. A closed connection is an error at once.
-fn ask(client: &mut RawClient, words: &[impl AsRef<[u8]>]) -> Result<String> {
+fn ask(client: &mut RawClient, words: &[impl AsRef<[u8]>]) -> Result<ReplyText> {
     let mut request = redis::Cmd::new();
     words.iter().for_each(|word| _ = request.arg(word.as_ref()));
     wait_for("an answer", TEST_TIMEOUT, || {
@@ -103,7 +103,7 @@ fn a_node_of_160_mib_takes_the_longest_string() -> Result<()> {
     assert_eq!(ask(&mut client, &["DEL", &key])?, "1");
     assert_eq!(ask(&mut client, &["MULTI"])?, "OK");
     assert_eq!(ask(&mut client, &[b"SET", key.as_bytes(), &noise(2, 8 << 20)])?, "QUEUED");
-    ask(&mut client, &["EXEC"])?;
+    ask(&mut client, &["EXEC"])?.accepted()?;
     assert_eq!(ask(&mut client, &["STRLEN", &key])?, "8388608");
     Ok(())
 }

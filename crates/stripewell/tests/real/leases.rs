@@ -74,7 +74,7 @@ fn the_keys_of_living_nodes_are_read_with_no_controller_and_two_nodes_dead() {
                 writers.last_mut().unwrap().send(&["SET", key, "new"], 1)?;
             }
         }
-        writers.iter_mut().try_for_each(|writer| writer.reply().map(drop))?;
+        writers.iter_mut().try_for_each(|writer| writer.require_replies_or(1, &["UNCERTAIN"]))?;
         [0, 1].into_iter().for_each(|node| cluster.kill(ProcessId::Node(node)));
 
         for (_, client, values) in &mut survivors {

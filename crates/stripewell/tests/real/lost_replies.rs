@@ -182,7 +182,7 @@ fn lettuce_runs_no_part_of_a_transaction_whose_connection_to_a_node_has_broken()
             StockClient::start(program.args(["--owner-of", &key]).args(cluster.addresses()))?;
         assert_eq!(client.ask_until_ok(&format!("{key} before"))?, "OK");
         assert_eq!(client.ask("MULTI")?, "OK");
-        other.call(&["CLIENT", "KILL", "TYPE", "normal"])?;
+        other.require(&["CLIENT", "KILL", "TYPE", "normal"])?;
         client.ask(&format!("{key} torn"))?;
         let outcome = client.ask("EXEC")?;
         assert_eq!(client.ask_until_ok(&key)?, "before");
@@ -200,7 +200,7 @@ fn a_subscriber_of_redis_py_listens_on_when_its_connection_ends() -> Result<()> 
     let mut subscriber = program.args(proxies.addresses()).spawn()?;
     let mut publisher = RawClient::connect(cluster.address(0))?;
     let status = wait_for("the subscriber to end", TEST_TIMEOUT, || {
-        publisher.call(&["PUBLISH", "news", BREAKING_VALUE])?;
+        publisher.require(&["PUBLISH", "news", BREAKING_VALUE])?;
         subscriber.try_wait()?.context("it has yet to hear three messages")
     });
     subscriber.kill()?;

@@ -111,7 +111,7 @@ fn tracked_keys_stay_within_the_bound() -> Result<()> {
     let cluster = TestCluster::start(small_plan())?;
     let mut client = RawClient::connect(cluster.address(0))?;
     let (tag, padding) = (client.own_key()?, "x".repeat(900));
-    client.call(&["HELLO", "3"])?;
+    client.require(&["HELLO", "3"])?;
     ensure!(client.call(&["CLIENT", "TRACKING", "ON"])? == "OK");
     for batch in 0..600 {
         let keys = Vec::from_iter((0..100).map(|key| format!("{{{tag}}}{batch}:{key}{padding}")));

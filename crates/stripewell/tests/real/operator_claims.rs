@@ -199,7 +199,7 @@ fn the_lanes_of_a_node_that_runs_again_out_of_the_controllers_reach_are_not_give
             }
             cluster.restart(restarted)?;
             wait_for("the node to answer", TEST_TIMEOUT, || {
-                RawClient::connect(cluster.address(1))?.call(&["PING"])
+                RawClient::connect(cluster.address(1))?.require(&["PING"])
             })?;
             let words = format!(
                 "accept-loss --yes --silent-nodes-are-stopped --unverified-keys keep --controller {}",

@@ -109,7 +109,7 @@ fn status_names_a_hot_key_and_the_http_port_does_not() -> Result<()> {
     let key = format!("{{{}}}:secret-token", client.own_key()?);
     let mut press = || {
         client.send(&["GET", &key], 2000)?;
-        (0..2000).try_for_each(|_| client.reply().map(drop))
+        client.require_replies_or(2000, &["OVERLOADED"])
     };
     wait_for("the hot key", TEST_TIMEOUT, || {
         press()?;

@@ -25,14 +25,14 @@ fn panics_in_commands_and_in_maintenance_end_no_node() -> Result<()> {
         ["kept", "panic:transaction", "panic:lone-read", "panic:maintenance"]
             .map(|name| format!("{tag}{name}"));
     oracle.during(|| {
-        client.call(&["MSET", &kept, "old", &read, "value"])?;
+        client.require(&["MSET", &kept, "old", &read, "value"])?;
         for _ in 0..100 {
             let reply = client.call(&["MSET", &kept, "new", &refused, "new"])?;
             ensure!(reply.contains("ERR the request met a bug"), "{reply}");
             ensure!(client.call(&["GET", &kept])?.contains("old"));
             ensure!(client.call(&["GET", &read])?.contains("value"));
         }
-        client.call(&["SET", &expiring, "value", "PX", "1"]).map(drop)
+        client.require(&["SET", &expiring, "value", "PX", "1"])
     })?;
     await_status(&cluster, "both warnings", |status| {
         let warns = |text| status.warnings.iter().any(|warning| warning.contains(text));

@@ -67,7 +67,7 @@ fn subscribers_get_every_message_in_order_through_a_drain_and_two_kills() -> Res
     let mut of_all = subscribed(&cluster, 0, ["PSUBSCRIBE", "room:*"])?;
     let mut of_each = subscribed(&cluster, 1, ["SUBSCRIBE", &room_of(0)])?;
     for room in 1..64 {
-        of_each.call(&["SUBSCRIBE", &room_of(room)])?;
+        of_each.require(&["SUBSCRIBE", &room_of(room)])?;
     }
     let mut publisher = RawClient::connect(cluster.address(2))?;
     let has_ended = std::sync::atomic::AtomicBool::new(false);
@@ -116,7 +116,7 @@ fn at_owner(cluster: &TestCluster, words: &[&str]) -> Result<String> {
         for node in cluster.running_nodes() {
             let reply = RawClient::connect(cluster.address(node))?.call(words)?;
             if !reply.starts_with('-') {
-                return Ok(reply);
+                return Ok(reply.into());
             }
         }
         anyhow::bail!("each has refused it")
@@ -133,7 +133,7 @@ fn a_subscriber_that_never_reads_is_closed_and_the_others_lose_nothing() -> Resu
     let (payload, before) = ("x".repeat(64 << 10), cluster.resident_bytes(0)?);
     let mut peak = before;
     for _ in 0..MESSAGES {
-        publisher.call(&["PUBLISH", "news", &payload])?;
+        publisher.require(&["PUBLISH", "news", &payload])?;
         assert_eq!(next_message(&mut reader)?[1], payload);
         peak = peak.max(cluster.resident_bytes(0)?);
     }

@@ -82,7 +82,7 @@ fn one_fault_maps_only_a_little_of_the_program() -> Result<()> {
         ensure!(info.contains("cluster_state:ok"), "{info}");
         Ok(())
     })?;
-    client.call(&["PING"])?;
+    client.require(&["PING"])?;
     let program = MMapPath::Path(node.exe()?);
     let of_program = node.maps()?.into_iter().filter(|it| it.pathname == program);
     let code = of_program.filter(|it| it.perms.contains(MMPermissions::EXECUTE));

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use rustix::process::Signal;
 use testkit::program::CapturedRun;
 use testkit::raw_client::RawClient;
-use testkit::{ClusterPlan, ReservedPort};
+use testkit::{ClusterPlan, ReplyText, ReservedPort};
 
 use crate::fixture::with_cluster;
 use crate::program::{small_plan, stripewell};
@@ -39,7 +39,7 @@ fn survives(attack: impl FnOnce(&mut RawClient) -> Result<()>) {
     );
 }
 
-fn eval(client: &mut RawClient, script: &str) -> Result<String> {
+fn eval(client: &mut RawClient, script: &str) -> Result<ReplyText> {
     client.call(&["EVAL_RO", script, "0"])
 }
 
@@ -70,7 +70,8 @@ fn looping_over_a_sparse_table_harms_no_node() {
     let table = sparse_table((0..30).rev().map(|power| 1 << power), 0);
     survives(|client| {
         for call in ["sort(t, rawequal)", "remove(t, 1)", "foreachi(t, redis.log)"] {
-            eval(client, &format!("{table} table.{call}"))?;
+            client.send(&["EVAL_RO", &format!("{table} table.{call}"), "0"], 1)?;
+            client.require_replies_or(1, &["ERR"])?;
         }
         Ok(())
     });
@@ -93,11 +94,13 @@ fn long_strings_harm_no_node() {
 #[test]
 fn long_chains_of_operators_harm_no_node() {
     survives(|client| {
-        client.call(&["MULTI"])?;
+        client.require(&["MULTI"])?;
         for number in 0..20 {
-            eval(client, &format!("return {}'{number}'", "''or".repeat(16_000)))?;
+            eval(client, &format!("return {}'{number}'", "''or".repeat(16_000)))?.accepted()?;
         }
-        client.call(&["EXEC"]).map(drop)
+        client.send(&["EXEC"], 1)?;
+        // The transaction may be rolled back for the time that it takes.
+        client.require_replies_or(1, &["ERR"])
     });
 }
 

@@ -81,11 +81,11 @@ fn connect(cluster: &TestCluster) -> Result<(RawClient, String)> {
 
 /// Runs a transaction that writes `key`, and then has no end. It must be rolled back.
 fn overrun(client: &mut RawClient, key: &str) -> Result<()> {
-    client.call(&["MULTI"])?;
-    client.call(&["SET", key, "rolled back"])?;
+    client.require(&["MULTI"])?;
+    client.require(&["SET", key, "rolled back"])?;
     client.send(&["EVAL", SLOW_SCRIPT, "1", key], 20)?;
-    (0..20).try_for_each(|_| client.reply().map(drop))?;
-    client.call(&[
+    client.require_replies(20)?;
+    client.require(&[
         "EVAL",
         "local a = ('a'):rep(1e6) while true do local _ = a < a end",
         "1",
@@ -101,7 +101,7 @@ fn overrun(client: &mut RawClient, key: &str) -> Result<()> {
 fn a_pipeline_of_slow_scripts_replaces_nobody() -> Result<()> {
     replaces_nobody(|client, key| {
         client.send(&["EVAL", SLOW_SCRIPT, "1", key], 150)?;
-        (0..150).try_for_each(|_| client.reply().map(drop))
+        client.require_replies(150)
     })
 }
 
@@ -140,7 +140,7 @@ fn cheap_requests_go_ahead_of_a_crowd_of_costly_ones() -> Result<()> {
         let mut hogs = Vec::new();
         for _ in 0..300 {
             let mut hog = RawClient::connect(cluster.address(0))?;
-            hog.call(&["CLIENT", "SETNAME", "hog"])?;
+            hog.require(&["CLIENT", "SETNAME", "hog"])?;
             hogs.push(hog);
         }
         for hog in &mut hogs {
@@ -177,7 +177,7 @@ fn cheap_requests_go_ahead_of_a_crowd_that_only_looks_cheap() -> Result<()> {
             let mut hogs = Vec::new();
             for _ in 0..200 {
                 let mut hog = RawClient::connect(cluster.address(0))?;
-                (0..2).try_for_each(|_| hog.call(&["EVAL", "return 1", "0"]).map(drop))?;
+                (0..2).try_for_each(|_| hog.require(&["EVAL", "return 1", "0"]))?;
                 hogs.push(hog);
             }
             // The crowd arrives at once, and the node itself counts the answers, each of which is an error.
@@ -223,7 +223,7 @@ fn a_get_overtakes_a_crowd_that_has_waited(crowd: usize, head_start: usize) -> R
     let (mut cheap, key) = connect(&cluster)?;
     let hogs = (0..crowd).map(|_| RawClient::connect(cluster.address(0)));
     let mut hogs = hogs.collect::<Result<Vec<_>, _>>()?;
-    hogs.iter_mut().try_for_each(|hog| hog.call(&["PING"]).map(drop))?;
+    hogs.iter_mut().try_for_each(|hog| hog.require(&["PING"]))?;
 
     // The node wakes without a lease, so every script has to wait for one. It must keep its lanes.
     cluster.pause(ProcessId::Controller(0));
@@ -263,7 +263,7 @@ fn a_large_write_that_needs_room_and_permits_is_saved_beside_a_crowd() -> Result
     for hog in &mut hogs {
         hog.send(&["EVAL", "while true do end", "1", &key], 500)?;
     }
-    hogs.iter_mut().try_for_each(|hog| hog.reply().map(drop))?;
+    hogs.iter_mut().try_for_each(|hog| hog.require_replies_or(1, &["ERR", "OVERLOADED"]))?;
 
     let mut random = 1_u64;
     let value = String::from_iter((0..1_000_000).map(|_| {
@@ -284,7 +284,7 @@ fn sweeps_end_though_their_clients_hangups_are_stuck_behind_unread_input() -> Re
     for number in 0..20_000 {
         client.send(&["SET", &format!("{{{tag}}}{}{number}", "a".repeat(1000)), ""], 1)?;
     }
-    (0..20_000).try_for_each(|_| client.reply().map(drop))?;
+    client.require_replies(20_000)?;
 
     let (slow_pattern, padding) = (format!("*{}b", "a".repeat(500)), b"PING\r\n".repeat(20_000));
     for _ in 0..20 {
@@ -307,7 +307,7 @@ fn sweeps_end_when_their_clients_have_gone() -> Result<()> {
     for number in 0..2000 {
         client.send(&["SET", &format!("{{{tag}}}{}{number}", "a".repeat(1000)), ""], 1)?;
     }
-    (0..2000).try_for_each(|_| client.reply().map(drop))?;
+    client.require_replies(2000)?;
 
     let mut half_closed = RawClient::connect(cluster.address(0))?;
     half_closed.send(&["KEYS", "nothing*"], 1)?;

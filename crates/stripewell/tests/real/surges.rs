@@ -95,7 +95,7 @@ fn measure_capacity(client: &mut RawClient, key: &str) -> Result<f64> {
     const REQUESTS: usize = 300;
     let began = Instant::now();
     client.send(&["EVAL", COUNT_SLOWLY, "1", &format!("{{{key}}}trial")], REQUESTS)?;
-    (0..REQUESTS).try_for_each(|_| client.reply().map(drop))?;
+    client.require_replies(REQUESTS)?;
     Ok(REQUESTS as f64 / began.elapsed().as_secs_f64())
 }
 

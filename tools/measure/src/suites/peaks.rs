@@ -272,7 +272,7 @@ impl PeakRun<'_> {
         for address in self.servers.cluster.addresses() {
             let mut writer = RawClient::connect(&address)?;
             let key = writer.own_key()?;
-            writer.call(&["SET", &key, &"x".repeat(4000), "EX", "60"])?;
+            writer.require(&["SET", &key, &"x".repeat(4000), "EX", "60"])?;
             for _ in 0..UNREAD_CLIENTS_PER_NODE {
                 let mut client = RawClient::connect(&address)?;
                 client.stream.set_write_timeout(Some(Duration::from_millis(20)))?;

@@ -158,7 +158,7 @@ fn repeats_each_kind_of_request(table: &mut Table) -> Result<()> {
 
 /// `keyless` is a script that takes its key as an argument. `drain` is a pipeline of `LLEN` and `LMPOP`.
 fn finds_keys_in_any_position(table: &mut Table) -> Result<()> {
-    table.direct.call(&["RPUSH", "jobs", "a"])?;
+    table.direct.require(&["RPUSH", "jobs", "a"])?;
     for line in ["0 keyless counted -", "0 drain jobs -"] {
         let (answer, tickets) = table.ask(line, &[LoseReply, FallSilent])?;
         ensure!(answer == "ok 1" && tickets.len() == 2, "`{line}` gave `{answer}`, {tickets:?}");
@@ -228,7 +228,7 @@ fn waits_out_a_blocking_command(table: &mut Table) -> Result<()> {
     let mut pusher = RawClient::connect(table._servers.0.port.address())?;
     let pushing = thread::spawn(move || {
         thread::sleep(Duration::from_secs(3));
-        pusher.call(&["RPUSH", "queue", "7", "8"])
+        pusher.require(&["RPUSH", "queue", "7", "8"])
     });
     let (answer, tickets) = table.ask("0 pop queue queue", &[LoseReply, Pass])?;
     pushing.join().expect("it does not panic")?;
@@ -306,7 +306,7 @@ fn a_command_that_a_library_splits_by_slot_runs_once_in_each() -> Result<()> {
     let [one, other] = [0, 1].map(|slot| commands::tag_of(cluster::HashSlot(slot)));
     for library in ["redis-py", "asyncio", "lettuce"] {
         let mut table = Table::set(library, Mode::Nodes, unix_seconds()?)?;
-        table.direct.call(&["MSET", &one, "1", &other, "2"])?;
+        table.direct.require(&["MSET", &one, "1", &other, "2"])?;
         let (answer, tickets) = table.ask(&format!("0 delete {one} {other}"), &[LoseReply])?;
         assert_eq!((answer.as_str(), tickets.len()), ("ok 2", 1), "{library}");
     }

@@ -83,7 +83,7 @@ fn assert_exact_while(
 fn assert_exact_while_links_break(cluster: &TestCluster, gateway: &TestGateway) -> Result<()> {
     assert_exact_while(gateway, |await_rounds| {
         for address in cluster.addresses().iter().cycle().take(40) {
-            RawClient::connect(address)?.call(&["CLIENT", "KILL", "TYPE", "normal"])?;
+            RawClient::connect(address)?.require(&["CLIENT", "KILL", "TYPE", "normal"])?;
             await_rounds()?;
         }
         Ok(())
@@ -224,7 +224,7 @@ fn a_repeat_closes_only_the_subscribers_of_the_channels_that_its_request_has_pub
     let key = owner.own_key()?;
     let gateway = TestGateway::start(&cluster, "")?;
     let (mut client, mut bystander) = (gateway.client()?, gateway.client()?);
-    bystander.call(&["SUBSCRIBE", "weather"])?;
+    bystander.require(&["SUBSCRIBE", "weather"])?;
     let now_us = owner.call(&["EVAL", "return redis.call('time')[1] * 1e6", "0"])?.parse()?;
     let requests = [
         format!(
@@ -235,14 +235,14 @@ fn a_repeat_closes_only_the_subscribers_of_the_channels_that_its_request_has_pub
     ];
     for (request, count) in requests.iter().zip(1..) {
         let mut subscriber = RawClient::connect(cluster.address(1))?;
-        subscriber.call(&["PSUBSCRIBE", "n*"])?;
+        subscriber.require(&["PSUBSCRIBE", "n*"])?;
         let first = pipeline(&mut client, request)?;
         ensure!(first.concat().ends_with(&format!(r":{count}\r\n")), "{first:?}");
         ensure!(subscriber.exchange(b"")?.ends_with(b"sold\r\n"));
         assert_eq!(pipeline(&mut client, request)?, first);
         assert_eq!(read_until_closed(subscriber.stream)?, b"");
     }
-    client.call(&["PUBLISH", "weather", "rain"])?;
+    client.require(&["PUBLISH", "weather", "rain"])?;
     ensure!(bystander.exchange(b"")?.ends_with(b"rain\r\n"));
     Ok(())
 }

@@ -254,7 +254,7 @@ fn known_bug_a_gateway_cannot_count_or_flush_keys_while_slots_keep_moving() -> R
     })?;
     let reply = gateway.client()?.call(&["DBSIZE"])?;
     ensure!(reply == "0" || reply.starts_with("-TRYAGAIN"), "{reply}");
-    expect_failure(|| Ok(if reply == "0" { Outcome::Held } else { Outcome::Shown(reply) }))
+    expect_failure(|| Ok(if reply == "0" { Outcome::Held } else { Outcome::Shown(reply.into()) }))
 }
 
 /// A gateway to a node at which `answer` gives the replies that matter. It is told whether the link has carried a

@@ -265,7 +265,7 @@ fn a_gateway_knows_a_repeat_of_a_write_that_was_answered_during_its_pause() -> R
     drop(first);
     second.send(&["INCR", "count"], 1)?;
     gateway.process.resume();
-    second.reply()?;
+    second.require_replies_or(1, &["UNCERTAIN"])?;
     assert_eq!(second.call(&["GET", "count"])?, "1");
     Ok(())
 }
@@ -418,7 +418,7 @@ fn a_gateway_that_stops_keeps_no_reply_to_a_lone_request_back() -> Result<()> {
     wait_for("a prompt close", TEST_TIMEOUT, || {
         let mut gateway = TestGateway::start(&cluster, "")?;
         let mut client = gateway.client()?;
-        client.call(&["CLIENT", "SETINFO", "LIB-NAME", "redis-py"])?;
+        client.require(&["CLIENT", "SETINFO", "LIB-NAME", "redis-py"])?;
         ensure!(client.call(&["SET", "key", &"v".repeat(8000)])? == "OK");
         let began = Instant::now();
         gateway.process.signal(Signal::TERM);

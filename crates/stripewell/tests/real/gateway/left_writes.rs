@@ -27,7 +27,7 @@ impl LockedSlot {
 
     fn unlock(mut self) -> Result<()> {
         assert_eq!(self.control.call(&["SCRIPT", "KILL"])?, "OK", "the lock has ended too soon");
-        self.script.reply().map(drop)
+        self.script.require_replies_or(1, &["ERR"])
     }
 }
 

@@ -113,7 +113,7 @@ fn assert_nothing_passes_a_gap(end: fn(&mut TestCluster, ProcessId) -> Result<()
     let (home, receiver) = ((taker + 1) % 4, (taker + 2) % 4);
     let channel = RawClient::connect(cluster.address(home))?.own_key()?;
     let mut subscriber = RawClient::connect(cluster.address(receiver))?;
-    subscriber.call(&["SUBSCRIBE", &channel])?;
+    subscriber.require(&["SUBSCRIBE", &channel])?;
     // The map must not tell of the node's end, which would close the subscriber.
     cluster.pause(ProcessId::Controller(0));
     cluster.network().set(ProcessId::Node(taker), ProcessId::Node(receiver), LinkMode::Cut);
@@ -210,7 +210,7 @@ fn no_message_overtakes_one_whose_link_to_its_node_has_broken() -> Result<()> {
     let taker =
         find_node(&cluster, &["INFO", "commandstats"], |stats| stats.contains("cmdstat_publish"))?;
     let mut subscriber = RawClient::connect(cluster.address(taker))?;
-    subscriber.call(&["PSUBSCRIBE", "room*"])?;
+    subscriber.require(&["PSUBSCRIBE", "room*"])?;
     let mut admin = RawClient::connect(cluster.address(taker))?;
     let earlier = String::from_iter((0..16).map(|room| format!("PUBLISH room{room} earlier\r\n")));
 
@@ -220,9 +220,9 @@ fn no_message_overtakes_one_whose_link_to_its_node_has_broken() -> Result<()> {
     publisher.stream.write_all(earlier.as_bytes())?;
     await_messages(&mut admin, 17)?;
     admin.call(&["CLIENT", "KILL", "TYPE", "normal"])?.parse::<u64>()?;
-    (0..16).try_for_each(|_| publisher.reply().map(drop))?;
+    publisher.require_replies_or(16, &["UNCERTAIN"])?;
     for room in 0..16 {
-        publisher.call(&["PUBLISH", &format!("room{room}"), "later"])?;
+        publisher.require(&["PUBLISH", &format!("room{room}"), "later"])?;
     }
     for _ in 0..16 {
         let message = subscriber.exchange(b"")?;
@@ -244,7 +244,7 @@ fn no_message_overtakes_an_uncertain_one_that_waits_behind_an_unsaved_write() ->
         (RawClient::connect(&address)?, RawClient::connect(&address)?);
     // The key names a channel too, whose home is then that node.
     let key = admin.own_key()?;
-    subscriber.call(&["SUBSCRIBE", &key])?;
+    subscriber.require(&["SUBSCRIBE", &key])?;
     cluster.pause(ProcessId::Controller(0));
     let mut others = (0..4).filter(|&node| node != taker).map(ProcessId::Node);
     let parity = loop {
@@ -271,8 +271,8 @@ fn no_message_overtakes_an_uncertain_one_that_waits_behind_an_unsaved_write() ->
     gateway.process.resume();
     await_messages(&mut admin, 2)?;
     admin.call(&["CLIENT", "KILL", "TYPE", "normal"])?.parse::<u64>()?;
-    publisher.reply()?;
-    publisher.call(&["PUBLISH", &key, "later"])?;
+    publisher.require_replies_or(1, &["UNCERTAIN"])?;
+    publisher.require(&["PUBLISH", &key, "later"])?;
     cluster.resume(parity);
     let message = subscriber.exchange(b"")?;
     ensure!(message.ends_with(b"earlier\r\n"), "{}", message.escape_ascii());
@@ -310,7 +310,7 @@ fn a_script_s_message_waits_for_its_pipeline_s_writes_in_other_slots() -> Result
     let (mut slow, mut subscriber) =
         (RawClient::connect(cluster.address(0))?, RawClient::connect(cluster.address(1))?);
     let (written, other) = (slow.own_key()?, subscriber.own_key()?);
-    subscriber.call(&["SUBSCRIBE", "news"])?;
+    subscriber.require(&["SUBSCRIBE", "news"])?;
     let mut publisher = gateway.client()?;
     pipeline(&mut publisher, &format!("SET {written} old, GET {other}"))?;
     assert_eq!(slow.call(&["CLIENT", "PAUSE", "500", "WRITE"])?, "OK");
@@ -340,7 +340,7 @@ fn a_script_that_hides_its_call_writes_once_and_publishes_once_and_in_order() ->
     let cluster = TestCluster::start(small_plan())?;
     let gateway = TestGateway::start(&cluster, "")?;
     let (mut publisher, mut subscriber) = (gateway.client()?, gateway.client()?);
-    subscriber.call(&["SUBSCRIBE", "news"])?;
+    subscriber.require(&["SUBSCRIBE", "news"])?;
     let script = "\"local count = redis.call('incr',KEYS[1]) redis.pcall('pub'..'lish','news',KEYS[1]) return count\"";
     let calls = Vec::from_iter((0..40).map(|key| format!("EVAL {script} 1 {key}")));
     let replies = pipeline(&mut publisher, &calls.join(", "))?;
@@ -365,7 +365,7 @@ fn no_publisher_passes_a_script_that_hides_its_call() -> Result<()> {
     let (mut publisher, mut subscriber) = (gateway.client()?, gateway.client()?);
     let second = format!("EVAL \"{SCRIPT} return 2\" 1 b second");
     pipeline(&mut publisher, &format!("MULTI, {second}, EXEC"))?;
-    subscriber.call(&["SUBSCRIBE", "news"])?;
+    subscriber.require(&["SUBSCRIBE", "news"])?;
     pipeline(&mut publisher, &format!("EVAL \"{SCRIPT}\" 1 a first, {second}"))?;
     ensure!(subscriber.exchange(b"")?.ends_with(b"first\r\n"));
     ensure!(subscriber.exchange(b"")?.ends_with(b"second\r\n"));
@@ -383,7 +383,7 @@ fn a_reading_script_that_hides_its_call_is_answered_before_a_read_of_its_key() -
     let cluster = TestCluster::start(small_plan())?;
     let gateway = TestGateway::start(&cluster, "")?;
     let (mut publisher, mut subscriber) = (gateway.client()?, gateway.client()?);
-    subscriber.call(&["SUBSCRIBE", "news"])?;
+    subscriber.require(&["SUBSCRIBE", "news"])?;
     let script = "EVAL_RO \"redis.call('pub'..'lish','news','text') return 7\" 1 a";
     let replies = pipeline(&mut publisher, &format!("{script}, GET a"))?;
     ensure!(replies[0].ends_with(r":7\r\n") && replies[1].ends_with(r"$-1\r\n"), "{replies:?}");
@@ -403,7 +403,7 @@ fn publish_past_a_cut(command: &str) -> Result<String> {
         RawClient::connect(cluster.address(2))?.own_key()?,
     ];
     let channel = &keys[1];
-    subscriber.call(&["SUBSCRIBE", channel])?;
+    subscriber.require(&["SUBSCRIBE", channel])?;
     let mut publish = |key: &str, text: &str| -> Result<()> {
         let replies = pipeline(
             &mut publisher,
@@ -425,9 +425,9 @@ fn a_blocked_subscriber_of_a_gateway_gets_its_messages_or_is_closed() -> Result<
     let cluster = TestCluster::start(small_plan())?;
     let gateway = TestGateway::start(&cluster, "")?;
     let (mut subscriber, mut publisher) = (gateway.client()?, gateway.client()?);
-    subscriber.call(&["HELLO", "3"])?;
+    subscriber.require(&["HELLO", "3"])?;
     subscriber.exchange(b"SUBSCRIBE news\r\nBLPOP jobs 0\r\n")?;
-    publisher.call(&["PUBLISH", "news", "text"])?;
+    publisher.require(&["PUBLISH", "news", "text"])?;
     ensure!(subscriber.exchange(b"")?.ends_with(b"text\r\n"));
 
     for address in cluster.addresses() {

@@ -119,7 +119,7 @@ fn a_gateway_answers_as_a_single_redis_does() -> Result<()> {
     for protocol in ["2", "3"] {
         let (mut ours, mut theirs) = (gateway.client()?, RawClient::connect(redis.address(0))?);
         ensure!(!ours.call(&["HELLO", protocol])?.starts_with('-'));
-        theirs.call(&["HELLO", protocol])?;
+        theirs.require(&["HELLO", protocol])?;
         for (ours, theirs) in
             pipeline(&mut ours, COMMANDS)?.into_iter().zip(pipeline(&mut theirs, COMMANDS)?)
         {
@@ -285,7 +285,7 @@ fn a_gateway_holds_back_a_client_that_does_not_read_and_closes_one_that_holds_to
     assert_eq!(slow.call(&["SET", "large", &value])?, "OK");
     slow.send(&["GET", "large"], 300)?;
 
-    greedy.call(&["MULTI"])?;
+    greedy.require(&["MULTI"])?;
     ensure!(
         (0..100).any(|_| greedy.call(&["SET", "queued", &value]).is_err()),
         "100 MiB are queued"

@@ -71,7 +71,7 @@ fn a_cheap_request_does_not_wait_behind_a_gateway_s_crowd_of_costly_ones() -> Re
     // A link that is opened only now must not hold its clients up behind its first script either.
     wait_for("a new shared link to send a script away", TEST_TIMEOUT, || {
         for _ in 0..20 {
-            bystander.call(&["EVAL", script, "1", "count"])?;
+            bystander.require(&["EVAL", script, "1", "count"])?;
         }
         for address in cluster.addresses() {
             let mut link = RawClient::connect(address)?;

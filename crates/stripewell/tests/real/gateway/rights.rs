@@ -110,8 +110,8 @@ fn a_subscriber_hears_only_what_its_present_user_may_know() -> Result<()> {
     })?;
     ensure!(event.ends_with(b"low:{tag}\r\n"), "{}", event.escape_ascii());
 
-    root.call(&["HELLO", "3"])?;
-    root.call(&["SUBSCRIBE", "hidden"])?;
+    root.require(&["HELLO", "3"])?;
+    root.require(&["SUBSCRIBE", "hidden"])?;
     root.send(&["AUTH", "low", "secret"], 1)?;
     read_until_closed(root.stream).map(drop)
 }
@@ -132,14 +132,14 @@ fn a_divided_transaction_publishes_nothing_of_a_write_that_is_forbidden() -> Res
     let (cluster, _users) = cluster_with_users()?;
     let gateway = TestGateway::start(&cluster, "--divide transactions")?;
     let (mut publisher, mut subscriber) = (log_in(&gateway, "low")?, log_in(&gateway, "root")?);
-    subscriber.call(&["SUBSCRIBE", "low:news"])?;
+    subscriber.require(&["SUBSCRIBE", "low:news"])?;
     for message in
         ["PUBLISH low:news false", "EVAL redis.call(unpack(ARGV)) 1 low:a PUBLISH low:news false"]
     {
         let requests = format!("MULTI, SET low:a 1, SET b 1, EXPIRE low:a 99, {message}, EXEC");
         ensure!(pipeline(&mut publisher, &requests)?[5].contains("-> -"));
     }
-    publisher.call(&["PUBLISH", "low:news", "true"])?;
+    publisher.require(&["PUBLISH", "low:news", "true"])?;
     ensure!(subscriber.exchange(b"")?.ends_with(b"true\r\n"));
     Ok(())
 }

@@ -29,7 +29,7 @@ fn assert_same_replies(
 fn connect_to_owner(cluster: &TestCluster, login: &[&str]) -> Result<RawClient> {
     for address in cluster.addresses() {
         let mut client = RawClient::connect(address)?;
-        client.call(login)?;
+        client.require(login)?;
         if !client.call(&["GET", "a"])?.starts_with("-MOVED") {
             return Ok(client);
         }

@@ -34,7 +34,7 @@ fn clients_share_the_reads_of_a_hot_key_and_each_gets_all_of_a_long_value() -> R
     let mut owner = RawClient::connect(cluster.address(0))?;
     let key = owner.own_key()?;
     let mut readers = (0..40).map(|_| gateway.client()).collect::<Result<Vec<_>>>()?;
-    readers.iter_mut().try_for_each(|reader| reader.call(&["PING"]).map(drop))?;
+    readers.iter_mut().try_for_each(|reader| reader.require(&["PING"]))?;
     for value in ["short".to_owned(), "long".repeat(50_000)] {
         assert_eq!(owner.call(&["SET", &key, &value])?, "OK");
         let calls_before = calls_of(&mut owner, "get")?;

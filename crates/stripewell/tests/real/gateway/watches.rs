@@ -308,5 +308,5 @@ fn limit_a_watched_transaction_runs_twice_if_a_proxy_loses_its_reply() -> Result
     let mut client = gateway.client()?;
     pipeline(&mut client, "multi, incr coins, exec")?;
     let coins = client.call(&["get", "coins"])?;
-    expect_failure(|| Ok(if coins == "1" { Outcome::Held } else { Outcome::Shown(coins) }))
+    expect_failure(|| Ok(if coins == "1" { Outcome::Held } else { Outcome::Shown(coins.into()) }))
 }

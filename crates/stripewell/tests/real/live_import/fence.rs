@@ -75,9 +75,9 @@ fn a_stray_write_to_the_source_is_reported_and_kept_until_it_is_given_up() -> Re
     let stray = "redis.call('SET', 'string:1', 'stray')";
     for words in [&["MULTI"][..], &["ACL", "SETUSER", "default", "allkeys"], &["EVAL", stray, "0"]]
     {
-        client.call(words)?;
+        client.require(words)?;
     }
-    client.call(&["EXEC"])?;
+    client.require(&["EXEC"])?;
     await_import(&cluster, "a report", |import| {
         import.problem().is_some_and(|problem| problem.contains("let clients in"))
     })?;
@@ -103,7 +103,7 @@ fn stray_writes_are_remembered_though_the_source_forgets_them_and_its_worker_die
         "EXEC",
         "SAVE",
     ] {
-        client.call(&Vec::from_iter(words.split(' ')))?;
+        client.require(&Vec::from_iter(words.split(' ')))?;
     }
     await_problem(&cluster, "let clients in")?;
     await_status(&cluster, "the map to know", |status| {
@@ -131,7 +131,7 @@ fn a_stray_write_to_a_key_that_keeps_changing_is_not_overwritten() -> Result<()>
     write_all(&cluster, "SET cart first")?;
     source.wait_to_hear(0, "INFO keyspace", "keys=1,", 1)?;
     for words in ["MULTI", "ACL SETUSER default allkeys", "SET cart stray", "EXEC"] {
-        observer.call(&Vec::from_iter(words.split(' ')))?;
+        observer.require(&Vec::from_iter(words.split(' ')))?;
     }
     write_all(&cluster, "SET cart second")?;
     await_problem(&cluster, "let clients in")?;
@@ -160,7 +160,7 @@ fn waiting_clients_subscribers_and_replicas_of_replicas_are_closed_too() -> Resu
     let (mut worker, mut subscriber) =
         (RawClient::connect(source.address(0))?, RawClient::connect(source.address(0))?);
     worker.send(&["BLPOP", "jobs", "0"], 1)?;
-    subscriber.call(&["SUBSCRIBE", "news"])?;
+    subscriber.require(&["SUBSCRIBE", "news"])?;
     source.wait_to_hear(0, "INFO clients", "blocked_clients:1", 1)?;
     let cluster = moved_in(&source)?;
     write_all(&cluster, "RPUSH jobs job")?;

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use cluster::ImportPhase;
 use testkit::known_bug::{Outcome, expect_failure};
-use testkit::raw_client;
+use testkit::{ReplyText, raw_client};
 
 use super::refusals::expect_refusal;
 use super::relay::{Relay, SENDER_USER};
@@ -14,7 +14,7 @@ use super::way_back::{moved_in, unfenced_client};
 use super::*;
 
 /// What a command's key's owner says to it.
-fn ask_owner(cluster: &TestCluster, words: &[&str]) -> Result<String> {
+fn ask_owner(cluster: &TestCluster, words: &[&str]) -> Result<ReplyText> {
     let reply = RawClient::connect(cluster.address(0))?.call(words)?;
     match reply.strip_prefix("-MOVED ").and_then(|rest| rest.split_once(' ')) {
         Some((_, owner)) => RawClient::connect(owner)?.call(words),
@@ -92,7 +92,7 @@ fn a_hash_goes_back_though_a_field_expires_during_each_try() -> Result<()> {
         redis.call('HSET', 'sessions', i, i) redis.call('HPEXPIRE', 'sessions', 500 + i, 'FIELDS', 1, i) end";
     let source = SourceServers::single(redis_server::valkey_program(), "")?;
     let mut observer = unfenced_client(&source)?;
-    observer.call(&["EVAL", EXPIRING, "0"])?;
+    observer.require(&["EVAL", EXPIRING, "0"])?;
     let relay = Relay::to(source.address(0))?;
     // Each write is as slow as that of a large value, and is never held.
     let (tried, tries) = mpsc::channel();

@@ -22,7 +22,7 @@ fn check_transaction_outlasts(
     save_fence: fn(&TestCluster, &SourceServers) -> Result<String>,
 ) -> Result<()> {
     let mut source = SourceServers::single(program, "--appendonly yes --appendfsync always")?;
-    RawClient::connect(source.address(0))?.call(&["EVAL", TWO_WRITES, "0"])?;
+    RawClient::connect(source.address(0))?.require(&["EVAL", TWO_WRITES, "0"])?;
     let cluster = TestCluster::start(small_plan())?;
     cluster.run(&["import", "--from", &source.address(0)])?;
     save_fence(&cluster, &source)?;

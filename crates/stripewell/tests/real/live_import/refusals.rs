@@ -49,7 +49,7 @@ fn the_check_names_what_cannot_be_held_and_changes_nothing() -> Result<()> {
 fn a_source_that_would_not_fit_is_refused() -> Result<()> {
     let source = SourceServers::single(redis_server::valkey_program(), "")?;
     // A string that is only sparsely written costs the source no real memory.
-    RawClient::connect(source.address(0))?.call(&[
+    RawClient::connect(source.address(0))?.require(&[
         "EVAL",
         "for i = 1, 700 do redis.call('SETRANGE', i, 1000000, 'x') end",
         "0",
@@ -104,7 +104,7 @@ fn a_cut_over_that_finds_a_difference_leaves_the_clients_where_they_are() -> Res
     cluster.run(&["import", "--from", &source.address(0)])?;
     let unreplicated = |write: &str| {
         let script = format!("redis.set_repl(redis.REPL_NONE) redis.call({write})");
-        RawClient::connect(source.address(0))?.call(&["EVAL", &script, "0"])
+        RawClient::connect(source.address(0))?.require(&["EVAL", &script, "0"])
     };
     let differs = |phrase: &str| {
         wait_for("a difference", TEST_TIMEOUT, || {

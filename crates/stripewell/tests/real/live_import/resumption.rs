@@ -11,7 +11,7 @@ fn while_counting(source: &SourceServers, scene: impl FnOnce() -> Result<()>) ->
     thread::scope(|scope| {
         let counter = scope.spawn(|| {
             while !is_done.load(Ordering::Relaxed) {
-                server.call(&[
+                server.require(&[
                     "EVAL",
                     "for i = 1, 200 do redis.call('INCR', 'counter:' .. i) end",
                     "0",
@@ -50,7 +50,7 @@ fn deaths_and_broken_connections_cost_no_copy_and_double_no_write() -> Result<()
         thread::sleep(Duration::from_millis(100));
         for node in cluster.running_nodes() {
             RawClient::connect(cluster.address(node))?
-                .call(&["CLIENT", "KILL", "TYPE", "normal"])?;
+                .require(&["CLIENT", "KILL", "TYPE", "normal"])?;
         }
         cluster.resume(frozen);
         cluster.wait_until("protected")?;
@@ -131,14 +131,14 @@ fn an_import_stays_within_the_bound_on_memory() -> Result<()> {
     let source = SourceServers::single(redis_server::valkey_program(), "")?;
     let write_all = "for i = 1, 20000 do redis.call('SET', i, string.rep(i, 400)) end";
     let mut server = RawClient::connect(source.address(0))?;
-    server.call(&["EVAL", write_all, "0"])?;
+    server.require(&["EVAL", write_all, "0"])?;
     // The lanes then take what the values do, so that the bound does not depend on when a dictionary comes.
     let mut cluster = TestCluster::start(ClusterPlan { nodes: 3, ..small_plan() })?;
     cluster.run(&["set", "compress", "none"])?;
     cluster.run(&["import", "--from", &source.address(0)])?;
     let frozen = ProcessId::Node((worker_of(&cluster, 0)? + 1) % 3);
     cluster.pause(frozen);
-    (0..3).try_for_each(|_| server.call(&["EVAL", write_all, "0"]).map(drop))?;
+    (0..3).try_for_each(|_| server.require(&["EVAL", write_all, "0"]))?;
     thread::sleep(Duration::from_millis(300));
     cluster.resume(frozen);
     cluster.wait_until("protected")?;

@@ -301,7 +301,7 @@ fn a_planned_failover_of_the_source_never_promotes_the_import() -> Result<()> {
         let cluster = TestCluster::start(small_plan())?;
         cluster.run(&["import", "--from", &source.address(0)])?;
         let mut client = RawClient::connect(source.address(0))?;
-        client.call(&["SET", "key", "value"])?;
+        client.require(&["SET", "key", "value"])?;
         let confirmed = client.call(&["WAIT", "1", "0"])?;
         ensure!(confirmed.contains('1'), confirmed);
         source.call(0, "FAILOVER TIMEOUT 500")?;

@@ -46,7 +46,7 @@ fn a_long_queue_and_a_long_string_that_keep_changing_are_never_torn_at_the_sourc
         assert(head == redis.call('GETRANGE', '{q}text', -9, -1), 'the string is torn')
         return first";
     let source = SourceServers::single(redis_server::valkey_program(), "")?;
-    RawClient::connect(source.address(0))?.call(&["EVAL", FILL_QUEUE, "0"])?;
+    RawClient::connect(source.address(0))?.require(&["EVAL", FILL_QUEUE, "0"])?;
     source.call(0, "SETRANGE {q}text 0 000000000")?;
     source.call(0, "SETRANGE {q}text 7000000 000000000")?;
     let cluster = moved_in(&source)?;
@@ -187,7 +187,7 @@ fn a_tracking_client_drops_its_cache_when_the_clients_go_back() -> Result<()> {
     let mut client = RawClient::connect(cluster.address(0))?;
     let key = client.own_key()?;
     for words in [&["HELLO", "3"][..], &["CLIENT", "TRACKING", "ON"], &["GET", &key]] {
-        client.call(words)?;
+        client.require(words)?;
     }
     switch(&cluster, "go-back")?;
     let push = client.call(&["PING"])?;

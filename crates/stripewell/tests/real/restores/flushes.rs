@@ -60,8 +60,8 @@ fn a_flush_breaks_watches_and_drops_caches() -> Result<()> {
 
     cluster.run(&["flush", "--yes"])?;
     ensure!(next_invalidation(&mut reader)?.is_none());
-    watcher.call(&["MULTI"])?;
-    watcher.call(&["SET", &key, "new"])?;
+    watcher.require(&["MULTI"])?;
+    watcher.require(&["SET", &key, "new"])?;
     assert_eq!(watcher.call(&["EXEC"])?, "Null");
     Ok(())
 }
