@@ -222,7 +222,8 @@ fn no_message_overtakes_one_whose_link_to_its_node_has_broken() -> Result<()> {
     admin.call(&["CLIENT", "KILL", "TYPE", "normal"])?.parse::<u64>()?;
     publisher.require_replies_or(16, &["UNCERTAIN"])?;
     for room in 0..16 {
-        publisher.require(&["PUBLISH", &format!("room{room}"), "later"])?;
+        publisher.send(&["PUBLISH", &format!("room{room}"), "later"], 1)?;
+        publisher.require_replies_or(1, &["UNCERTAIN"])?;
     }
     for _ in 0..16 {
         let message = subscriber.exchange(b"")?;
@@ -272,7 +273,8 @@ fn no_message_overtakes_an_uncertain_one_that_waits_behind_an_unsaved_write() ->
     await_messages(&mut admin, 2)?;
     admin.call(&["CLIENT", "KILL", "TYPE", "normal"])?.parse::<u64>()?;
     publisher.require_replies_or(1, &["UNCERTAIN"])?;
-    publisher.require(&["PUBLISH", &key, "later"])?;
+    publisher.send(&["PUBLISH", &key, "later"], 1)?;
+    publisher.require_replies_or(1, &["UNCERTAIN"])?;
     cluster.resume(parity);
     let message = subscriber.exchange(b"")?;
     ensure!(message.ends_with(b"earlier\r\n"), "{}", message.escape_ascii());
