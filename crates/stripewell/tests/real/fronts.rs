@@ -10,6 +10,8 @@ use cluster::timeouts::SHORTEST_CLIENT_TIMEOUT;
 use testkit::raw_client::RawClient;
 use testkit::{ClusterClient, ClusterPlan, ProcessId, Slot, TEST_TIMEOUT, TestCluster, wait_for};
 
+use crate::fixture::{await_status, member};
+use crate::memory_bound::{check_peak, deaf_clients_at, promised_bytes};
 use crate::planned_operations::{run_round, under_load};
 use crate::program::BINARY;
 use crate::stock_clients::{StockClient, go_redis, java, node, python, valkey_go};
@@ -217,6 +219,45 @@ fn a_slot_keeps_its_fronts_through_the_deaths_of_one_and_of_its_owner_until_it_c
     ensure!(heir != owner);
     assert_eq!(client.ask(&key)?, "second");
     cluster.check_alive()
+}
+
+/// The load and the bound are those of `unread_replies_stay_within_the_bound_and_none_is_lost`, which has no fronts.
+#[test]
+fn unread_replies_stay_within_the_bound_at_a_front_and_at_its_owner() -> Result<()> {
+    const CLIENTS: usize = 200;
+    const REQUESTS: usize = 2000;
+    let cluster = start_cluster()?;
+    let (owner, key, value) = (shown_node(&cluster, SLOT)?, hot_key(SLOT), "x".repeat(4000));
+    RawClient::connect(&owner)?.require(&["SET", &key, &value])?;
+    let count_values = |client: &mut RawClient| {
+        (0..REQUESTS).try_fold(0, |count, _| {
+            let reply = client.reply()?;
+            ensure!(reply == value || reply.starts_with("-MOVED"), "{reply:.80}");
+            Ok(count + usize::from(reply == value))
+        })
+    };
+    beside_crowd(SLOT, &owner, || {
+        let front = await_shown(&cluster, SLOT, "a front", |it| it != owner)?;
+        for address in [&front, &owner] {
+            let mut clients = deaf_clients_at(address, CLIENTS, &["GET", &key], REQUESTS)?;
+            await_status(&cluster, "the clients to be counted", |status| {
+                let stats = member(status, address).and_then(|it| it.stats.as_ref());
+                stats.is_some_and(|it| it.clients as usize >= CLIENTS)
+            })?;
+            let values = thread::scope(|scope| {
+                let readers =
+                    Vec::from_iter(clients.iter_mut().map(|it| scope.spawn(|| count_values(it))));
+                readers
+                    .into_iter()
+                    .map(|it| it.join().expect("no reader panics"))
+                    .sum::<Result<usize>>()
+            })?;
+            println!("{address} sent {values} values");
+            ensure!(address != &front || values >= REQUESTS, "the front sent only {values} values");
+        }
+        let bound_bytes = promised_bytes(1 << 20, (CLIENTS + CROWD_CONNECTIONS) as u64);
+        cluster.nodes().try_for_each(|node| check_peak(&cluster, node, bound_bytes))
+    })
 }
 
 /// The program's own requests keep the slot warm.

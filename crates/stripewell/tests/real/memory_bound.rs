@@ -49,11 +49,26 @@ fn deaf_clients(
     let mut writer = RawClient::connect(cluster.address(0))?;
     let key = writer.own_key()?;
     ensure!(writer.call(&["SET", &key, value])? == "OK");
+    deaf_clients_at(
+        &cluster.address(0),
+        count,
+        &[vec![command], vec![&key; keys]].concat(),
+        requests,
+    )
+}
+
+/// Clients that have each sent the same request many times, and have read nothing.
+pub fn deaf_clients_at(
+    address: &str,
+    count: usize,
+    words: &[&str],
+    requests: usize,
+) -> Result<Vec<RawClient>> {
     let ask = |_| {
-        let mut client = RawClient::connect(cluster.address(0))?;
+        let mut client = RawClient::connect(address)?;
         // Otherwise the kernel may take tens of megabytes off the node's hands.
         set_socket_recv_buffer_size(&client.stream, 256 << 10)?;
-        client.send(&[vec![command], vec![&key; keys]].concat(), requests)?;
+        client.send(words, requests)?;
         Ok(client)
     };
     (0..count).map(ask).collect()
