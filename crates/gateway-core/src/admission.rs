@@ -1,10 +1,8 @@
 //! Takes new clients in, and bounds those that have yet to log in.
 
 use std::collections::VecDeque;
-use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
-use std::task::Poll;
 use std::time::Duration;
 
 use tokio::sync::oneshot;
@@ -14,6 +12,7 @@ use crate::nodes::Nodes;
 use crate::session::Session;
 use crate::short_way::ShortWay;
 use crate::socket::Socket;
+use crate::tasks::contained;
 
 /// How long a client may take to log in, once the cluster has asked it to. One that sends nothing may stay.
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -55,12 +54,8 @@ impl Admission {
         let (login, session) = (self.logins.clone(), self.sessions.clone());
         let (own_nodes, short_way) = (nodes.clone(), self.short_way.clone());
         nodes.spawner.spawn(async move {
-            let mut serving = pin!(serve(socket, origin, own_nodes, short_way, displaced, login));
             // A panic drops the session, which closes its socket.
-            poll_fn(|context| {
-                containment::contain(|| serving.as_mut().poll(context)).unwrap_or(Poll::Ready(None))
-            })
-            .await;
+            contained(pin!(serve(socket, origin, own_nodes, short_way, displaced, login))).await;
             drop(session);
         });
     }

@@ -18,7 +18,7 @@
 //!    `resends` finds the writes that a client's library sends again. `stray_messages` and `deliveries` keep its
 //!    messages in order. `left_writes` keeps what it has left behind a long request ahead of its later writes.
 //! 4. `nodes` has the map and the pools of `link`s, and `scripts` the bodies of scripts. `shared` joins the threads,
-//!    and `roster` lists the clients of them all.
+//!    and `roster` lists the clients of them all. `silent_nodes` finds a frozen node that the map still has.
 //! 5. `frames` and `budget`: replies as bytes, and the memory that they take. `process` notices a pause or a stop.
 //! 6. `tasks`, `clock`, `socket`, `client_path` and `random` stand in for a runtime.
 
@@ -52,6 +52,7 @@ mod shared;
 mod shared_question;
 mod shared_reads;
 mod short_way;
+mod silent_nodes;
 mod socket;
 mod split;
 mod stray_messages;

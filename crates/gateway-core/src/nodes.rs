@@ -20,6 +20,7 @@ use crate::process::{Pauses, Stop};
 use crate::random::RandomNumbers;
 use crate::shared_question::SharedQuestion;
 use crate::shared_reads::SharedReads;
+use crate::silent_nodes::{QUESTION_INTERVAL, SilentNodes, Verdict};
 use crate::socket::SocketTable;
 use crate::tasks::Spawner;
 use crate::tickets::TicketClock;
@@ -79,6 +80,7 @@ pub struct Nodes {
     /// The version of the map that `owners` shows, if a node has named it.
     map_version: Cell<Option<i64>>,
     reading: SharedQuestion,
+    silent_nodes: SilentNodes,
     deliveries: RefCell<FxHashMap<Address, Weak<Deliveries>>>,
     pools: RefCell<BTreeMap<Identity, Rc<LinkPool>>>,
     /// When a node last refused a link that had no password.
@@ -143,6 +145,7 @@ impl Nodes {
             moves: Cell::default(),
             refreshed_at: Cell::default(),
             reading: SharedQuestion::default(),
+            silent_nodes: SilentNodes::default(),
             deliveries: RefCell::default(),
             pools: RefCell::default(),
             needed_password_at: Cell::default(),
@@ -325,7 +328,8 @@ impl Nodes {
         }
     }
 
-    /// A request may rightly take any time. So the link gives up on a silent node only once the cluster has.
+    /// A request may rightly take any time. So the link gives up on a silent node only once the cluster has, or the node
+    /// answers nothing else either.
     pub fn open_link(
         self: &Rc<Self>,
         address: &Address,
@@ -344,6 +348,9 @@ impl Nodes {
             if nodes.masters.borrow().is_empty() || silence < SUSPICIOUS_SILENCE {
                 missed_at.set(None);
                 return false;
+            }
+            if nodes.has_frozen(&node, &pool, silence) {
+                return true;
             }
             if is_shared && (silence >= TROUBLED_SILENCE) {
                 nodes.overload.handle_trouble(nodes.clock.now());
@@ -366,6 +373,22 @@ impl Nodes {
                 on_silence: Box::new(on_silence),
             },
         ))
+    }
+
+    fn has_frozen(self: &Rc<Self>, node: &Address, pool: &Rc<LinkPool>, silence: Duration) -> bool {
+        let verdict = self.silent_nodes.judge(node, silence, self.clock.now());
+        if verdict == Verdict::Ask {
+            let (nodes, node, pool) = (self.clone(), node.clone(), pool.clone());
+            self.spawner.spawn(async move {
+                let link = nodes.question_link(&node, &pool);
+                let outcome = nodes.clock.within(QUESTION_INTERVAL, link.ask(ASK_VERSION)).await;
+                // A node that is full or stopping turns a new link away, and still serves its old ones.
+                if outcome.is_some_and(|it| !matches!(it.failure, Some(LinkFailure::NotSent))) {
+                    nodes.silent_nodes.handle_answer(&node);
+                }
+            });
+        }
+        verdict == Verdict::GiveUp
     }
 
     /// What to add to the time for a ticket at `node`. There is none until a node has told the time.

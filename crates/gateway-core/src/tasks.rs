@@ -4,6 +4,8 @@
 //! events and other tasks wake one, so what they do follows from those events alone.
 
 use std::cell::RefCell;
+use std::future::poll_fn;
+use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -40,6 +42,12 @@ impl Drop for OwnedTask {
     fn drop(&mut self) {
         self.0.abort();
     }
+}
+
+/// Runs `work` until it ends or panics.
+pub async fn contained(mut work: Pin<&mut impl Future>) {
+    let mut poll = |context: &mut Context<'_>| work.as_mut().poll(context).map(drop);
+    poll_fn(|context| containment::contain(|| poll(context)).unwrap_or(Poll::Ready(()))).await
 }
 
 /// Says that some task has been woken.
@@ -85,5 +93,30 @@ impl Drop for Executor {
     fn drop(&mut self) {
         self.tasks.clear();
         self.spawner.0.take();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_contained_panic_drops_what_its_task_holds_and_ends_no_other() {
+        containment::set_enabled(true);
+        let (spawner, held) = (Spawner::default(), Rc::new(()));
+        for panics in [true, false] {
+            let own = held.clone();
+            spawner.spawn(async move {
+                contained(std::pin::pin!(async move {
+                    let _own = own;
+                    assert!(!panics, "planted");
+                    std::future::pending::<()>().await
+                }))
+                .await
+            });
+        }
+        let mut executor = Executor::new(spawner);
+        executor.run();
+        assert_eq!((containment::panic_count(), Rc::strong_count(&held)), (1, 2));
     }
 }

@@ -48,6 +48,8 @@ pub struct ReceiptBudget {
     ticks: u64,
     /// How many data lanes the node had at the last tick. One with no table does not report, but may soon want its share.
     data_lanes: usize,
+    /// Whether the node keeps its promise on memory only by sparing. It then has half the least room for long replies.
+    is_frugal: bool,
 }
 
 impl Default for ReceiptBudget {
@@ -65,11 +67,13 @@ impl ReceiptBudget {
             total: LaneReport::default(),
             ticks: 0,
             data_lanes: 0,
+            is_frugal: false,
         }
     }
 
     /// Call this whenever every lane is due for maintenance.
-    pub fn tick(&mut self, data_lanes: usize) {
+    pub fn tick(&mut self, data_lanes: usize, is_frugal: bool) {
+        self.is_frugal = is_frugal;
         self.data_lanes = data_lanes;
         self.ticks += 1;
         let is_old = |_: &_, (_, tick): &mut (_, u64)| *tick + REPORT_LIFETIME_TICKS < self.ticks;
@@ -92,7 +96,9 @@ impl ReceiptBudget {
     fn whole(&self) -> ReceiptBytes {
         let share = self.total.record_bytes / RECORD_SHARE;
         let bound = |least: u64| probes::bound(least).max(share);
-        ReceiptBytes { buckets: bound(self.least.buckets), replies: bound(self.least.replies) }
+        let least_replies =
+            if self.is_frugal { self.least.replies / 2 } else { self.least.replies };
+        ReceiptBytes { buckets: bound(self.least.buckets), replies: bound(least_replies) }
     }
 
     /// Whether lanes should drop their old replies, to leave room for new ones in other lanes.

@@ -714,7 +714,7 @@ fn every_client_may_take_the_number_that_a_refusal_names() {
 #[test]
 fn lanes_that_fill_one_after_another_stay_within_twice_the_budget() {
     let mut budget = ReceiptBudget::new(ReceiptBytes { buckets: 256 << 10, replies: 0 });
-    budget.tick(24);
+    budget.tick(24, false);
     let (mut budget, mut bytes) = (Some(budget), 0);
     for slot in 0..24 {
         let mut lane = Lane { hash_slots: slot..=slot, ..Lane::new() };
@@ -724,4 +724,13 @@ fn lanes_that_fill_one_after_another_stay_within_twice_the_budget() {
         budget = lane.memory.receipt_budget.take();
     }
     assert!(bytes < 520 << 10, "{bytes}");
+}
+
+#[test]
+fn a_frugal_node_keeps_fewer_long_replies() {
+    let (mut lane, mut budget) = (Lane::new(), ReceiptBudget::default());
+    budget.tick(1, true);
+    lane.memory.receipt_budget = Some(budget);
+    flood(&mut lane, "default", 1000, 0, &reply(10_000, 1));
+    assert!((3 << 20..5 << 20).contains(&lane.receipt_bytes()));
 }

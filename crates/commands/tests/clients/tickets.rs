@@ -393,3 +393,11 @@ fn a_long_reply_is_as_old_as_its_run_and_not_as_its_number() {
     assert_contains(clients.ask(&pop(0, 10_500_000)), "DONE");
     assert!(clients.ask(&pop(60, 1)) == job);
 }
+
+#[test]
+fn the_repeat_of_a_watched_transaction_that_only_publishes_is_no_conflict() {
+    let clients = &mut TestClients::new();
+    let exec = format!("MULTI;PUBLISH news x;{} EXEC", once_with(1, 2, 0, 0, &[1]));
+    assert_eq!(clients.ask(&format!("{} WATCH n;{exec}", once(1))), "[0]");
+    assert!(clients.other_asks(&exec).starts_with("UNCERTAIN"));
+}

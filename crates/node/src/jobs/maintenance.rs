@@ -65,7 +65,8 @@ impl Job for MaintenanceScheduler {
         };
         let affordable_bytes = table.budget().hole_bytes / data_lanes as u64;
         let unix_ms = table.options.unix_ms;
-        table.receipt_budget_mut().tick(data_lanes);
+        let is_frugal = table.budget().is_frugal;
+        table.receipt_budget_mut().tick(data_lanes, is_frugal);
         for (id, data) in table.data_lanes_mut() {
             data.set_most_free_bytes(u32::MAX);
             if data.owner().is_whole() && !data.is_halted() {

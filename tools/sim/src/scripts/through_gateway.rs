@@ -98,3 +98,13 @@ fn a_node_whose_clock_is_hours_off_fails_no_write_through_a_gateway() {
         );
     }
 }
+
+#[test]
+fn with_no_controller_a_gateway_gives_up_on_a_frozen_node() {
+    let mut world = cluster_with_gateway();
+    let controllers = world.processes.controllers.keys().map(|&it| ActorId::Controller(it));
+    world.inject(Fault::Pause(controllers.chain([world.holder(0)]).collect(), millis(60_000)));
+    world.wait(40_000);
+    let outcomes = world.gateway.as_ref().unwrap().outcomes();
+    assert!(outcomes.uncertain + outcomes.refused > 0, "{outcomes:?}");
+}

@@ -147,14 +147,15 @@ fn a_gateway_takes_no_new_process_for_the_one_that_owes_a_client_s_messages() ->
         let (is_first, mut reply) = (HAS_RESTARTED.get().is_none(), "");
         loop {
             let request = String::from_utf8(link.exchange(reply.as_bytes())?)?;
-            if is_first && request.contains("OWED") {
+            if is_first && (request.contains("OWED") || HAS_RESTARTED.get().is_some()) {
                 HAS_RESTARTED.get_or_init(|| ());
                 return Ok(());
             }
+            let is_declaration = matches!(request.lines().nth(6), Some("SHARED" | "OWN"));
             reply = match request.lines().nth(2) {
                 Some("CLUSTER") => &slots,
-                _ if request.contains("SHARED") && is_first => "+first\r\n",
-                _ if request.contains("SHARED") => "+second\r\n",
+                _ if is_declaration && is_first => "+first\r\n",
+                _ if is_declaration => "+second\r\n",
                 _ => ":1\r\n",
             };
         }
