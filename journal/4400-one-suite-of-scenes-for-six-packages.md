@@ -18,12 +18,20 @@ packages8 found 23 bugs beside the usual paths. Most were shown in one package, 
 
 The real tests stay, and check that model: their lost replies make the packages send stand-ins to real nodes and gateways.
 
-The suite has 412 performances. It took about 80 s on three shared cores. One scene waits 32 s for a pop's second try, and the others fit beside it.
+The suite has over 400 performances, and took two minutes on three shared cores. One scene waits 32 s for a pop's second try, and the others fit beside it.
 
 ## What the scenes found in the other packages
 
 - go-redis and valkey-go follow a `MOVED` inside a pipeline by themselves. If a lane arrives between two writes, the first went away and back, and ran behind the second. go-redis's hook now holds such a write back. valkey-go has no hook, so it may follow only one redirection.
 - A `SCAN` or `DBSIZE`, and a refused `FLUSHALL`, were passed as in packages8-2.
+
+## What the scenes missed
+
+Twelve callers then sent random pipelines through each package, while the same servers lost, refused, delayed and moved one request in 25. That load is not in the suite, since it cannot be repeated exactly. Python, ioredis and Jedis passed. It found three bugs, which are now scenes:
+
+- **go-redis ran writes twice**, by a mistake in the fix of clients9-5. A slow try leaves the hook without calling the next, and go-redis then gives the hook's error to every command that has none. So one stand-in's `NOTRUN` became the answer of writes that had run. The hook now returns no server's error there (`after_a_silence_only_the_writes_that_have_not_run_are_run`).
+- Lettuce followed a redirection although a later write had run with its reply lost. It now follows one only while nothing flies behind it (`nor_does_it_if_the_later_reply_is_lost`).
+- The stand-in for a pop of valkey-go had no deadline (`a_pop_that_is_settled_has_a_deadline_too`).
 
 ## Wrong guesses
 

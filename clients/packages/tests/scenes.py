@@ -285,6 +285,12 @@ def no_transaction_runs_without_its_watch_at_another_node(table: Table) -> None:
     assert not answer.startswith("ok") and "order" not in table.servers.keys, answer
 
 
+@scene(only=["valkey-go"])
+def a_watch_that_no_transaction_could_keep_is_refused(table: Table) -> None:
+    [error] = table.send("WATCH price")
+    assert "Dedicated" in error, error
+
+
 # One caller's requests for one tag keep their order, and nothing passes a request with no key.
 
 
@@ -374,19 +380,46 @@ def nor_does_a_write_that_was_answered_as_uncertain(table: Table) -> None:
     expect_pushes_in_order(table)
 
 
+def send_away(servers: Servers, request: Request) -> Any:
+    """The lane arrives just after this request."""
+    servers.owner = 1
+    reply = servers.run(request)
+    servers.owner = 0
+    return reply
+
+
 @scene(at="nodes")
 def nor_does_a_write_that_was_redirected(table: Table) -> None:
-    """The lane arrives between the two writes."""
-
-    def send_away(servers: Servers, request: Request) -> Any:
-        servers.owner = 1
-        reply = servers.run(request)
-        servers.owner = 0
-        return reply
-
     table.warm_up()
     table.servers.plan("RPUSH", send_away)
     expect_pushes_in_order(table)
+
+
+@scene(at="nodes")
+def nor_does_it_if_the_later_reply_is_lost(table: Table) -> None:
+    table.warm_up()
+    table.servers.plan("RPUSH", send_away, lose_reply)
+    expect_pushes_in_order(table)
+
+
+@scene()
+def after_a_silence_only_the_writes_that_have_not_run_are_run(table: Table) -> None:
+    def run_in_silence(servers: Servers, request: Request) -> Any:
+        fall_silent(servers, request)
+        servers.run(request)
+
+    table.warm_up()
+    table.servers.plan("RPUSH", run_in_silence, fall_silent, fall_silent)
+    expect(table.send("RPUSH log 1; RPUSH log 2; RPUSH log 3"), ["1", "2", "3"])
+
+
+@scene(at="gateway")
+def a_pop_that_is_settled_has_a_deadline_too(table: Table) -> None:
+    table.warm_up()
+    table.servers.plan("RPUSH", lose_reply)
+    table.servers.plan("EVAL", fall_silent)
+    table.servers.plan("BLPOP", lose_request)
+    expect(table.send("RPUSH log 1; BLPOP log 1"), ["1", "*"])
 
 
 @scene()

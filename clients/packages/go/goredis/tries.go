@@ -297,7 +297,11 @@ func (it *entrance) forward(ctx context.Context, cmds []redis.Cmder, current *tr
 		if it.isSingle {
 			return patient.Process(ctx, cmds[0])
 		}
-		return execute(ctx, patient.Pipeline(), cmds)
+		// Each command has its own error. One that was returned here would be given to those that have succeeded, too.
+		if err := execute(ctx, patient.Pipeline(), cmds); !isReply(err) {
+			return err
+		}
+		return nil
 	}
 	wire := slices.Clone(cmds)
 	if current.transaction != nil {

@@ -141,7 +141,8 @@ func (it *client) wrap(cmd valkey.Completed, call *tickets.Call) valkey.Complete
 	}
 	words := it.B().Arbitrary(prefix...).Args(cmd.Commands()[start:end]...)
 	var wrapped valkey.Completed
-	if cmd.IsBlock() || call.BlocksFor() > 0 {
+	// Such a command has no deadline but its context's, which a stand-in does not get.
+	if isWhole := end-start == len(cmd.Commands()); (cmd.IsBlock() && isWhole) || call.BlocksFor() > 0 {
 		wrapped = words.Blocking()
 	} else {
 		wrapped = words.Build()

@@ -29,6 +29,9 @@ const (
 	redirectionPause    = 5 * time.Millisecond
 )
 
+// The connection is given back after the call, so a later call would run with no watch, or outside its transaction.
+var errNeedsSession = errors.New("nothing was sent: use Dedicated, or send WATCH and MULTI in one call with their EXEC")
+
 // NewClient is valkey.NewClient with tickets, for the nodes or for a gateway. It keeps the option's timeouts.
 func NewClient(option valkey.ClientOption) (valkey.Client, error) {
 	if option.ConnLifetime != 0 {
@@ -111,6 +114,9 @@ func (it *client) DoMulti(ctx context.Context, cmds ...valkey.Completed) []valke
 	for _, cmd := range cmds {
 		// The cluster's client would not know an EXEC with a ticket, and would redirect its commands one by one.
 		if name := nameOf(cmd); name == "MULTI" || name == "WATCH" {
+			if !slices.ContainsFunc(cmds, func(other valkey.Completed) bool { return nameOf(other) == "EXEC" }) {
+				return slices.Repeat([]valkey.ValkeyResult{valkey.NewErrorResult(errNeedsSession)}, len(cmds))
+			}
 			session, release := it.Dedicate()
 			defer release()
 			return session.DoMulti(ctx, cmds...)

@@ -107,6 +107,17 @@ final class LettuceOrder {
     return isAside || (obstacleTo(request, wire) == null && !isOvertaken(request));
   }
 
+  /** Lettuce follows a redirection before the replies to the later requests tell whether one of them has run. */
+  synchronized boolean mayFollowRedirection(LettuceRequest request) {
+    for (var queue : request.call.isRead || request.call.isSettling ? List.<Queue>of() : queuesOf(request)) {
+      if (queue.flying.higherKey(request.sequence) != null || queue.doubted.higherKey(request.sequence) != null) {
+        request.leadsAlone = true;
+        return false;
+      }
+    }
+    return true;
+  }
+
   synchronized List<LettuceRequest> sent(LettuceRequest request) {
     request.isFlying = true;
     for (var queue : queuesOf(request)) {
@@ -195,7 +206,8 @@ final class LettuceOrder {
   private static boolean mayFollow(LettuceRequest request, LettuceRequest earlier, LettuceWire wire) {
     // If the earlier write were refused, a call that blocks could be waiting for it, and it for that call's reply.
     var mayDeadlock = request.call.mayBlock && !earlier.call.mayBlock;
-    if (!earlier.isFlying || earlier.call.isSettling || mayDeadlock || request.call.mustAwait(earlier.call)) {
+    var isAlone = earlier.call.isSettling || earlier.leadsAlone;
+    if (!earlier.isFlying || isAlone || mayDeadlock || request.call.mustAwait(earlier.call)) {
       return false;
     }
     return wire == null ? !request.goesAlone : earlier.attempt.awaits(wire);

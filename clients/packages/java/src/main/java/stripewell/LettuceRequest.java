@@ -33,6 +33,9 @@ final class LettuceRequest {
   /** Whether a try has begun, of whose end the order has yet to hear. */
   boolean isFlying;
 
+  /** No request flies behind its next try, so that the try can follow a redirection. */
+  boolean leadsAlone;
+
   boolean hasEnded;
 
   /** The requests that are held until this one has been sent, has come back, or has ended. */

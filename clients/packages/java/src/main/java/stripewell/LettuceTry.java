@@ -1,5 +1,6 @@
 package stripewell;
 
+import io.lettuce.core.RedisCommandExecutionException;
 import io.lettuce.core.RedisConnectionException;
 import io.lettuce.core.protocol.AsyncCommand;
 import io.lettuce.core.protocol.Command;
@@ -123,8 +124,10 @@ final class LettuceTry extends AsyncCommand<byte[], byte[], Void> {
     if (isDone() || reply.isOnWire) {
       return null;
     }
-    if (!order.mayWrite(request, wire)) {
-      completeExceptionally(new OutOfTurn());
+    var isRedirected = this.wire != null;
+    if (!order.mayWrite(request, wire) || (isRedirected && !order.mayFollowRedirection(request))) {
+      var refusal = "TRYAGAIN: nothing was changed, since its slot is moving";
+      completeExceptionally(isRedirected ? new RedisCommandExecutionException(refusal) : new OutOfTurn());
       return null;
     }
     if (request.call.mayHaveRun && !request.call.isRead && !wire.user().equals(request.user)) {
