@@ -6,7 +6,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::process::Signal;
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -40,6 +40,9 @@ impl TestCluster {
 
     /// Starts the processes, and waits for nothing.
     pub fn launch(plan: ClusterPlan) -> Result<Self> {
+        // Many tests have more clients than the usual limit of 1,024 files allows.
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
         let members = if plan.store == StoreKind::File { 0 } else { etcd::MEMBERS };
         let processes: Vec<_> = ((0..members).map(ProcessId::Etcd))
             .chain((0..plan.controllers()).map(ProcessId::Controller))

@@ -37,6 +37,15 @@ impl RawClient {
     pub fn connect(address: impl ToSocketAddrs) -> Result<Self> {
         Ok(Self::over(connect(address)?))
     }
+
+    /// Waits until the server has read all that was sent to it. A timeout that a test plays must count from then.
+    pub fn await_being_read(&self) -> Result<()> {
+        let (from, to) = (self.stream.local_addr()?.port(), self.stream.peer_addr()?.port());
+        crate::wait_for("the server to read the requests", TEST_TIMEOUT, || {
+            ensure!(crate::socket_owner::is_all_read(from, to), "some bytes are unread");
+            Ok(())
+        })
+    }
 }
 
 impl<Stream: Read + Write> RawClient<Stream> {

@@ -49,6 +49,10 @@ const GROUPS: &[(&str, Group)] = &[
 /// which adds failures to those that a test has planned (`journal/1110`).
 const CORES_PER_TEST: usize = 4;
 
+/// The test program that gets a process for each test. A process that one test is starting holds copies of all the
+/// other tests' sockets, and so would delay a close that one of them counts on (`journal/4601`).
+const ISOLATED_PROGRAM: &str = "crates/stripewell/real";
+
 /// One program of tests, already built.
 struct TestProgram {
     name: String,
@@ -86,14 +90,59 @@ impl TestProgram {
     /// Runs the tests, and shows their output only if one fails, since other programs run meanwhile.
     fn run_quietly(&self, threads: usize) -> anyhow::Result<()> {
         let start = Instant::now();
-        let output = self.command(threads).output()?;
-        let printed = String::from_utf8_lossy(&output.stdout);
-        let complaints = String::from_utf8_lossy(&output.stderr);
-        ensure!(output.status.success(), "{printed}{complaints}");
+        let printed = passing_output(&mut self.command(threads))?;
         let count = printed.lines().filter(|line| line.ends_with(" ... ok")).count();
         eprintln!("{}: {count} passed in {:.0} s", self.name, start.elapsed().as_secs_f64());
         Ok(())
     }
+
+    /// Runs each test in a process of its own, and shows its output only if it fails.
+    fn run_isolated(&self, tests_at_once: usize) -> anyhow::Result<()> {
+        let listing = String::from_utf8(self.command(1).arg("--list").output()?.stdout)?;
+        let tests = Vec::from_iter(listing.lines().filter_map(|line| line.strip_suffix(": test")));
+        ensure!(!tests.is_empty(), "it lists no test");
+        eprintln!("\n{}: running {} tests", self.name, tests.len());
+        run_all(tests.into_iter().map(|test| (test, test)), tests_at_once, |test| {
+            let start = Instant::now();
+            passing_output(self.command(1).args(["--exact", test]))?;
+            eprintln!("{test}: passed in {:.0} s", start.elapsed().as_secs_f64());
+            Ok(())
+        })
+    }
+}
+
+/// What a test program prints. If a test fails, the error has that.
+fn passing_output(command: &mut Command) -> anyhow::Result<String> {
+    let output = command.output()?;
+    let printed = String::from_utf8_lossy(&output.stdout);
+    ensure!(output.status.success(), "{printed}{}", String::from_utf8_lossy(&output.stderr));
+    Ok(printed.into_owned())
+}
+
+/// Runs every job on one of `workers` threads, whichever fail. Each job comes with its name.
+fn run_all<'a, Job>(
+    jobs: impl Iterator<Item = (&'a str, Job)> + Send,
+    workers: usize,
+    run: impl Fn(Job) -> anyhow::Result<()> + Sync,
+) -> anyhow::Result<()> {
+    let waiting = Mutex::new(jobs);
+    let next = || waiting.lock().expect("no worker panics").next();
+    let work = || {
+        let mut failed = Vec::new();
+        while let Some((name, job)) = next() {
+            if let Err(error) = run(job) {
+                eprintln!("{name} FAILED:\n{error:#}");
+                failed.push(name);
+            }
+        }
+        failed
+    };
+    let failed: Vec<_> = thread::scope(|scope| {
+        let workers: Vec<_> = (0..workers).map(|_| scope.spawn(work)).collect();
+        workers.into_iter().flat_map(|it| it.join().expect("no worker panics")).collect()
+    });
+    ensure!(failed.is_empty(), "tests failed in {}", failed.join(", "));
+    Ok(())
 }
 
 /// Every test program of the workspace.
@@ -129,27 +178,15 @@ impl Suite {
             Group::Smoke => (1, 1),
             Group::Demanding => (1, share.max(2)),
         };
-        let waiting = Mutex::new(self.0.iter().filter(|program| program.group() == group));
-        let next = || waiting.lock().expect("no worker panics").next();
-        let work = || {
-            let mut failed = Vec::new();
-            while let Some(program) = next() {
-                let outcome = match group {
-                    Group::Quick | Group::Exhaustive => program.run_quietly(threads),
-                    Group::Smoke | Group::Demanding => shell::run(&mut program.command(threads)),
-                };
-                if let Err(error) = outcome {
-                    eprintln!("{} FAILED:\n{error:#}", program.name);
-                    failed.push(program.name.as_str());
-                }
-            }
-            failed
-        };
-        let failed: Vec<_> = thread::scope(|scope| {
-            let workers: Vec<_> = (0..programs_at_once).map(|_| scope.spawn(work)).collect();
-            workers.into_iter().flat_map(|it| it.join().expect("no worker panics")).collect()
-        });
-        ensure!(failed.is_empty(), "tests failed in {}", failed.join(", "));
-        Ok(())
+        let programs = self.0.iter().filter(|program| program.group() == group);
+        run_all(
+            programs.map(|it| (it.name.as_str(), it)),
+            programs_at_once,
+            |program| match group {
+                _ if program.name == ISOLATED_PROGRAM => program.run_isolated(threads),
+                Group::Quick | Group::Exhaustive => program.run_quietly(threads),
+                Group::Smoke | Group::Demanding => shell::run(&mut program.command(threads)),
+            },
+        )
     }
 }

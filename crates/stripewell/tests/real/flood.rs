@@ -8,7 +8,6 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::SockRef;
 
 /// More connections than any port allows to stay unauthenticated.
@@ -24,8 +23,6 @@ pub fn during_flood<T>(
     scene: impl FnOnce() -> Result<T>,
 ) -> Result<T> {
     let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     let targets = ports.iter().flat_map(|&port| [port; FLOOD_SIZE]);
     let mut crowd: Vec<_> = targets.map(|port| (port, open(port, opening))).collect();
     let has_ended = AtomicBool::new(false);

@@ -5,7 +5,7 @@ use std::net::{Shutdown, TcpStream};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit, setrlimit};
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use testkit::program::wait_to_print;
 use testkit::raw_client::{RawClient, connect, read_until_closed};
 use testkit::{ChildProcess, ClusterPlan, ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
@@ -32,8 +32,6 @@ fn wait_for_files(process: &ChildProcess, most: usize) -> Result<()> {
 }
 
 fn crowd(address: &str, size: usize) -> Result<Vec<TcpStream>> {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     (0..size).map(|_| connect(address)).collect()
 }
 

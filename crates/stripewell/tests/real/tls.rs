@@ -7,7 +7,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Result, ensure};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use tempfile::TempDir;
 use testkit::program::{CapturedRun, expect_failure, redis_cli, wait_to_print};
@@ -339,8 +338,6 @@ fn up_passes_its_papers_on_and_checks_the_name() -> Result<()> {
 #[test]
 fn unread_replies_under_tls_stay_within_the_bound() -> Result<()> {
     const CLIENTS: u64 = 900;
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     let certificates = TestCertificates::naming("127.0.0.1")?;
     let cluster = certificates.cluster_with(&NO_FRONTS)?;
     let (address, value) = (cluster.address(0), "x".repeat(2000));

@@ -251,6 +251,7 @@ fn a_gateway_stops_held_writes_behind_a_balancer_a_long_pipeline_or_other_reques
 fn a_gateway_knows_a_repeat_of_a_write_that_was_answered_during_its_pause() -> Result<()> {
     let cluster = TestCluster::start(small_plan())?;
     let mut gateway = TestGateway::start(&cluster, "")?;
+    let other_gateway = TestGateway::start(&cluster, "")?;
     let mut clients = [gateway.client()?, gateway.client()?];
     for client in &mut clients {
         assert_eq!(client.call(&["CLIENT", "SETINFO", "LIB-NAME", "redis-py"])?, "OK");
@@ -258,9 +259,11 @@ fn a_gateway_knows_a_repeat_of_a_write_that_was_answered_during_its_pause() -> R
     let [mut first, mut second] = clients;
     tell_nodes(&cluster, &["CLIENT", "PAUSE", "60000", "WRITE"])?;
     first.send(&["INCR", "count"], 1)?;
+    first.await_being_read()?;
     sleep(CLIENT_TIMEOUT);
     gateway.process.pause();
     tell_nodes(&cluster, &["CLIENT", "UNPAUSE"])?;
+    await_value(&other_gateway, "count", "1")?;
     sleep(CLIENT_TIMEOUT);
     drop(first);
     second.send(&["INCR", "count"], 1)?;
@@ -312,6 +315,7 @@ fn a_worker_that_gives_up_on_several_slots_costs_no_other_client_its_write() -> 
     for client in &mut clients {
         client.send(&["SET", "{jobs}:count", "1"], 1)?;
     }
+    worker.await_being_read()?;
     sleep(CLIENT_TIMEOUT);
     worker.stream.shutdown(Shutdown::Write)?;
     assert_eq!(read_until_closed(worker.stream)?, b"");

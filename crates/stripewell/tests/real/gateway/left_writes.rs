@@ -21,6 +21,7 @@ impl LockedSlot {
         let body = "local start = redis.call('time')[1] \
                     repeat for i = 1, 1e5 do end until redis.call('time')[1] - start > 15";
         script.send(&["EVAL", body, "1", &tag], 1)?;
+        script.await_being_read()?;
         sleep(CLIENT_TIMEOUT / 4);
         Ok(Self { script, control: RawClient::connect(cluster.address(0))?, tag })
     }

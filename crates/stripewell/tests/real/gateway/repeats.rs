@@ -35,6 +35,7 @@ fn a_gateway_knows_a_repeat_of_a_write_whose_reply_has_crossed_its_timeout() -> 
         let (mut first, mut second) = (redis_py(&gateway)?, redis_py(&gateway)?);
         tell_nodes(&cluster, &["CLIENT", "PAUSE", "60000", "WRITE"])?;
         first.send(&["INCR", key], 1)?;
+        first.await_being_read()?;
         sleep(2 * CLIENT_TIMEOUT);
         tell_nodes(&cluster, &["CLIENT", "UNPAUSE"])?;
         first.stream.peek(&mut [0])?;
