@@ -35,8 +35,8 @@ A note with no hash slot is not copied at all. Its request then gets `UNCERTAIN 
 
 ## Users
 
-A floor for each user would need stored state that 0.4.0 ignores, which is unsafe. It is also needless: a receipt is answered for as long as it exists, even under the floor. So a young receipt is no longer freed only because the floor has passed it, and in a full bucket a user takes only its own slots, or those of a user that has more.
-A flood still raises the common floor. Another user's request that has *not* run and is older than the flood's oldest receipt then gets `UNCERTAIN forgotten`.
+A floor for each user would need stored state that 0.4.0 ignores, which is unsafe. But a receipt is answered for as long as it exists, even under the floor. So a young receipt is no longer freed only because the floor has passed it, and in a full bucket a user takes only its own slots, or those of a user that has more.
+That left others' *new* tickets at the mercy of the common floor, so from cluster version 5 [each user has a floor](4127-each-user-has-a-floor.md) after all.
 
 ## A wrong guess
 

@@ -18,6 +18,9 @@ pub struct ReceiptCopy {
     /// The source's clock, since a target has none.
     now_us: u64,
     content: CopiedContent,
+    /// Whether the target may make floors for single users.
+    #[serde(with = "wire::AddedField::<5>")]
+    has_user_floors: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -65,8 +68,8 @@ impl ReceiptCopy {
     }
 
     /// What a lane with these hash slots needs of the copy. A receipt or a note follows its request's keys, and marks go
-    /// wherever their client may have been.
-    pub fn for_lane(&self, hash_slots: RangeInclusive<u16>) -> Option<Self> {
+    /// wherever their client may have been. `has_user_floors` is as in a [`LaneTicket`](crate::LaneTicket).
+    pub fn for_lane(&self, hash_slots: RangeInclusive<u16>, has_user_floors: bool) -> Option<Self> {
         match self.content {
             CopiedContent::Ticket { client, number, marks, origin, .. }
                 if origin.hash_slot.is_some_and(|it| !hash_slots.contains(&it)) =>
@@ -80,9 +83,9 @@ impl ReceiptCopy {
                     origin,
                     is_foreign: true,
                 };
-                Some(Self { now_us: self.now_us, content })
+                Some(Self { now_us: self.now_us, content, has_user_floors })
             }
-            _ => Some(self.clone()),
+            _ => Some(Self { has_user_floors, ..self.clone() }),
         }
     }
 
@@ -157,7 +160,7 @@ impl Keyspace<'_> {
             origin,
             is_foreign,
         };
-        Ok(ReceiptCopy { now_us, content })
+        Ok(ReceiptCopy { now_us, content, has_user_floors: false })
     }
 
     /// Copies the floors, unless the lane has forgotten nothing. They cover every receipt that has gone since the
@@ -166,7 +169,7 @@ impl Keyspace<'_> {
         let floors = self.open()?.heap.receipt_root()?.floors;
         let ReceiptFloors { common, fast, fast_clients } = floors;
         let content = CopiedContent::Floors { common, fast, fast_clients };
-        let copy = ReceiptCopy { now_us: self.now_ms * 1000, content };
+        let copy = ReceiptCopy { now_us: self.now_ms * 1000, content, has_user_floors: false };
         Ok((floors != ReceiptFloors::default()).then_some(copy))
     }
 
@@ -186,6 +189,10 @@ impl Keyspace<'_> {
                 is_foreign,
             } => {
                 let id = ReceiptId { client, number };
+                table.has_user_floors = copy.has_user_floors;
+                if table.adopt_user_floor(id, origin.user)? {
+                    return Ok(());
+                }
                 let has_receipt = table.find_reply(id)?.is_some_and(|it| !it.slot.is_note());
                 // The request has run, or may have and has been forgotten. A note that comes is renewed.
                 if !is_foreign {

@@ -32,7 +32,8 @@ fn save(
     update: ReceiptUpdate<'_>,
 ) -> Result<Result<(), NumberAhead>, TxnAbort> {
     let accepted = table.horizon().saturating_add(1);
-    let is_saved = table.has_room_for_lead_of(update.id)? && table.update(update)?;
+    let is_saved =
+        table.has_room_for_lead_of(update.id, update.origin.user)? && table.update(update)?;
     Ok(if is_saved { Ok(()) } else { Err(NumberAhead { accepted }) })
 }
 
@@ -61,7 +62,7 @@ impl Keyspace<'_> {
         ticket: &LaneTicket,
         now_us: u64,
     ) -> Result<bool, TxnAbort> {
-        Ok(ReceiptTable::open(&mut self.open()?.heap, now_us)?.calls_for_note(ticket))
+        ReceiptTable::open(&mut self.open()?.heap, now_us)?.calls_for_note(ticket)
     }
 
     /// Call this before a request is told that it is superseded. That then holds after a reshape too.

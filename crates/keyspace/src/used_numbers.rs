@@ -42,6 +42,10 @@ impl UsedNumbers {
         *highest = id.number.max(*highest);
     }
 
+    pub(crate) fn add_for_all(&mut self, number: u64) {
+        self.0.iter_mut().for_each(|highest| *highest = number.max(*highest));
+    }
+
     /// Adds the numbers of another lane.
     pub fn merge(&mut self, other: &Self) {
         other.ids().for_each(|id| self.add(id));

@@ -25,7 +25,14 @@ struct Lane {
 
 fn ticket(client: u64, number: u64, oldest: u64, fence: u64) -> LaneTicket {
     let id = ReceiptId::new("default", client, number, SEED);
-    LaneTicket { id, oldest, fence, origin: ReceiptOrigin::default(), shut_out_to: 0 }
+    LaneTicket {
+        id,
+        oldest,
+        fence,
+        origin: ReceiptOrigin::default(),
+        shut_out_to: 0,
+        has_user_floors: true,
+    }
 }
 
 /// The ticket of a client that waits for nothing else.
@@ -147,7 +154,7 @@ fn reshape(sources: &mut [Lane], ranges: &[RangeInclusive<u16>], random: &mut Rn
     copies.extend(floors);
     let target = |range: &RangeInclusive<u16>| {
         let mut lane = Lane { now_us, hash_slots: range.clone(), ..Lane::new() };
-        for copy in copies.iter().filter_map(|copy| copy.for_lane(range.clone())) {
+        for copy in copies.iter().filter_map(|copy| copy.for_lane(range.clone(), true)) {
             lane.run_at(0, |keys| keys.apply_copy(&KeyCopy::of_receipt(copy)).unwrap());
         }
         lane.run(|keys| keys.check().unwrap());
@@ -554,7 +561,7 @@ fn flood(lane: &mut Lane, user: &str, count: u64, lead_us: u64, reply: &[u8]) {
 /// the tickets that keep to one slot are promised anything. But no key may come to harm.
 #[test]
 fn clients_that_break_every_rule_damage_no_lane() {
-    for seed in 0..150 {
+    for seed in 0..300 {
         let random = &mut Rng::with_seed(seed);
         probes::shrink_bounds(random.bool());
         let (mut lanes, mut sent) = (vec![Lane::new()], Vec::<(LaneTicket, bool, bool)>::new());
@@ -595,6 +602,10 @@ fn clients_that_break_every_rule_damage_no_lane() {
                 *has_run |= lane.save(*ticket, receipt, is_pinned) && !waits;
             }
             match random.u16(..1000) {
+                990 => {
+                    lanes[0].run(|keys| keys.clear().unwrap());
+                    values.clear();
+                }
                 0..200 => {
                     let (key, value) = (random.u8(..), vec![step as u8; random.usize(..9000)]);
                     let entry =
@@ -733,4 +744,59 @@ fn a_frugal_node_keeps_fewer_long_replies() {
     lane.memory.receipt_budget = Some(budget);
     flood(&mut lane, "default", 1000, 0, &reply(10_000, 1));
     assert!((3 << 20..5 << 20).contains(&lane.receipt_bytes()));
+}
+
+/// A ticket of `shop` that is in no known hash slot, as when its reply leaves no room for that.
+fn of_shop(ticket: LaneTicket) -> LaneTicket {
+    let origin = ReceiptOrigin { hash_slot: None, ..ReceiptOrigin::new("shop", SEED, 0, false) };
+    LaneTicket { origin, ..ticket }
+}
+
+#[test]
+fn one_user_raises_no_floor_for_another_and_still_runs_nothing_twice() {
+    let mut lanes = [0, 1].map(|_| Lane::new());
+    let mut sent = Vec::new();
+    for (rank, lane) in (0..).zip(&mut lanes) {
+        for step in 0..150_000 {
+            lane.now_us += 1;
+            let (client, lead_us) = match step % 3 {
+                0 => (step % 2000, 140 * SECOND_US),
+                1 => (10_000 + step, 140 * SECOND_US),
+                _ => (10_000 + step, 0),
+            };
+            let ticket = of_shop(ticket(2 * client + rank, lane.now_us + lead_us, START_US, 0));
+            if lane.status(ticket) == TicketStatus::Fresh
+                && lane.save(ticket, Receipt::Reply(b":1\r\n"), false)
+            {
+                sent.push(ticket);
+            }
+        }
+        lane.write(lone(1 << 40 | rank, START_US + 1), b":1\r\n");
+    }
+    let merged = &mut reshape(&mut lanes, &[0..=99], &mut Rng::with_seed(0))[0];
+    (0..100)
+        .for_each(|client| merged.write(lone(2 << 40 | client, merged.now_us - 1000), b":1\r\n"));
+    for is_flushed in [false, true] {
+        if is_flushed {
+            merged.run(|keys| keys.clear().unwrap());
+        }
+        assert!(sent.iter().all(|ticket| merged.status(*ticket) != TicketStatus::Fresh));
+        let TicketStatus::Forgotten { floor } = merged.status(of_shop(lone(3 << 40, START_US)))
+        else {
+            panic!("the user's own floor has risen")
+        };
+        merged.write(of_shop(lone(3 << 40 | u64::from(is_flushed), floor + 1)), b":1\r\n");
+    }
+}
+
+#[test]
+fn a_few_huge_replies_in_a_large_table_give_way_before_another_user_s() {
+    let (mut lane, job) = (Lane::new(), reply(100, 1));
+    flood(&mut lane, "shop", 30_000, 0, b":1\r\n");
+    for client in 0..200 {
+        lane.write(lone(client, lane.now_us), &job);
+        flood(&mut lane, "shop", 1, 0, &reply([1 << 20, 1 << 15][client as usize % 2], 1));
+    }
+    let first_us = lane.now_us - 200;
+    assert!((0..200).all(|client| lane.status(lone(client, first_us + client)) == answered(&job)));
 }

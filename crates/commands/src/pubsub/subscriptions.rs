@@ -94,18 +94,22 @@ impl Subscriptions {
         })
     }
 
-    /// The clients that could get a message on a channel which matches `pattern`. A subscription's own pattern counts
-    /// unless the two differ before their first wildcards.
+    /// The clients that could get a message on a channel which matches `pattern`. If both have wildcards, they are
+    /// told apart only by what stands before those.
     pub fn subscribers_within(&self, pattern: &[u8]) -> BTreeSet<ClientId> {
         let prefix = GlobPattern::literal_prefix(pattern);
-        let may_match = |kind, name: &[u8]| match kind {
+        let matches = |pattern, name: &[u8]| {
+            GlobPattern::new(pattern)
+                .and_then(|it| it.matches_within(name, |_| Ok(())))
+                .unwrap_or(true)
+        };
+        let may_match = |kind, name| match kind {
+            TopicKind::Pattern if prefix == pattern => matches(name, pattern),
             TopicKind::Pattern => {
                 let own = GlobPattern::literal_prefix(name);
                 own.starts_with(prefix) || prefix.starts_with(own)
             }
-            _ => GlobPattern::new(pattern)
-                .and_then(|glob| glob.matches_within(name, |_| Ok(())))
-                .unwrap_or(true),
+            _ => matches(pattern, name),
         };
         let mut clients = BTreeSet::new();
         for kind in TopicKind::ALL {

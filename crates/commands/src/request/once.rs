@@ -4,7 +4,7 @@
 //! that its lane's receipt has. A request that changes keys saves its receipt in the same transaction, by
 //! [`RequestContext::transact_once`]. Any other answer is saved afterwards, by [`RequestContext::settle_ticket`].
 
-use cluster::{HashSlot, ProtocolVersion};
+use cluster::HashSlot;
 use keyspace::{
     LaneTicket, NumberAhead, RECEIPT_RETENTION_US, Receipt, ReceiptId, ReceiptOrigin, TicketStatus,
 };
@@ -27,8 +27,6 @@ const NOTE_RENEWAL_US: u64 = RECEIPT_RETENTION_US / 8;
 const LATE_RUN_US: u64 = 1_000_000;
 /// A reply of at most so many bytes is never dropped for its age.
 const SHORT_REPLY_BYTES: usize = 23;
-/// From this cluster version on, every node keeps track of the hash slots in which a client has been.
-const NARROW_MARKS_VERSION: ProtocolVersion = ProtocolVersion(5);
 /// A receipt changes at most this many bytes besides its reply's, if its table has to grow.
 const TABLE_CHANGE_BYTES: usize = 96 << 10;
 
@@ -153,14 +151,15 @@ impl RequestContext<'_> {
         self.lane_of(slot)?;
         let map = self.host.map().expect("a slot has a lane only in a map");
         let session = &self.shared.sessions[&self.client];
-        let may_narrow_marks = map.settings.cluster_version >= NARROW_MARKS_VERSION;
-        let origin = ReceiptOrigin::new(session.user_name(), map.seed, slot.0, may_narrow_marks);
+        let heeds_origins = map.settings.cluster_version >= keyspace::RECEIPT_ORIGIN_VERSION;
+        let origin = ReceiptOrigin::new(session.user_name(), map.seed, slot.0, heeds_origins);
         let ticket_of = |client| LaneTicket {
             id: ReceiptId::new(session.user_name(), client, ticket.number, map.seed),
             oldest: ticket.oldest,
             fence: ticket.fence,
             origin,
             shut_out_to: map.settings.ticket_floor_us,
+            has_user_floors: heeds_origins,
         };
         let share = session.gateway_link.as_ref().and_then(|link| link.share);
         let (ticket, whole) = if share == Some((ticket.client, ticket.number)) {

@@ -96,3 +96,20 @@ fn an_optional_receipt_is_saved_only_with_a_change() {
     assert_eq!([clients.ask(&optional(&push)), clients.ask(&push)], ["1", "1"]);
     assert_eq!(clients.ask(&format!("{pop};RPUSH {{jobs}}x a;{pop}")), "nil");
 }
+
+#[test]
+fn a_gap_in_one_channel_closes_only_the_patterns_that_match_it() {
+    for (pattern, is_closed) in [("l*y", true), ("*:alerts", false), ("lobby-admin:*", false)] {
+        let clients = &mut with_users();
+        clients.ask(&format!("PSUBSCRIBE {pattern}"));
+        let closed = clients.clients.subscriptions().subscribers_within(b"lobby");
+        assert_eq!(!closed.is_empty(), is_closed, "{pattern}");
+    }
+}
+
+#[test]
+fn no_transaction_of_a_gateway_gets_noscript() {
+    let (clients, digest) = (&mut TestClients::new(), "a".repeat(40));
+    let reply = clients.ask(&format!("{LINK} shared 1;MULTI;EVALSHA {digest} 0;{} EXEC", once(1)));
+    assert!(reply.starts_with("EXECABORT"), "{reply}");
+}

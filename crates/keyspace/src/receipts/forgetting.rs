@@ -23,6 +23,10 @@ const REPLY_PATIENCE_US: u64 = 11_000_000;
 const BUCKETS_SEARCHED_FOR_ROOM: u32 = 64;
 /// It drops at least one part in this many of what it finds, so that few requests have to search.
 const DROPPED_SHARE: u64 = 8;
+/// It drops no more than this many, which keeps its transaction small.
+const MAX_DROPPED_REPLIES: usize = 1024;
+/// Fewer replies than this say too little of the buckets that were not searched.
+const FAIR_SAMPLE_REPLIES: usize = 32;
 /// A request that raises the floor raises it this much further, so that few requests write the lane's first page.
 const FLOOR_STEP_US: u64 = 1_000_000;
 /// A client with so many slots in a full bucket loses one of them before any other client does.
@@ -76,7 +80,18 @@ impl ReceiptTable<'_, '_> {
         }
     }
 
-    /// The same for any slot. One that is not its client's latest costs other clients nothing.
+    /// The same for a receipt of `user` that has no slot. Returns whether that has cost other users nothing.
+    pub(super) fn raise_floor_of(&mut self, user: u8, id: ReceiptId) -> Result<bool, TxnAbort> {
+        let is_own = self.may_floor(user)
+            && follows_rule(Rule::ForgettingRaisesFloor)
+            && self.raise_user_floor(user, id.number)?;
+        if !is_own {
+            self.raise_floor(id);
+        }
+        Ok(is_own)
+    }
+
+    /// The same for any slot that has been freed. One that is not its client's latest costs other clients nothing.
     pub(super) fn cover(&mut self, forgotten: &Slot) -> Result<(), TxnAbort> {
         if forgotten.is_note() || !follows_rule(Rule::ForgettingRaisesFloor) {
             return Ok(());
@@ -84,8 +99,7 @@ impl ReceiptTable<'_, '_> {
         let id = forgotten.id();
         let latest = self.find_latest(id)?.filter(|it| it.slot.id().number > id.number);
         let Some(PlacedSlot { offset, slot }) = latest else {
-            self.raise_floor(id);
-            return Ok(());
+            return self.raise_floor_of(forgotten.user(), id).map(drop);
         };
         let forced = ClientMarks { kept_from: id.number + 1, is_forced: true, fence: 0 };
         let origin = slot.origin().joined_by(forgotten.origin());
@@ -98,8 +112,12 @@ impl ReceiptTable<'_, '_> {
     /// Whether the table may keep the receipt of `id`. One whose number is still to come cannot be forgotten, so
     /// such receipts must leave room for others.
     #[inline]
-    pub fn has_room_for_lead_of(&mut self, id: ReceiptId) -> Result<bool, TxnAbort> {
-        while id.number > self.tolerated_number() && self.root.has_table() {
+    pub fn has_room_for_lead_of(&mut self, id: ReceiptId, user: u8) -> Result<bool, TxnAbort> {
+        // A user whose own floor has sent it ahead must not be sent back.
+        while id.number > self.tolerated_number()
+            && self.root.has_table()
+            && self.user_floor(user)? <= self.horizon()
+        {
             let (bucket, horizon) = (self.bucket_of(id.latest_hash())?, self.horizon());
             let is_ahead = |slot: &&Slot| {
                 slot.id().number > horizon && slot.is_latest() && slot.id().client != id.client
@@ -137,7 +155,11 @@ impl ReceiptTable<'_, '_> {
             };
             let mut rank = self.rank_of_spare(slots, id, is_free)?;
             if rank.is_none() && slots.iter().all(|slot| slot.user() == user) {
-                rank = self.rank_of_spare(slots, id, |slot| self.is_covered(slot))?;
+                let floor = self.root.floors.common.max(self.user_floor(user)?);
+                let is_covered = |slot: &Slot| {
+                    slot.id().number <= floor && !self.is_pinned(slot) && !slot.is_user_floor()
+                };
+                rank = self.rank_of_spare(slots, id, is_covered)?;
             }
             if let Some(rank) = rank {
                 let slot = slots[rank];
@@ -201,8 +223,10 @@ impl ReceiptTable<'_, '_> {
         let mut candidates = Vec::new();
         for placed @ PlacedSlot { slot, .. } in &slots {
             let can_be_covered = slot.id().number <= self.horizon()
-                || (slot.is_earlier() && slot.pinned_until_s() == 0);
-            if can_be_covered && shares.may_take(user, slot) && !slot.is_latest_of(id.client) {
+                || (slot.is_earlier() && slot.pinned_until_s() == 0)
+                || self.may_floor(slot.user());
+            let stays = slot.is_latest_of(id.client) || slot.is_user_floor();
+            if can_be_covered && shares.may_take(user, slot) && !stays {
                 let still_waits =
                     (slot.is_note() && self.is_pinned(slot)) || self.guards_note(slot)?;
                 let share = Reverse(shares.of_owner(slot));
@@ -213,8 +237,8 @@ impl ReceiptTable<'_, '_> {
         let Some((_, &victim)) = candidates.into_iter().min_by_key(|(worth, _)| *worth) else {
             return Ok(false);
         };
-        self.cover(&victim.slot)?;
-        self.free_slot(victim).map(|()| true)
+        self.free_slot(victim)?;
+        self.cover(&victim.slot).map(|()| true)
     }
 
     /// The slots of a bucket that are of use, and those that are needless. This looks up their clients' marks.
@@ -263,13 +287,20 @@ impl ReceiptTable<'_, '_> {
             return Ok(size <= allowed);
         }
         let mut replies = self.find_long_replies(&mut hash)?;
+        if !self.is_fair_sample(&replies, user) {
+            if self.root.taken().replies + size <= allowed {
+                return Ok(true);
+            }
+            replies = self.all_long_replies()?;
+        }
         let shares = UserShares::of(&replies, |slot| slot.reply().block_bytes());
         replies.retain(|it| shares.may_take(user, &it.slot));
         // The user that has most goes first, and only that one, since another is not over its share.
         let most = replies.iter().map(|it| shares.of_owner(&it.slot)).max();
         replies.retain(|it| Some(shares.of_owner(&it.slot)) == most);
         replies.sort_by_key(|it| Reverse(saved_at_us(&it.slot)));
-        let found: u64 = replies.iter().map(|it| it.slot.reply().block_bytes()).sum();
+        replies.drain(..replies.len().saturating_sub(MAX_DROPPED_REPLIES));
+        let found = most.unwrap_or(0);
         // A lane that is far over its share comes down a step at a time, and still keeps its newest replies.
         let goal =
             (allowed - size).max(taken.saturating_sub(2 * size)).min(taken - found / DROPPED_SHARE);
@@ -279,6 +310,29 @@ impl ReceiptTable<'_, '_> {
             self.drop_reply(oldest)?;
         }
         Ok(self.root.taken().replies + size <= allowed.max(taken))
+    }
+
+    /// Whether the `sample` that a search has found shows who has most of the lane's long replies. A few very long ones
+    /// of another user could lie in the buckets that it has left out.
+    fn is_fair_sample(&self, sample: &[PlacedSlot], user: u8) -> bool {
+        let bytes: u64 = sample.iter().map(|it| it.slot.reply().block_bytes()).sum();
+        let in_all = bytes * u64::from(self.root.buckets) / u64::from(BUCKETS_SEARCHED_FOR_ROOM);
+        self.root.buckets <= BUCKETS_SEARCHED_FOR_ROOM
+            || (sample.len() >= FAIR_SAMPLE_REPLIES
+                && sample.iter().all(|it| it.slot.user() == user)
+                && in_all >= self.root.taken().replies / 2)
+    }
+
+    /// This reads the whole table.
+    fn all_long_replies(&self) -> Result<Vec<PlacedSlot>, TxnAbort> {
+        let mut replies = Vec::new();
+        for bucket in self.all_buckets()? {
+            let slots = self.slots(bucket)?.iter().enumerate().filter(|(_, it)| has_long_reply(it));
+            replies.extend(
+                slots.map(|(rank, &slot)| PlacedSlot { offset: bucket.offset_of(rank), slot }),
+            );
+        }
+        Ok(replies)
     }
 
     /// The slots with long replies that are still of use, in some buckets from that of `hash` on.
@@ -355,7 +409,13 @@ impl ReceiptTable<'_, '_> {
     pub fn used_numbers(&self) -> Result<UsedNumbers, TxnAbort> {
         let mut used = UsedNumbers::under(self.root.floors);
         for bucket in self.all_buckets()? {
-            self.slots(bucket)?.iter().for_each(|slot| used.add(slot.id()));
+            for slot in self.slots(bucket)? {
+                if slot.is_user_floor() {
+                    used.add_for_all(slot.id().number)
+                } else {
+                    used.add(slot.id())
+                }
+            }
         }
         Ok(used)
     }

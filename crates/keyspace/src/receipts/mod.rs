@@ -4,7 +4,7 @@
 //! # Invariant
 //!
 //! For every ticket that has run in the lane, one of three things holds: the lane has its receipt, its number is
-//! under its client's mark `kept_from`, or its number is at or under its client's floor. A request with no receipt
+//! under its client's mark `kept_from`, or its number is at or under a floor of its client or its user. A request with no receipt
 //! begins only above both. Clocks and limits only choose which receipts are forgotten, so they can cause a refusal,
 //! but never a second run (`journal/2200`).
 //!
@@ -14,6 +14,7 @@
 
 mod forgetting;
 mod table;
+mod user_floors;
 
 use std::hash::Hasher;
 
@@ -30,6 +31,8 @@ use crate::receipt_layout::{
 /// A receipt lasts until its number is this old, unless its client frees it or the table is full. This leaves a
 /// minute to a client whose numbers come from a clock that is a minute slow.
 pub const RECEIPT_RETENTION_US: u64 = 120_000_000;
+/// From this cluster version on, every node keeps a receipt's origin true, and heeds the floors of users.
+pub const RECEIPT_ORIGIN_VERSION: wire::ProtocolVersion = wire::ProtocolVersion(5);
 /// A number may be this far ahead of the clock. That allows for a client which has read the time from a node that is
 /// a minute fast, and writes to one that is a minute slow.
 const MAX_LEAD_US: u64 = 150_000_000;
@@ -53,6 +56,8 @@ pub struct LaneTicket {
     pub origin: ReceiptOrigin,
     /// A further floor, which the lane does not store.
     pub shut_out_to: u64,
+    /// Whether every node of the cluster heeds a floor that is for one user.
+    pub has_user_floors: bool,
 }
 
 /// What a lane knows of a ticket.
@@ -128,14 +133,22 @@ impl ReceiptOrigin {
 }
 
 impl ReceiptTable<'_, '_> {
-    /// Counts `shut_out_to` as a floor in the lane's time, and returns the whole floor of the ticket's client.
+    /// Makes the operation one for `ticket`, whose `shut_out_to` counts as a floor in the lane's time.
     #[inline]
-    pub fn heed(&mut self, ticket: &LaneTicket) -> u64 {
+    pub fn heed(&mut self, ticket: &LaneTicket) {
         self.now_us = self.now_us.max(ticket.shut_out_to);
-        self.root.floors.of(ticket.id.client).max(ticket.shut_out_to)
+        self.has_user_floors = ticket.has_user_floors;
     }
 
-    /// The lane's time for tickets. No floor is above it, and leads are measured from it. So every client may use the
+    /// The highest of the floors that are for `ticket`.
+    #[inline]
+    fn floor_of(&mut self, ticket: &LaneTicket) -> Result<u64, TxnAbort> {
+        self.heed(ticket);
+        let own = self.user_floor(ticket.origin.user)?;
+        Ok(self.root.floors.of(ticket.id.client).max(ticket.shut_out_to).max(own))
+    }
+
+    /// The lane's time for tickets. No floor but a user's own is above it, and leads are measured from it. So every client may use the
     /// number that follows it, whatever a clock has done.
     #[inline]
     pub fn horizon(&self) -> u64 {
@@ -152,14 +165,13 @@ impl ReceiptTable<'_, '_> {
 
     #[inline]
     pub fn status(&mut self, ticket: &LaneTicket) -> Result<TicketStatus, TxnAbort> {
-        let (id, floor) = (ticket.id, self.heed(ticket));
+        let (id, floor) = (ticket.id, self.floor_of(ticket)?);
         let latest = self.find_latest(id)?.map(|it| it.slot);
         if id.number > floor && latest.is_none_or(|it| it.id().number < id.number) {
             // Such a receipt could not be forgotten without shutting out numbers that are still to come.
-            let accepted = self.horizon().saturating_add(1);
-            let is_ahead = id.number.saturating_sub(accepted) > MAX_LEAD_US;
+            let is_ahead = id.number.saturating_sub(self.horizon()) > MAX_LEAD_US + 1;
             return Ok(if is_ahead {
-                TicketStatus::Ahead { accepted }
+                TicketStatus::Ahead { accepted: self.horizon().max(floor).saturating_add(1) }
             } else {
                 TicketStatus::Fresh
             });
@@ -196,10 +208,10 @@ impl ReceiptTable<'_, '_> {
     }
 
     /// Whether a fresh request that waits should leave a note now, since its floor may pass it soon.
-    pub fn calls_for_note(&mut self, ticket: &LaneTicket) -> bool {
-        let (number, floor) = (ticket.id.number, self.heed(ticket));
+    pub fn calls_for_note(&mut self, ticket: &LaneTicket) -> Result<bool, TxnAbort> {
+        let (number, floor) = (ticket.id.number, self.floor_of(ticket)?);
         let is_due = |age_us| age_us >= UNNOTED_AGE_US || number < floor + UNNOTED_MARGIN_US;
-        self.horizon().checked_sub(number).is_some_and(is_due)
+        Ok(self.horizon().checked_sub(number).is_some_and(is_due))
     }
 
     /// The latest slot of the ticket's client, if its marks would not follow the ticket's hash slot in a reshape.
@@ -233,7 +245,7 @@ impl ReceiptTable<'_, '_> {
             if !update.frees_memory {
                 return Err(TxnAbort::Full);
             }
-            return Ok(self.cover_unstored(id));
+            return self.cover_unstored(id, origin.user);
         }
         let reply = self.store_reply(update)?;
         let (offset, old) = match self.find_latest(id)? {
@@ -244,7 +256,7 @@ impl ReceiptTable<'_, '_> {
                 else {
                     self.free_reply(reply);
                     self.forget_note(id)?;
-                    return Ok(self.cover_unstored(id));
+                    return self.cover_unstored(id, origin.user);
                 };
                 (offset, None)
             }
@@ -273,10 +285,9 @@ impl ReceiptTable<'_, '_> {
 
     /// Raises a floor over an update that has no slot, and returns whether that floor is tolerable.
     #[cold]
-    fn cover_unstored(&mut self, id: ReceiptId) -> bool {
+    fn cover_unstored(&mut self, id: ReceiptId, user: u8) -> Result<bool, TxnAbort> {
         let is_tolerated = id.number <= self.tolerated_number();
-        self.raise_floor(id);
-        is_tolerated
+        Ok(self.raise_floor_of(user, id)? || is_tolerated)
     }
 
     #[inline]

@@ -24,6 +24,8 @@ pub struct ReceiptTable<'a, 't> {
     /// The node's clock, or the lane's floor if that is later.
     pub now_us: u64,
     pub clock_us: u64,
+    /// Whether this operation may make floors for users.
+    pub has_user_floors: bool,
 }
 
 /// A slot, and where it is.
@@ -54,7 +56,7 @@ impl<'a, 't> ReceiptTable<'a, 't> {
         let root = heap.receipt_root()?;
         // A former owner's clock may have left the floor in the future. Numbers must then go on from there.
         let now_us = clock_us.max(root.floors.common);
-        Ok(Self { heap, root, stored_root: root, now_us, clock_us })
+        Ok(Self { heap, root, stored_root: root, now_us, clock_us, has_user_floors: false })
     }
 
     #[inline]

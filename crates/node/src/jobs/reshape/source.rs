@@ -31,6 +31,7 @@ pub struct SourceCopy {
     is_closed: bool,
     has_sent_dictionary: bool,
     has_sent_watch_marks: bool,
+    has_user_floors: bool,
     /// The lanes that get this one's slots, in order, with their owners.
     targets: Vec<(SlotRange, NodeId)>,
     /// What the lane had at the start. A retraction or a higher floor changes keys with no entry in the log.
@@ -64,6 +65,7 @@ impl SourceCopy {
             is_closed: false,
             has_sent_dictionary: false,
             has_sent_watch_marks: false,
+            has_user_floors: map.settings.cluster_version >= keyspace::RECEIPT_ORIGIN_VERSION,
             targets,
             generation: data.generation(),
             floor_ms: data.owner().highest_floor_ms(),
@@ -301,7 +303,9 @@ impl SourceCopy {
             let Some(copy) = copy else { continue };
             if let Some(receipt) = copy.receipt() {
                 for (target, (range, _)) in self.targets.iter().enumerate() {
-                    let Some(own) = receipt.for_lane(range.first.0..=range.last.0) else {
+                    let Some(own) =
+                        receipt.for_lane(range.first.0..=range.last.0, self.has_user_floors)
+                    else {
                         continue;
                     };
                     let own = KeyCopy::of_receipt(own);
