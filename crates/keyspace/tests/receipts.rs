@@ -800,3 +800,14 @@ fn a_few_huge_replies_in_a_large_table_give_way_before_another_user_s() {
     let first_us = lane.now_us - 200;
     assert!((0..200).all(|client| lane.status(lone(client, first_us + client)) == answered(&job)));
 }
+
+#[test]
+fn a_table_with_room_keeps_young_receipts_under_a_floor_that_it_has_inherited() {
+    let (mut flooded, mut calm) = (Lane::with_small_budget(), Lane::new());
+    flood(&mut flooded, "default", 20_000, 0, b"+OK\r\n");
+    let young = Vec::from_iter((0..1000).map(|client| lone(client, START_US - client)));
+    young.iter().for_each(|ticket| calm.write(*ticket, b":1\r\n"));
+    let merged = &mut reshape(&mut [flooded, calm], &[0..=99], &mut Rng::with_seed(0))[0];
+    flood(merged, "default", 10_000, 0, b"+OK\r\n");
+    assert!(young.iter().all(|ticket| merged.status(*ticket) == answered(b":1\r\n")));
+}

@@ -153,16 +153,16 @@ impl ReceiptTable<'_, '_> {
                     || (slot.id().number < aged_to && !self.is_pinned(slot))
                     || self.is_needless(slot, marks)
             };
-            let mut rank = self.rank_of_spare(slots, id, is_free)?;
-            if rank.is_none() && slots.iter().all(|slot| slot.user() == user) {
+            let mut spare = self.find_spare(slots, id, is_free)?;
+            // A full table takes what a floor covers, which spares most requests the search for a victim.
+            if spare.is_none() && slots.iter().all(|slot| slot.user() == user) && !self.may_grow() {
                 let floor = self.root.floors.common.max(self.user_floor(user)?);
                 let is_covered = |slot: &Slot| {
                     slot.id().number <= floor && !self.is_pinned(slot) && !slot.is_user_floor()
                 };
-                rank = self.rank_of_spare(slots, id, is_covered)?;
+                spare = self.find_spare(self.slots(bucket)?, id, is_covered)?;
             }
-            if let Some(rank) = rank {
-                let slot = slots[rank];
+            if let Some((rank, slot)) = spare {
                 if slot.id().number > self.root.floors.common && slot.id().number < aged_to {
                     self.raise_floor(ReceiptId { number: aged_to + FLOOR_STEP_US, ..id });
                 }
@@ -175,28 +175,31 @@ impl ReceiptTable<'_, '_> {
         }
     }
 
-    /// The first of `slots` that `is_free`, and whose marks neither `id` nor a note needs.
+    /// The first of `slots` that `is_free`, and whose marks neither `id` nor a note needs, with its rank.
     #[inline]
-    fn rank_of_spare(
+    fn find_spare(
         &self,
         slots: &[Slot],
         id: ReceiptId,
         is_free: impl Fn(&Slot) -> bool,
-    ) -> Result<Option<usize>, TxnAbort> {
+    ) -> Result<Option<(usize, Slot)>, TxnAbort> {
         for (rank, slot) in slots.iter().enumerate() {
             if is_free(slot) && !slot.is_latest_of(id.client) && !self.guards_note(slot)? {
-                return Ok(Some(rank));
+                return Ok(Some((rank, *slot)));
             }
         }
         Ok(None)
     }
 
+    fn may_grow(&mut self) -> bool {
+        let allowed = self.allowance().buckets.min(MAX_BUCKET_BYTES);
+        u64::from((self.root.buckets + 1) * BUCKET_BYTES) <= allowed
+    }
+
     /// Splits a bucket, and returns whether the budget has had room for that.
     #[cold]
     fn grow(&mut self, bucket: Bucket) -> Result<bool, TxnAbort> {
-        let allowed = self.allowance().buckets.min(MAX_BUCKET_BYTES);
-        let has_grown =
-            u64::from((self.root.buckets + 1) * BUCKET_BYTES) <= allowed && self.split(bucket)?;
+        let has_grown = self.may_grow() && self.split(bucket)?;
         if has_grown {
             reach(RarePath::ReceiptBucketSplit);
         }
