@@ -27,11 +27,12 @@ The suite has over 400 performances, and took two minutes on three shared cores.
 
 ## What the scenes missed
 
-Twelve callers then sent random pipelines through each package, while the same servers lost, refused, delayed and moved one request in 25. That load is not in the suite, since it cannot be repeated exactly. Python, ioredis and Jedis passed. It found three bugs, which are now scenes:
+Twelve callers then sent random pipelines through each package, while the same servers lost, refused, delayed and moved one request in 25. That load is not in the suite, since it cannot be repeated exactly. Python, ioredis and Jedis passed. It found four bugs, which are now scenes:
 
 - **go-redis ran writes twice**, by a mistake in the fix of clients9-5. A slow try leaves the hook without calling the next, and go-redis then gives the hook's error to every command that has none. So one stand-in's `NOTRUN` became the answer of writes that had run. The hook now returns no server's error there (`after_a_silence_only_the_writes_that_have_not_run_are_run`).
 - Lettuce followed a redirection although a later write had run with its reply lost. It now follows one only while nothing flies behind it (`nor_does_it_if_the_later_reply_is_lost`).
 - The stand-in for a pop of valkey-go had no deadline (`a_pop_that_is_settled_has_a_deadline_too`).
+- valkey-go's one redirection still swaps two writes if the lane goes back before it is followed. That is open. The library takes a limit of 0 for no limit, and a dedicated connection serves one slot. What is left is to send to each node's own client, by a second map of slots in the package.
 
 ## Wrong guesses
 

@@ -402,6 +402,18 @@ def nor_does_it_if_the_later_reply_is_lost(table: Table) -> None:
     expect_pushes_in_order(table)
 
 
+@scene(at="nodes", open_in=["valkey-go"])
+def nor_does_it_if_the_lane_goes_back_at_once(table: Table) -> None:
+    def run_and_go_back(servers: Servers, request: Request) -> Any:
+        reply = servers.run(request)
+        servers.owner = 1
+        return reply
+
+    table.warm_up()
+    table.servers.plan("RPUSH", send_away, run_and_go_back)
+    expect_pushes_in_order(table, "RPUSH log 1; RPUSH log 2")
+
+
 @scene()
 def after_a_silence_only_the_writes_that_have_not_run_are_run(table: Table) -> None:
     def run_in_silence(servers: Servers, request: Request) -> Any:

@@ -7,6 +7,7 @@ import binascii
 import contextlib
 import hashlib
 import io
+import itertools
 import socket
 import threading
 import time
@@ -18,8 +19,7 @@ SUPERSEDED = "SUPERSEDED this ticket is behind its client's oldest or fence; not
 # How long a scene waits for an event before it calls the package hung.
 LIMIT = 100
 SHA_DIGITS = 40
-# The slot of this tag belongs to node 1, and that of the next to node 2. Every other belongs to `owner`.
-FAR, FARTHER = "{far}", "{farther}"
+FAR = "{far}"
 
 # Each command that has a key, with its flag and the position of its first key.
 KEYED = {name: ("write", 1) for name in ("SET", "MSET", "MSETNX", "INCR", "DEL", "RPUSH", "BLPOP", "WATCH")}
@@ -42,6 +42,10 @@ OK = Status("OK")
 def slot_of(key: str) -> int:
     tag = key.partition("{")[2].partition("}")[0]
     return binascii.crc_hqx((tag or key).encode(), 0) % 16384
+
+
+# Each node keeps one slot, and so stays in the map. Every other slot belongs to the servers' `owner`.
+KEPT_SLOTS = {slot_of(tag): node for node, tag in enumerate(["{near}", FAR, "{farther}"])}
 
 
 def encode(reply: Any, protocol: int) -> str:
@@ -152,7 +156,7 @@ class Servers:
             return self._receipts[user, client, number]
 
     def _owner_of(self, key: str) -> int:
-        return {slot_of(FAR): 1, slot_of(FARTHER): 2}.get(slot_of(key), self.owner)
+        return KEPT_SLOTS.get(slot_of(key), self.owner)
 
     def _listen(self, node: int) -> int:
         listener = socket.create_server(("127.0.0.1", 0))
@@ -317,14 +321,14 @@ class Servers:
         return OK
 
     def _runs(self) -> list[tuple[int, tuple[int, int]]]:
-        low, high = sorted([slot_of(FAR), slot_of(FARTHER)])
-        common = [(self.owner, run) for run in ((0, low - 1), (low + 1, high - 1), (high + 1, 16383))]
-        return common + [(node, (slot_of(tag), slot_of(tag))) for node, tag in ((1, FAR), (2, FARTHER))]
+        edges = itertools.pairwise([-1, *sorted(KEPT_SLOTS), 16384])
+        common = [(self.owner, (low + 1, high - 1)) for low, high in edges]
+        return common + [(node, (slot, slot)) for slot, node in KEPT_SLOTS.items()]
 
     def _line_of(self, node: int, connection: Connection) -> str:
         flags = "myself,master" if node == connection.node else "master"
         slots = "".join(f" {first}-{last}" for owner, (first, last) in self._runs() if owner == node)
-        return f"{node:040} 127.0.0.1:{self.ports[node]}@1 {flags} - 0 0 1 connected{slots}\n" if slots else ""
+        return f"{node:040} 127.0.0.1:{self.ports[node]}@1 {flags} - 0 0 1 connected{slots}\n"
 
 
 def lose_request(servers: Servers, request: Request) -> Any:

@@ -35,6 +35,7 @@ PACKAGES = Path(__file__).resolve().parent.parent
 @dataclass
 class Scene:
     libraries: Sequence[str]
+    open_in: Sequence[str]
     modes: Sequence[str]
     settings: dict[str, str]
 
@@ -43,11 +44,16 @@ SCENES: dict[str, Scene] = {}
 Play = Callable[["Table"], None]
 
 
-def scene(only: Sequence[str] = LIBRARIES, at: str = "nodes gateway", **settings: str) -> Callable[[Play], Play]:
-    """`only` is for a scene about something that the other libraries do not have."""
+def scene(
+    only: Sequence[str] = LIBRARIES, at: str = "nodes gateway", open_in: Sequence[str] = (), **settings: str
+) -> Callable[[Play], Play]:
+    """`only` is for a scene about something that the other libraries do not have.
+
+    A library of `open_in` fails the scene, as docs/known-issues.md says. It plays it only if both are named.
+    """
 
     def register(play: Play) -> Play:
-        SCENES[play.__name__] = Scene(only, at.split(), settings)
+        SCENES[play.__name__] = Scene(only, open_in, at.split(), settings)
         return play
 
     return register
