@@ -5,8 +5,8 @@
 //! A request that has had to wait for a key *claims* it until it is answered, and no request that came later may lock or
 //! write a claimed key. So writes run in their order of arrival, and none that is late can undo a later one (journal/2151).
 //!
-//! A client that hangs up may go on over another connection. So all the writes that it has left behind a slow request
-//! then claim their keys too. Until then they are concurrent with other connections' writes, and hold up none of them.
+//! A client that hangs up may go on over another connection. So all the writes that it has left then claim
+//! [all that they could touch](crate::left_keys). Until then they are concurrent with other connections' writes, and hold up none of them.
 //!
 //! A gateway's client leaves its writes at the gateway, which claims their keys at each node on a link that does nothing
 //! else. That link is the client's *agent*. The writes then come on other links, and take the agent's place in line
@@ -20,6 +20,7 @@ use probes::{Rule, follows_rule};
 use rustc_hash::FxHashSet;
 
 use crate::client_id::ClientId;
+use crate::left_keys::{WideClaim, WriteReach};
 use crate::watch::WatchTable;
 
 /// How often a request that waits for a lock looks whether that is free.
@@ -189,7 +190,23 @@ impl KeyLocks {
     /// Keeps later requests from the key for which `client` waits.
     pub fn claim(&mut self, client: ClientId, refusal: LockRefusal, now: MonoTime) {
         self.claimant(client, now).refusal = Some(refusal);
-        self.add_claim(client, refusal.0);
+        // To take over a claim on many keys would hold up writes that have nothing to do with this one.
+        if !WideClaim::is_hash(refusal.0) {
+            self.add_claim(client, refusal.0);
+        }
+    }
+
+    /// Why `client` must wait before it begins a request that could change any key within `reach`, and that asks for no
+    /// key's turn as it goes.
+    pub fn refusal_within(
+        &mut self,
+        reach: WriteReach,
+        client: ClientId,
+        now: MonoTime,
+    ) -> Option<LockRefusal> {
+        let has_unread = self.unread_claimants.range(..self.place_of(client)).next().is_some();
+        let mut claims = WideClaim::overlapping(reach).into_iter();
+        claims.find(|&it| has_unread || self.has_earlier_claim(it, client, now)).map(LockRefusal)
     }
 
     /// The same, but `client` may run again whenever it likes, and waits for no earlier claim.

@@ -11,6 +11,7 @@ use crate::category::Category;
 use crate::dispatch::parse_limits;
 use crate::engine::CommandEngine;
 use crate::groups::COMMAND_TABLE;
+use crate::left_keys::{LeftKeys, WriteReach};
 use crate::observers::TxnObservers;
 use crate::request::{
     ClientId, ClientSession, CommandFlag, CommandHandler, CommandSpec, missing_right,
@@ -50,7 +51,7 @@ impl SecondRun {
 pub struct ClaimedInput {
     /// How much of the input it has been through.
     pub bytes: usize,
-    /// Whether that has any write.
+    /// Whether that has any write or message.
     pub has_write: bool,
     /// Whether there is more. All later writes then wait, so the next call must come soon.
     pub has_unread: bool,
@@ -69,7 +70,7 @@ impl CommandEngine {
         self.shared.observers.long.locks.has_called()
     }
 
-    /// Claims the keys of the writes in `input`, which a client has left behind a slow request, and with `is_first` those
+    /// Claims the keys of the writes in `input`, which a client has left, and with `is_first` those
     /// of its open transaction. The claims lapse unless this is called every second or so. `has_more` says that the rest
     /// of the input is about to be read.
     #[cold]
@@ -84,16 +85,20 @@ impl CommandEngine {
         self.meter.start(0);
         let session = &self.shared.sessions[&client];
         let TxnObservers { long, watches, .. } = &mut self.shared.observers;
-        let (mut keys, mut used, mut has_write) = (Vec::new(), 0, false);
+        let (mut keys, mut used, mut has_write) = (LeftKeys::default(), 0, false);
         let mut add_keys = |command: &CommandSpec, args: RequestArgs<'_>| {
             // A client must not hold up the writers of keys that it may not write itself.
             let may_run = |user: &AclUser| {
                 user.is_unrestricted
                     || matches!(missing_right(user, command, args, &self.meter), Ok(None))
             };
-            if command.may_write() && session.user.as_deref().is_some_and(may_run) {
+            has_write |= matches!(command.name, "publish" | "spublish");
+            if let Some(user) =
+                session.user.as_deref().filter(|it| command.may_write() && may_run(it))
+            {
                 has_write = true;
-                keys.extend(command.keys_in(args).map(|key| watches.hash_of(key)));
+                command.keys_in(args).for_each(|key| keys.add_key(key, watches));
+                WriteReach::of(command, args).into_iter().for_each(|it| keys.add_reach(it, user));
             }
         };
         if let Some(queue) = session.queue.as_ref().filter(|_| is_first) {
@@ -114,10 +119,15 @@ impl CommandEngine {
                 add_keys(command, args);
             }
         }
-        long.locks.claim_left_keys(client, &keys, now);
+        long.locks.claim_left_keys(client, &keys.into_hashes(), now);
         let has_unread = has_more || (used >= MAX_CLAIMED_BYTES_PER_CALL);
         long.locks.set_has_unread_input(client, has_unread);
         ClaimedInput { bytes: used, has_write, has_unread }
+    }
+
+    /// Whether the connection is a gateway's link.
+    pub fn is_gateway_link(&self, client: ClientId) -> bool {
+        self.shared.sessions[&client].gateway_link.is_some()
     }
 
     /// All that such a client had left has run.
@@ -178,7 +188,7 @@ impl CommandEngine {
     }
 }
 
-/// The first request in a client's `input`, if that is complete and names a command.
+/// The first request in a client's `input`, if that is complete and names a command. Any ticket is taken off.
 pub(crate) fn peek<'a>(
     parser: &'a mut RequestParser,
     session: &ClientSession,
@@ -189,6 +199,7 @@ pub(crate) fn peek<'a>(
     // A request that passes this node's own limits is refused when it runs.
     let limits = parse_limits(session, input, RequestLimits::MAX);
     let request = parser.parse(input, &mut progress, limits).ok()?;
+    let request = request.map(|it| ParsedRequest { args: it.args.split_ticket().1, ..it });
     let request = request.filter(|it| !it.args.is_empty())?;
     Some((COMMAND_TABLE.resolve(request.args).ok()?, request))
 }

@@ -59,9 +59,3 @@ pub fn route(args: RequestArgs<'_>) -> Result<Route, String> {
             && !is_in(Category::PubSub),
     })
 }
-
-/// The keys that a request names, if it may write any.
-pub fn written_keys<'a>(args: RequestArgs<'a>) -> impl Iterator<Item = &'a [u8]> {
-    let command = COMMAND_TABLE.resolve(args).ok().filter(|command| command.may_write());
-    command.into_iter().flat_map(move |command| command.keys_in(args))
-}

@@ -83,12 +83,14 @@ impl TopologyCache {
         &self.addresses
     }
 
-    /// Writes a reply of the node `myself`. A `client` on a known host is shown its own front of each hot slot.
+    /// Writes a reply of the node `myself`. A `client` on a known host is shown its own front of each hot slot, or
+    /// the owner if this node cannot reach that front. With no controller, no map would ever replace a dead one.
     pub fn write(
         &mut self,
         view: TopologyReply,
         map: Option<&ClusterMap>,
         (myself, client): (NodeId, Option<ClientHost>),
+        can_reach: impl Fn(NodeId) -> bool,
         reply: &mut ReplyWriter<'_>,
     ) {
         let valid_for = map.map(|map| (map.cluster, map.version(), myself));
@@ -116,7 +118,8 @@ impl TopologyCache {
         });
         let mut gains = BTreeMap::<usize, Vec<HashSlot>>::new();
         for fronted in &self.fronts {
-            let node = client.map_or(fronted.owner, |client| fronted.node_for(client));
+            let node = client.map(|client| fronted.node_for(client)).filter(|it| can_reach(*it));
+            let node = node.unwrap_or(fronted.owner);
             gains.entry(index_of(&self.masters, node)).or_default().push(fronted.slot);
         }
         let (count, items) = self.replies[index].with_slots(&gains, &self.masters);

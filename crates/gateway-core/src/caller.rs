@@ -9,7 +9,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cluster::HashSlot;
+use cluster::{HashSlot, MonoTime};
 use commands::PublisherStamp;
 use probes::{Rule, follows_rule};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -18,8 +18,8 @@ use smallvec::{SmallVec, smallvec};
 use crate::budget::{Account, Holding};
 use crate::deliveries::AnsweredMessages;
 use crate::frames;
-use crate::hangup::{ClientStatus, Presence};
-use crate::left_writes::LeftClaims;
+use crate::hangup::{ClientStatus, MIN_WAIT, Presence};
+use crate::left_writes::{LeftClaims, SLOW_TIME, is_write_of_one_key};
 use crate::link::{Link, LinkFailure, LinkUse, PendingReplies, Replies};
 use crate::nodes::{Address, LinkPool, Nodes};
 use crate::pacing::{Pace, choose_parts};
@@ -80,6 +80,8 @@ pub struct Caller {
     blocking_link: Option<(Address, Rc<Link>)>,
     /// The shares of the running transaction, if each goes in a call of its own.
     pub later_shares: Vec<Bytes>,
+    /// When the running call was first tried, if it has had to be tried again.
+    first_tried_at: Option<MonoTime>,
     has_written: bool,
     must_close: bool,
 }
@@ -116,6 +118,7 @@ impl Caller {
             messages: AnsweredMessages::default(),
             blocking_link: None,
             later_shares: Vec::new(),
+            first_tried_at: None,
             has_written: false,
             must_close: false,
         }
@@ -145,8 +148,9 @@ impl Caller {
         self.status.presence.get() >= Presence::HungUp || self.account.is_evicted()
     }
 
+    /// A client that the gateway has closed gets no claims, so its writes are stopped too.
     pub fn has_given_up(&self) -> bool {
-        self.status.presence.get() == Presence::GivenUp
+        (self.status.presence.get() == Presence::GivenUp) || self.account.is_evicted()
     }
 
     /// Whether a blocking command may take only an element that is there already.
@@ -167,11 +171,13 @@ impl Caller {
         }
     }
 
-    /// The connection may stand in for one that has just been closed behind a long request, on another thread.
+    /// The connection may stand in for one that has just been closed on slow requests, on another thread.
     async fn follow_leavers(&mut self, parts: &[Part]) {
         if !self.has_written && parts.iter().any(|part| !part.is_repeatable) {
             self.has_written = true;
-            Box::pin(self.nodes.gateway.long_waiters.await_claims(&self.nodes.clock)).await;
+            let (waiters, own) =
+                (&self.nodes.gateway.long_waiters, self.status.listing_number.get());
+            Box::pin(waiters.await_claims(own, &self.nodes.clock)).await;
         }
     }
 
@@ -217,7 +223,7 @@ impl Caller {
         self.tickets.begin_call();
         self.give_tickets(&mut parts, &shipment);
         let pending = self.send(link, &parts, &shipment, preface, false, &mut 0);
-        let replies = self.await_replies(pending, std::iter::empty(), WRITE_PATIENCE).await;
+        let replies = self.await_parts(&parts[..], pending, std::iter::empty()).await;
         self.handle_replies(&mut parts, &shipment, link, replies);
         let [part] = parts;
         part
@@ -277,10 +283,12 @@ impl Caller {
             unreachable!("the short way sends only requests of one part")
         };
         part.ticket = ticket;
-        let replies = self.await_replies(pending, std::iter::empty(), WRITE_PATIENCE).await;
+        let sent_at = pending.sent_at();
+        let replies = self.await_parts(&parts[..], pending, std::iter::empty()).await;
         let shipment = Shipment { node, needs_own_link: false, indexes: smallvec![0] };
         self.handle_replies(parts, &shipment, &link, replies);
         drop(link);
+        self.first_tried_at = Some(sent_at);
         self.finish_call(parts, Via::Shared).await;
     }
 
@@ -288,17 +296,16 @@ impl Caller {
         if parts.iter().any(Part::is_open) && !self.account.is_evicted() {
             self.try_until_answered(parts, via).await;
         }
+        self.first_tried_at = None;
         parts.iter_mut().for_each(Part::conclude);
         self.set_awaits_long_request(false);
     }
 
-    /// Returns whether the client was waiting for one.
-    fn set_awaits_long_request(&self, awaits: bool) -> bool {
+    fn set_awaits_long_request(&self, awaits: bool) {
         let has_waited = self.status.awaits_long_request.replace(awaits);
         if awaits || has_waited {
             self.forwarded.handle_long_request();
         }
-        has_waited
     }
 
     async fn try_until_answered(&mut self, parts: &mut [Part], via: Via) {
@@ -306,14 +313,13 @@ impl Caller {
         let (mut retry, mut tried_at, mut pace) = (Retry::Now, None, Pace::Batched);
         while retry != Retry::Never {
             if retry == Retry::AfterRefresh {
-                // The wait has ended in a fault, and its client may have gone on long ago.
-                if (self.set_awaits_long_request(false) && self.has_hung_up())
-                    || self.status.has_claims()
-                {
-                    self.status.presence.set(Presence::GivenUp);
-                }
+                self.set_awaits_long_request(false);
                 self.nodes.overload.handle_trouble(self.nodes.clock.now());
                 self.nodes.refresh(&self.pool).await;
+                // No claim outlasts a fault, and a client that has hung up may have gone on long ago.
+                if self.has_hung_up() {
+                    self.status.presence.set(Presence::GivenUp);
+                }
             }
             self.check_claims(parts);
             if self.has_given_up() {
@@ -357,6 +363,10 @@ impl Caller {
                 is_stopping,
             };
             retry = schedule.next(parts, &report);
+            // A pop may have taken an element that only its reply brings, so its last try keeps all its patience.
+            if !parts.iter().any(|part| part.kind == PartKind::Poll) && (via != Via::Blocking) {
+                self.first_tried_at.get_or_insert(began);
+            }
         }
         // On a new connection the client's messages can go to another node.
         let is_bound = |part: &Part| {
@@ -439,15 +449,15 @@ impl Caller {
             sent.sort_by_key(|(shipment, ..)| shipment.needs_own_link);
         }
         let mut sent = sent.into_iter();
-        while let Some((shipment, link, mut pending)) = sent.next() {
+        while let Some((shipment, link, pending)) = sent.next() {
             if shipment.needs_own_link && !may_wait {
-                Box::pin(self.await_long_request(parts, &mut pending)).await;
+                self.set_awaits_long_request(true);
             }
             let replies = if may_wait {
                 self.await_blocked(&link, pending).await
             } else {
                 let later = sent.as_slice().iter().map(|it| &it.2);
-                self.await_replies(pending, later, WRITE_PATIENCE).await
+                self.await_parts(parts, pending, later).await
             };
             // The node has closed the link, as it does for any waiter that hangs up.
             if may_wait && link.is_shut_down() && matches!(replies.failure, Some(LinkFailure::Lost))
@@ -465,26 +475,98 @@ impl Caller {
         self.account.set(Holding::ScriptBodies, 0);
     }
 
-    /// Returns once `pending` has arrived, or the client has hung up. All that it has left has then claimed its keys.
+    /// Whether the client has hung up, and what it has left will run but has no claims.
+    #[inline]
+    fn needs_claims(&self) -> bool {
+        self.has_hung_up()
+            && !self.has_given_up()
+            && !self.status.has_claims()
+            && self.status.socket.whole_input().is_some()
+    }
+
+    /// Returns the replies to some of `parts`. If they take long and the client hangs up, all that it has left claims its keys.
     /// [gateway-claims-left-keys]
-    async fn await_long_request(&mut self, parts: &[Part], pending: &mut PendingReplies) {
-        self.set_awaits_long_request(true);
-        let has_left = || self.has_hung_up() && self.status.socket.whole_input().is_some();
-        let is_over =
-            || self.status.has_claims() || self.has_given_up() || self.account.is_evicted();
+    async fn await_parts(
+        &self,
+        parts: &[Part],
+        mut pending: PendingReplies,
+        later: impl Iterator<Item = &PendingReplies> + Clone,
+    ) -> Replies {
+        let was_present = !self.has_hung_up();
         // The session notices a hangup, and then polls this again.
-        poll_fn(|context| match is_over() || has_left() || pending.poll_is_ready(context) {
-            true => Poll::Ready(()),
-            false => Poll::Pending,
-        })
-        .await;
-        if has_left() && !is_over() && follows_rule(Rule::GatewayClaimsLeftKeys) {
-            let open = parts.iter().filter(|part| part.is_open()).map(|part| &part.request);
-            let requests = Vec::from_iter(open.chain(&self.later_shares).cloned());
-            let mut claims = LeftClaims::new(self.name(), self.pool.clone());
-            claims.make(&requests, &self.status.socket, &self.nodes).await;
-            self.status.claims.replace(Some(claims.into()));
+        let unless_left = poll_fn(|context| match pending.poll_receive(context) {
+            Poll::Pending if self.needs_claims() || self.has_given_up() => Poll::Ready(None),
+            outcome => outcome.map(Some),
+        });
+        match unless_left.await {
+            Some(replies) => replies,
+            None => Box::pin(self.await_left_parts(parts, was_present, pending, later)).await,
         }
+    }
+
+    /// A claim sends its key's other writers to links of their own, where those that have left would claim it in turn. So
+    /// claims are made only where they are needed, or one would start an avalanche (journal/4020).
+    async fn await_left_parts(
+        &self,
+        parts: &[Part],
+        was_present: bool,
+        mut pending: PendingReplies,
+        later: impl Iterator<Item = &PendingReplies> + Clone,
+    ) -> Replies {
+        let (clock, waiters) = (&self.nodes.clock, &self.nodes.gateway.long_waiters);
+        let is_long = self.status.awaits_long_request.get();
+        let began = self.first_tried_at.filter(|_| !is_long).unwrap_or(pending.sent_at());
+        let has_waited = was_present && (clock.now() - began >= SLOW_TIME);
+        let has_more = (self.status.socket.unconsumed().1 > 0) || !self.later_shares.is_empty();
+        let is_urgent = has_waited || is_long || has_more || self.has_given_up();
+        let (_leaver, slow_at) =
+            (waiters.add_leaver(), began + if is_urgent { SLOW_TIME } else { MIN_WAIT });
+        if let Some(replies) =
+            clock.until(slow_at, poll_fn(|context| pending.poll_receive(context))).await
+        {
+            return replies;
+        }
+        if self.needs_claims() {
+            let mut open = parts.iter().filter(|part| part.is_open());
+            let is_lone = open.next().is_some_and(|it| is_write_of_one_key(&it.request))
+                && open.next().is_none();
+            if is_long && is_lone && !has_more {
+                // Its node has it in that key's line already.
+                self.status.claims.replace(Some(self.new_claims().into()));
+            } else if is_long || waiters.has_room_for_claims(has_waited) {
+                self.claim_left_writes(parts).await;
+                self.check_claims(parts);
+            }
+        }
+        self.await_replies(pending, later, WRITE_PATIENCE).await
+    }
+
+    fn new_claims(&self) -> LeftClaims {
+        LeftClaims::new(self.name(), self.pool.clone(), &self.nodes.gateway.long_waiters)
+    }
+
+    /// The client has hung up. Claims the keys of the open `parts`, and those of all its input.
+    pub async fn claim_left_writes(&self, parts: &[Part]) {
+        if !follows_rule(Rule::GatewayClaimsLeftKeys) {
+            return;
+        }
+        let open = parts.iter().filter(|part| part.is_open()).map(|part| &part.request);
+        let running = Vec::from_iter(open.chain(&self.later_shares).cloned());
+        let mut claims = self.new_claims();
+        // A silent node must not keep the writes from being stopped.
+        let given_up =
+            poll_fn(|_| if self.has_given_up() { Poll::Ready(()) } else { Poll::Pending });
+        tokio::select! {
+            biased;
+            () = given_up => return,
+            () = claims.make(&running, &self.status.socket, &self.nodes) => {}
+        }
+        self.status.claims.replace(Some(claims.into()));
+    }
+
+    /// The request that gives those behind it on an unshared link the place of the client's claims.
+    pub fn naming_request(&self) -> Bytes {
+        frames::gateway_request("FOR", &[self.name()])
     }
 
     /// If the client gives up meanwhile, the writes among `pending` and the `later` ones are stopped once they have
@@ -503,7 +585,8 @@ impl Caller {
         if let Some(replies) = unless_given_up.await {
             return replies;
         }
-        let deadline = pending.sent_at() + patience;
+        // A write that keeps being refused always has a young try, which would run once the outage ends.
+        let deadline = self.first_tried_at.unwrap_or(pending.sent_at()) + patience;
         if let Some(replies) =
             self.nodes.clock.until(deadline, poll_fn(|context| pending.poll_receive(context))).await
         {
@@ -608,7 +691,7 @@ impl Caller {
             headers.extend(self.stray_messages.preface());
         }
         if *needs_own_link || self.status.has_claims() {
-            headers.push(frames::gateway_request("FOR", &[self.name()]));
+            headers.push(self.naming_request());
         }
         if is_batch {
             headers.push(frames::gateway_request("BATCH", &[reply_count as i64]));

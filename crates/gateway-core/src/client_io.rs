@@ -10,13 +10,13 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use cluster::MonoTime;
-use cluster::timeouts::{ACKNOWLEDGE_SLACK, MAX_PROBE_TIME};
+use cluster::timeouts::REQUEST_HOLD_TIMEOUT;
 
 use crate::budget::{Account, Holding};
 use crate::client_path::{ClientPath, ClientSocket, HangupTimes, PeerState};
 use crate::clock::{Clock, Sleep};
 use crate::hangup::{ClientStatus, Hangup, MIN_WAIT, Presence};
-use crate::left_writes::{LongWaiters, WaiterListing};
+use crate::left_writes::{LongWaiters, SLOW_TIME, WaiterListing};
 use crate::nodes::Nodes;
 use crate::process::Pauses;
 use crate::resends::ForwardedWrites;
@@ -36,13 +36,11 @@ const READ_AHEAD_BYTES: usize = 256 << 10;
 const MAX_PIPELINE_BYTES: usize = 64 << 20;
 /// How long a client that is still sending gets to read its last replies.
 const LINGER_TIME: Duration = Duration::from_secs(2);
-/// TCP doubles what it sends in each round trip, so a few of them bring a long pipeline.
-const MAX_PROBE_ROUNDS: usize = 8;
-/// A round that brings this much is part of a long pipeline, and is not counted.
-const BULK_INPUT_BYTES: usize = 1 << 10;
 /// How long a client that has hung up gets to acknowledge its replies, and how often the kernel is asked.
 const LAST_ACKNOWLEDGEMENT_TIME: Duration = Duration::from_secs(2);
 const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_millis(1);
+/// How often the answer to a probe is looked for.
+const PROBE_INTERVAL: Duration = Duration::from_millis(3);
 
 /// The client has gone after a wait, or holds too much. Nothing more of it may run.
 pub struct Dropped;
@@ -73,8 +71,21 @@ pub struct ClientIo {
     pauses: Rc<Pauses>,
     forwarded: Rc<ForwardedWrites>,
     waiters: Arc<LongWaiters>,
-    /// Its entry there, while it waits for a long request with no claims.
+    /// Its entry there, while its requests are slow and have no claims.
     listing: Option<WaiterListing>,
+    pipeline: PipelineStage,
+}
+
+/// How far the requests are that have come since the input last ran out.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum PipelineStage {
+    Idle,
+    /// Some have waited behind others since then.
+    Running(MonoTime),
+    /// They take long. The kernel was last asked for a hangup then.
+    Slow(MonoTime),
+    /// Their client has hung up, and they have had their claims.
+    Left,
 }
 
 /// Why more input is read.
@@ -98,6 +109,10 @@ impl ClientIo {
         nodes: &Nodes,
     ) -> Self {
         let path = socket.take_path().expect("an open connection of a client has a path");
+        let (mut hangup, now) = (Hangup::new(nodes.clock.now()), nodes.clock.now());
+        if let Some(span) = path.delay_of_handshake() {
+            hangup.handle_broken_path(now + span, now);
+        }
         Self {
             socket,
             next_look: Some(nodes.clock.sleep(path.first_look_in())),
@@ -110,7 +125,7 @@ impl ClientIo {
             is_logged_in: false,
             account,
             status,
-            hangup: Hangup::new(nodes.clock.now()),
+            hangup,
             has_input_ended: false,
             has_left_in_calm: false,
             has_left_a_wait: false,
@@ -119,6 +134,7 @@ impl ClientIo {
             forwarded,
             waiters: nodes.gateway.long_waiters.clone(),
             listing: None,
+            pipeline: PipelineStage::Idle,
         }
     }
 
@@ -187,10 +203,72 @@ impl ClientIo {
 
     /// Says whether requests are waiting for the cluster.
     pub fn set_working(&mut self, is_working: bool) {
-        self.has_left_a_wait |=
-            self.has_hung_up() && self.hangup.held_up_at().is_some_and(|at| at <= self.clock.now());
-        self.listing = None;
+        if self.hangup.held_up_at().is_some_and(|at| at <= self.clock.now()) {
+            self.has_left_a_wait |= self.has_hung_up();
+            self.hangup.handle_held_up_answer();
+        }
+        // A whole crowd waits for one login, and would then all make claims.
+        if is_working
+            && self.is_logged_in
+            && self.has_input()
+            && (self.pipeline == PipelineStage::Idle)
+        {
+            self.pipeline = PipelineStage::Running(self.clock.now());
+        }
+        self.update_listing();
         self.hangup.set_working_since(is_working.then(|| self.clock.now()));
+    }
+
+    /// Every request that has arrived has been answered.
+    pub fn handle_input_drained(&mut self) {
+        self.hangup.handle_input_drained();
+        self.pipeline = PipelineStage::Idle;
+        self.update_listing();
+    }
+
+    fn update_listing(&mut self) {
+        if let PipelineStage::Running(since) = self.pipeline
+            && (self.clock.now() - since >= SLOW_TIME)
+        {
+            self.pipeline = PipelineStage::Slow(since);
+        }
+        let awaits_long_request = self.status.awaits_long_request.get();
+        let is_slow = matches!(self.pipeline, PipelineStage::Slow(_))
+            && (self.status.presence.get() != Presence::GivenUp);
+        if !(awaits_long_request || is_slow) || self.status.has_claims() {
+            if self.listing.take().is_some() {
+                self.status.listing_number.set(None);
+            }
+        } else if self.listing.is_none() && (awaits_long_request || self.waiters.has_room()) {
+            self.listing = self.shared_socket().map(|socket| self.waiters.list(socket));
+            self.status.listing_number.set(self.listing.as_ref().map(WaiterListing::number));
+        }
+    }
+
+    /// Whether the client has hung up on a slow pipeline that has no claims. The hangup may be behind unread input.
+    #[inline]
+    pub fn has_left_slow_pipeline(&mut self) -> bool {
+        let (PipelineStage::Slow(asked_at), now) = (self.pipeline, self.clock.now()) else {
+            return false;
+        };
+        match self.status.presence.get() {
+            _ if self.status.has_claims() || !self.has_input() => false,
+            Presence::GivenUp => false,
+            Presence::HungUp | Presence::HungUpLate => true,
+            Presence::Present if now - asked_at < ACKNOWLEDGEMENT_INTERVAL => false,
+            Presence::Present => {
+                self.pipeline = PipelineStage::Slow(now);
+                self.path.hangup().is_some()
+            }
+        }
+    }
+
+    /// Reads the rest of what a client that has hung up has sent. Returns whether all of it fits.
+    pub async fn read_to_end(&mut self) -> Result<bool, Dropped> {
+        while !self.has_input_ended && (self.input_bytes < MAX_PIPELINE_BYTES) {
+            self.transfer(Reading::InDoubt).await?;
+        }
+        Ok(self.has_input_ended)
     }
 
     /// The client is about to be closed, so its blocking commands end as after a hangup.
@@ -258,12 +336,16 @@ impl ClientIo {
         if self.status.has_claims() && self.transfer_until(deadline, Reading::Ahead).await? {
             return Ok(true);
         }
-        self.drop_claims();
+        if self.status.has_claims() {
+            self.drop_claims();
+        }
         Ok(false)
     }
 
-    pub fn drop_claims(&self) {
+    pub fn drop_claims(&mut self) {
         self.status.claims.take();
+        self.pipeline = PipelineStage::Left;
+        self.update_listing();
     }
 
     /// Returns whether the transfer has ended by `deadline`.
@@ -278,6 +360,7 @@ impl ClientIo {
 
     fn must_read_on(&self) -> bool {
         self.is_output_full()
+            || self.is_reset
             || self.status.awaits_long_request.get()
             || self.hangup.read_on_at().is_some_and(|at| at <= self.clock.now())
     }
@@ -362,27 +445,22 @@ impl ClientIo {
         self.hangup.is_suspect()
     }
 
-    /// Has the input acknowledged at once, and waits for a hangup that the client's kernel may have kept back.
+    /// Waits until the client's kernel shows that its socket is open, or else for the hangup that it has kept back.
+    /// A client that shows neither is closed, since silence proves nothing (journal/4025).
     pub async fn probe(&mut self) -> Result<(), Dropped> {
-        let ends_at = self.clock.now() + MAX_PROBE_TIME;
-        let mut rounds_left = MAX_PROBE_ROUNDS;
-        while (rounds_left > 0) && !self.has_hung_up() && (self.clock.now() < ends_at) {
-            let round_trip = self.path.acknowledge();
-            let until = ends_at.min(self.clock.now() + 2 * round_trip + ACKNOWLEDGE_SLACK);
-            let input_bytes = self.input_bytes;
-            self.read_until(until).await?;
-            // The driver reads a little in each turn, so a round can end while the socket is full. Such a round
-            // has timed the gateway and not the network, and does not count.
-            if (self.input_bytes < MAX_PIPELINE_BYTES) && self.path.has_unread_input() {
-                continue;
+        let (deadline, mut is_sent) = (self.clock.now() + REQUEST_HOLD_TIMEOUT, false);
+        while self.status.presence.get() == Presence::Present {
+            if is_sent && !self.path.has_unacknowledged_output() {
+                break;
+            } else if self.clock.now() >= deadline {
+                self.give_up();
+                return Err(Dropped);
             }
-            // A hangup would be behind any further input.
-            match self.input_bytes.saturating_sub(input_bytes) {
-                0 => break,
-                count => rounds_left -= usize::from(count < BULK_INPUT_BYTES),
-            }
+            // A client that writes and closes at once has closed by the first probe, and is spared that.
+            self.read_until(self.clock.now() + PROBE_INTERVAL).await?;
+            is_sent = is_sent || (!self.has_hung_up() && self.path.send_urgent_byte());
         }
-        self.hangup.handle_probe_end();
+        self.hangup.end_doubt();
         Ok(())
     }
 
@@ -455,11 +533,7 @@ impl ClientIo {
         reading: Reading,
     ) -> Poll<Result<(), Dropped>> {
         self.watch_path(context, reading);
-        if !self.status.awaits_long_request.get() || self.status.has_claims() {
-            self.listing = None;
-        } else if self.listing.is_none() {
-            self.listing = self.shared_socket().map(|socket| self.waiters.list(socket));
-        }
+        self.update_listing();
         self.socket.flush();
         let written_bytes = self.socket.written_bytes();
         let has_written = std::mem::replace(&mut self.written_bytes, written_bytes) < written_bytes;
@@ -481,13 +555,17 @@ impl ClientIo {
         let follows_pause = self.pauses.aftermath(now).is_some();
         if self.status.presence.get() == Presence::Present {
             if self.hangup.is_path_in_doubt(now) && self.path.has_closed_unasked() {
-                self.hangup.handle_unasked_close();
+                self.hangup.end_doubt();
             }
             // The counts of packets mean something only from one look to the next.
             let follows_delay =
                 follows_pause || (self.next_look.is_some() && self.path.has_repeated_input());
-            let presence =
-                self.hangup.judge(now, follows_delay, self.status.awaits_long_request.get());
+            let presence = self.hangup.judge(
+                now,
+                follows_delay,
+                self.status.awaits_long_request.get(),
+                matches!(self.pipeline, PipelineStage::Slow(_)),
+            );
             self.status.presence.set(presence);
             self.has_left_in_calm =
                 presence != Presence::GivenUp && !self.hangup.is_path_in_doubt(now);

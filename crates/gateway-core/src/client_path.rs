@@ -35,11 +35,12 @@ pub trait ClientPath {
     /// There will be no further look, so the path need not be tested any more.
     fn end_looks(&mut self);
 
-    /// Acknowledges the input at once, and returns the connection's shortest round trip.
-    fn acknowledge(&self) -> Duration;
+    /// If the handshake has lost a packet, for how long input may arrive that is as old as it.
+    fn delay_of_handshake(&self) -> Option<Duration>;
 
-    /// Whether input, or its end, has arrived that the driver has yet to pass on.
-    fn has_unread_input(&self) -> bool;
+    /// Sends a byte that an open socket acknowledges and hides, and a closed one answers with a reset. Returns false, and
+    /// sends nothing, while earlier output is on its way.
+    fn send_urgent_byte(&self) -> bool;
 
     /// Whether some bytes that were written may not have arrived.
     fn has_unacknowledged_output(&self) -> bool;

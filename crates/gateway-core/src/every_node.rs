@@ -39,8 +39,8 @@ async fn send_to_masters(
     let sent = Vec::from_iter(caller.nodes.masters().into_iter().map(|node| {
         let link = caller.nodes.unshared_link(&node, &caller.pool);
         let earlier = lost_links.iter().flat_map(|it| it.iter()).filter(|(at, _)| *at == node);
-        let preface =
-            Vec::from_iter(earlier.map(|(_, id)| frames::gateway_request("SUCCEED", &[id.0])));
+        let closes = earlier.map(|(_, id)| frames::gateway_request("SUCCEED", &[id.0]));
+        let preface = Vec::from_iter(closes.chain(is_write.then(|| caller.naming_request())));
         let write = |out: &mut Vec<u8>| out.extend([&preface.concat(), request].concat());
         let pending = link.send(write, preface.len() + 1, Some(&caller.account));
         (node, link, pending.without_first(preface.len()).closing_if_dropped(is_write))

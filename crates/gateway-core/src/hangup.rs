@@ -11,10 +11,11 @@
 //! So has one whose hangup comes just behind *suspect* input, which the network may have held up. The evidence is a
 //! node's: a broken path, or copies of a request.
 //!
-//! A wait for a long request is no fault, so whatever its client has sent still runs. `left_writes` keeps that in order.
+//! Any other hangup is no fault, and nor is a wait for a long request. Whatever such a client has sent still runs, and
+//! `left_writes` keeps that in order.
 //!
-//! A node also sends a byte of urgent data, to spare a half-closed client. That does not work through a load balancer
-//! (journal/1336).
+//! Suspect input runs only once its client's kernel has acknowledged a probe. A node probes a client that has hung up
+//! too, to spare one that is only half-closed. That does not work through a load balancer (journal/1336).
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -44,16 +45,18 @@ pub struct ClientStatus {
     pub presence: Cell<Presence>,
     /// Whether all its running requests are long ones, or wait for one. Such a wait is no fault.
     pub awaits_long_request: Cell<bool>,
-    /// Those of the writes that it has left behind such a wait.
+    /// Those of the writes that it has left.
     pub claims: RefCell<Option<Box<LeftClaims>>>,
+    /// Its number among the [`LongWaiters`](crate::left_writes::LongWaiters), if it is listed.
+    pub listing_number: Cell<Option<u64>>,
     /// Its socket. During a call, the input has just the requests behind that call.
     pub socket: Rc<SocketState>,
 }
 
 impl ClientStatus {
     pub fn new(socket: Rc<SocketState>) -> Self {
-        let (presence, awaits_long_request, claims) = Default::default();
-        Self { presence, awaits_long_request, claims, socket }
+        let (presence, awaits_long_request, claims, listing_number) = Default::default();
+        Self { presence, awaits_long_request, claims, listing_number, socket }
     }
 
     #[inline]
@@ -74,6 +77,8 @@ pub struct Hangup {
     broken_at: MonoTime,
     /// Whether the latest input is suspect, and has had no probe.
     is_suspect: bool,
+    /// Whether any request has been held up since the input last ran out.
+    has_been_held_up: bool,
 }
 
 impl Hangup {
@@ -85,12 +90,13 @@ impl Hangup {
             broken_until: now,
             broken_at: MonoTime(0),
             is_suspect: false,
+            has_been_held_up: false,
         }
     }
 
     /// `aftermath` is when that of a pause ends, if one has just ended.
     pub fn handle_input(&mut self, now: MonoTime, aftermath: Option<MonoTime>) {
-        self.is_suspect = self.is_path_in_doubt(now);
+        self.is_suspect |= self.is_path_in_doubt(now);
         self.heard_at = now;
         self.stale_until = self.stale_until.max(aftermath);
     }
@@ -109,10 +115,21 @@ impl Hangup {
         }
     }
 
-    /// The close shows that the path works, so the input before it has not been held up.
-    pub fn handle_unasked_close(&mut self) {
+    /// The client has answered a probe, or its close shows that the path works.
+    pub fn end_doubt(&mut self) {
         self.broken_until = MonoTime(0);
         self.is_suspect = false;
+    }
+
+    /// All the input so far has run.
+    pub fn handle_input_drained(&mut self) {
+        self.is_suspect = false;
+        self.has_been_held_up = false;
+    }
+
+    /// The running requests have been held up, and are now answered.
+    pub fn handle_held_up_answer(&mut self) {
+        self.has_been_held_up = true;
     }
 
     /// Whether the path has lately been seen to be broken.
@@ -122,11 +139,6 @@ impl Hangup {
 
     pub fn is_suspect(&self) -> bool {
         self.is_suspect
-    }
-
-    /// No hangup has followed the suspect input in time to have been held up with it.
-    pub fn handle_probe_end(&mut self) {
-        self.is_suspect = false;
     }
 
     pub fn stale_until(&self) -> Option<MonoTime> {
@@ -163,12 +175,22 @@ impl Hangup {
         self.working_since.map(|since| since + MIN_WAIT / 4)
     }
 
-    /// Judges a hangup that has just been read. It `follows_delay` if the gateway or the network has held its input up.
-    pub fn judge(&self, now: MonoTime, follows_delay: bool, awaits_long_request: bool) -> Presence {
+    /// Judges a hangup that has just been read. It `follows_delay` if the gateway or the network has held its input up. If
+    /// it `follows_slow_pipeline`, the client's silence may have been a wait only for its own requests.
+    pub fn judge(
+        &self,
+        now: MonoTime,
+        follows_delay: bool,
+        awaits_long_request: bool,
+        follows_slow_pipeline: bool,
+    ) -> Presence {
         let is_held_up = !awaits_long_request && self.held_up_at().is_some_and(|at| at <= now);
         if follows_delay || self.stale_until.is_some() || is_held_up || self.is_suspect {
             Presence::GivenUp
-        } else if awaits_long_request || self.is_talking(now) {
+        } else if awaits_long_request
+            || self.is_talking(now)
+            || (follows_slow_pipeline && !self.has_been_held_up)
+        {
             Presence::HungUp
         } else {
             Presence::HungUpLate

@@ -1,18 +1,18 @@
-//! Keeps the writes that a client has left behind a long request ahead of its later ones (journal/2801).
+//! Keeps the writes that a client has left ahead of its later ones (journal/2801 and journal/4020).
 //!
-//! The gateway still holds most of such a pipeline when its client hangs up. So it has the nodes claim all the keys that
+//! The gateway still holds most of a slow pipeline when its client hangs up. So it has the nodes claim all the keys that
 //! the pipeline writes, as they would for a client of their own, and then goes on with it as usual. Each node's claims
 //! belong to one link, the client's *agent*, and end with that.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
 use cluster::{HashSlot, MonoTime};
-use commands::{LOCK_TIMEOUT, slot_of, written_keys};
+use commands::{LOCK_TIMEOUT, WriteReach, slot_of, written_keys};
 use futures_util::future::join_all;
 use resp::{OwnedArgs, ParseProgress, RequestArgs, RequestParser};
 use rustc_hash::FxHashMap;
@@ -26,6 +26,8 @@ use crate::part::{LIMITS, NextTry, Part};
 use crate::socket::SocketState;
 use crate::tasks::OwnedTask;
 
+/// Requests that have taken this long claim their keys if their client hangs up. Quicker ones end before they could.
+pub const SLOW_TIME: Duration = Duration::from_millis(10);
 const RENEWAL_INTERVAL: Duration = LOCK_TIMEOUT.checked_div(6).unwrap();
 /// A claim is counted on for this long after it was sent. The rest of its time is for the write's way to the node.
 const TRUSTED_TIME: Duration = LOCK_TIMEOUT.saturating_sub(Duration::from_secs(1));
@@ -35,6 +37,15 @@ const KEYS_PER_REQUEST: usize = 256;
 const BYTES_PER_REQUEST: usize = 64 << 10;
 /// The keys are claimed again if the map turns out to have been old, but only so often.
 const MAX_PASSES: usize = 3;
+/// Each new connection that writes asks the kernel about every listed client. So beyond this many, a client is listed
+/// only if it waits for a long request.
+const MAX_LISTED_PIPELINES: usize = 256;
+/// Claims take connections at the nodes, and send every other writer of their keys to a link of its own. A crowd would run
+/// out of those, and its writes would be stopped. So a client makes no claims while more than so many have left slow
+/// requests, unless it waits for a long one. The bound is lower for one that has not waited, and whose writes must run.
+/// A client with claims may count twice.
+const MAX_LEAVERS: usize = 512;
+const MAX_LEAVERS_WITH_NO_WAIT: usize = 32;
 /// How often a new connection looks whether a closed one has its claims.
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -42,6 +53,7 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 pub struct LeftClaims {
     name: i64,
     pool: Rc<LinkPool>,
+    _leaver: Leaver,
     /// Where each slot's keys have been claimed.
     owners: FxHashMap<HashSlot, Option<Address>>,
     /// Each has a task that renews its claims.
@@ -58,11 +70,38 @@ struct Agent {
     trusted_until: Cell<MonoTime>,
 }
 
-type KeysByNode = BTreeMap<Address, Vec<OwnedArgs>>;
+type KeysByNode = BTreeMap<Address, NodeKeys>;
+
+/// What to claim at one node.
+#[derive(Default)]
+struct NodeKeys {
+    /// The keys of each request.
+    groups: Vec<OwnedArgs>,
+    reaches: BTreeSet<WriteReach>,
+}
+
+/// Whether all that `requests` could change is one key, which they name once.
+pub fn is_write_of_one_key(requests: &[u8]) -> bool {
+    let mut count = 0;
+    frames::for_each_request(requests, |args| {
+        count += match written_keys(args.split_ticket().1) {
+            Some((keys, None)) => keys.count(),
+            Some((_, Some(_))) => 2,
+            None => 0,
+        };
+    });
+    count == 1
+}
 
 impl LeftClaims {
-    pub fn new(name: i64, pool: Rc<LinkPool>) -> Self {
-        Self { name, pool, owners: FxHashMap::default(), agents: BTreeMap::new() }
+    pub fn new(name: i64, pool: Rc<LinkPool>, waiters: &LongWaiters) -> Self {
+        Self {
+            name,
+            pool,
+            _leaver: waiters.add_leaver(),
+            owners: FxHashMap::default(),
+            agents: BTreeMap::new(),
+        }
     }
 
     /// Claims the keys that `requests` write, and those of the client's whole input.
@@ -128,12 +167,22 @@ impl LeftClaims {
 
     fn add_keys(&mut self, request: RequestArgs<'_>, keys: &mut KeysByNode, nodes: &Nodes) {
         let (_, args) = request.split_ticket();
-        for key in Some(args).filter(|it| !it.is_empty()).into_iter().flat_map(written_keys) {
+        let Some((named, reach)) = Some(args).filter(|it| !it.is_empty()).and_then(written_keys)
+        else {
+            return;
+        };
+        let reached = match reach {
+            None => Vec::new(),
+            Some(WriteReach::Slot(slot)) => Vec::from_iter(nodes.owner(slot)),
+            Some(WriteReach::Everything) => nodes.masters(),
+        };
+        reached.into_iter().for_each(|node| keys.entry(node).or_default().reaches.extend(reach));
+        for key in named {
             let slot = slot_of(key);
             let Some(owner) = self.owners.entry(slot).or_insert_with(|| nodes.owner(slot)) else {
                 continue;
             };
-            let groups = keys.entry(owner.clone()).or_default();
+            let groups = &mut keys.entry(owner.clone()).or_default().groups;
             let has_room = |group: &OwnedArgs| {
                 (group.as_args().len() < KEYS_PER_REQUEST)
                     && (group.held_bytes() + key.len() < BYTES_PER_REQUEST)
@@ -147,14 +196,14 @@ impl LeftClaims {
 
     /// It takes at least until the next turn.
     async fn send(&mut self, keys: KeysByNode, nodes: &Rc<Nodes>) {
-        let claim = |(node, groups): (Address, Vec<OwnedArgs>)| {
+        let claim = |(node, keys): (Address, NodeKeys)| {
             let (agent, _) = self.agents.entry(node).or_insert_with_key(|node| {
                 let link = nodes.open_link(node, &self.pool, LinkUse::Own);
                 let agent = Rc::new(Agent::new(self.name, link, nodes.clock.clone()));
                 (agent.clone(), nodes.spawner.spawn_owned(agent.keep_renewing()))
             });
             let agent = agent.clone();
-            async move { agent.claim(&groups).await }
+            async move { agent.claim(keys).await }
         };
         let next_turn = nodes.clock.sleep(Duration::from_micros(1));
         tokio::join!(biased; join_all(keys.into_iter().map(claim)), next_turn);
@@ -179,21 +228,33 @@ impl Agent {
     }
 
     async fn renew(&self) {
-        self.claim(&[OwnedArgs::default()]).await;
+        self.claim(NodeKeys::default()).await;
     }
 
     /// Sends one request for each group of keys. If any fails, the agent ends.
-    async fn claim(&self, groups: &[OwnedArgs]) {
+    async fn claim(&self, NodeKeys { mut groups, reaches }: NodeKeys) {
+        if groups.is_empty() {
+            groups.push(OwnedArgs::default());
+        }
         let [name, rank] = [self.name, self.rank.get()].map(|number| number.to_string());
         let write = |out: &mut Vec<u8>| {
-            for keys in groups {
+            for reach in &reaches {
+                let word = match reach {
+                    WriteReach::Slot(slot) => slot.to_string(),
+                    WriteReach::Everything => "ALL".to_owned(),
+                };
+                resp::encode_request(out, &["STRIPEWELL", "GATEWAY", "WIDEN", &word]);
+            }
+            for keys in &groups {
                 let words = ["STRIPEWELL", "GATEWAY", "CLAIM", &name, &rank].map(str::as_bytes);
                 let words = words.into_iter().chain(keys.as_args().iter());
                 resp::encode_request(out, &Vec::from_iter(words));
             }
         };
         let until = self.clock.now() + TRUSTED_TIME;
-        let pending = self.link.send(write, groups.len(), None);
+        // A node of release 0.4.0 refuses `WIDEN`, and claims only the keys that are named.
+        let pending =
+            self.link.send(write, reaches.len() + groups.len(), None).without_first(reaches.len());
         let outcome = self.clock.until(until, pending.receive()).await;
         // Another ticket would show that the claims have lapsed in between.
         let has_same_ticket = |reply: &Bytes| {
@@ -210,11 +271,19 @@ impl Agent {
     }
 }
 
-/// The clients, of all threads, that wait for a long request and have no claims.
+/// The clients, of all threads, that wait for a long request or a slow pipeline, and have no claims.
 ///
 /// A client's next connection may come to another thread, and be read before the close of its last one.
 #[derive(Default)]
-pub struct LongWaiters(Mutex<WaiterList>);
+pub struct LongWaiters {
+    list: Mutex<WaiterList>,
+    leavers: Arc<()>,
+}
+
+/// Counts a client that has hung up on slow requests, until it is dropped.
+pub struct Leaver {
+    _reference: Arc<()>,
+}
 
 #[derive(Default)]
 struct WaiterList {
@@ -237,11 +306,26 @@ impl LongWaiters {
         WaiterListing { waiters: self.clone(), number }
     }
 
-    /// Returns once those that the kernel now shows as closed have made their claims.
-    pub async fn await_claims(&self, clock: &Clock) {
+    pub fn add_leaver(&self) -> Leaver {
+        Leaver { _reference: self.leavers.clone() }
+    }
+
+    /// Whether a client may make claims. It `has_waited` if it stayed until its requests were slow.
+    pub fn has_room_for_claims(&self, has_waited: bool) -> bool {
+        let most = if has_waited { MAX_LEAVERS } else { MAX_LEAVERS_WITH_NO_WAIT };
+        Arc::strong_count(&self.leavers) <= most
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.lock().sockets.len() < MAX_LISTED_PIPELINES
+    }
+
+    /// Returns once those that the kernel now shows as closed have made their claims, but for the caller's `own` listing.
+    pub async fn await_claims(&self, own: Option<u64>, clock: &Clock) {
         let mut sockets = self.lock().sockets.clone();
-        sockets.retain(|_, it| {
-            matches!(it.peer_state(), PeerState::Finished { .. } | PeerState::Reset)
+        sockets.retain(|&number, it| {
+            (Some(number) != own)
+                && matches!(it.peer_state(), PeerState::Finished { .. } | PeerState::Reset)
         });
         let closed = Vec::from_iter(sockets.into_keys());
         let deadline = clock.now() + LOCK_TIMEOUT;
@@ -252,7 +336,13 @@ impl LongWaiters {
     }
 
     fn lock(&self) -> MutexGuard<'_, WaiterList> {
-        self.0.lock().expect("a panic ends the process")
+        self.list.lock().expect("a panic ends the process")
+    }
+}
+
+impl WaiterListing {
+    pub fn number(&self) -> u64 {
+        self.number
     }
 }
 

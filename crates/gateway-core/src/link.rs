@@ -265,14 +265,8 @@ impl Link {
     /// Lets a task wait for what was sent on this link at `sent_at`, and is passed to the channel.
     pub fn relayed_replies(&self, sent_at: MonoTime) -> (oneshot::Sender<Replies>, PendingReplies) {
         let ((done, replies), link) = (oneshot::channel(), self.state.clone());
-        let pending = PendingReplies {
-            replies,
-            early: None,
-            link,
-            sent_at,
-            unwanted: 0,
-            closes_if_dropped: false,
-        };
+        let pending =
+            PendingReplies { replies, link, sent_at, unwanted: 0, closes_if_dropped: false };
         (done, pending)
     }
 
@@ -297,7 +291,6 @@ impl Link {
 /// Replies that are on their way.
 pub struct PendingReplies {
     replies: oneshot::Receiver<Replies>,
-    early: Option<Box<Replies>>,
     link: Rc<LinkState>,
     sent_at: MonoTime,
     unwanted: usize,
@@ -329,20 +322,7 @@ impl PendingReplies {
         }
     }
 
-    /// Whether [`Self::poll_receive`] would be ready. If not, it tells `context` when.
-    pub fn poll_is_ready(&mut self, context: &mut Context<'_>) -> bool {
-        if self.early.is_none()
-            && let Poll::Ready(replies) = self.poll_receive(context)
-        {
-            self.early = Some(replies.into());
-        }
-        self.early.is_some()
-    }
-
     pub fn poll_receive(&mut self, context: &mut Context<'_>) -> Poll<Replies> {
-        if let Some(replies) = self.early.take() {
-            return Poll::Ready(*replies);
-        }
         let lost = Replies { replies: ReplyList::new(), failure: Some(LinkFailure::Lost) };
         let mut outcome = ready!(Pin::new(&mut self.replies).poll(context)).unwrap_or(lost);
         outcome.replies.drain(..self.unwanted.min(outcome.replies.len()));

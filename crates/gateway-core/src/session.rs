@@ -266,6 +266,10 @@ impl Session {
     /// Runs a wave, or else one request by itself. Returns what to wait for, unless more can be run at once.
     async fn run_requests(&mut self) -> Result<Option<Reading>, Dropped> {
         self.io.settle_doubt().await?;
+        // The commands of an open transaction are no longer in the input, so the claims wait for its end.
+        if !self.commands.transaction.is_open() && self.io.has_left_slow_pipeline() {
+            Box::pin(self.claim_left_writes()).await?;
+        }
         if self.io.is_output_full() {
             let has_advanced = Box::pin(self.io.review_claims()).await?;
             return Ok((!has_advanced).then_some(Reading::Ahead));
@@ -287,6 +291,7 @@ impl Session {
                         self.was_pipelining = self.pipeline_requests > 1;
                     }
                     self.pipeline_requests = 0;
+                    self.io.handle_input_drained();
                     self.commands.connection.forwarded.handle_pipeline_end();
                 }
                 return Ok(Some(Reading::ForRequest));
@@ -320,6 +325,16 @@ impl Session {
         }
         self.handle_step_end();
         Ok(None)
+    }
+
+    async fn claim_left_writes(&mut self) -> Result<(), Dropped> {
+        if self.io.read_to_end().await?
+            && self.nodes.gateway.long_waiters.has_room_for_claims(true)
+            && let Some(caller) = &self.commands.connection.caller
+        {
+            beside_transfers(&mut self.io, Reading::Ahead, caller.claim_left_writes(&[])).await?;
+        }
+        Ok(())
     }
 
     /// Answers the first requests with `OVERLOADED`, if they have queued too long. Returns whether it has.

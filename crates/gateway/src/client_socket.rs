@@ -1,7 +1,6 @@
 //! What the kernel knows of a client's connection.
 
 use std::cell::RefCell;
-use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -10,9 +9,9 @@ use std::time::Duration;
 use auth::ClientStream;
 use gateway_core::{ClientPath, ClientSocket, HangupTimes, PathReport, PeerState};
 use runtime::client_path::{self, FIRST_LOOK_DELAY, PacketCounts, PathStage};
+use runtime::handshake::{MIN_DELAYED_HANDSHAKE, handshake_time_of};
 use runtime::send_queue::unacknowledged_bytes;
-use runtime::tcp_info::{shortest_round_trip, tcp_info};
-use socket2::SockRef;
+use runtime::tcp_info::tcp_info;
 
 const TCP_ESTABLISHED: u8 = 1;
 const TCP_CLOSE: u8 = 7;
@@ -82,16 +81,13 @@ impl ClientPath for KernelPath {
         }
     }
 
-    fn acknowledge(&self) -> Duration {
-        self.with_socket(|socket| {
-            _ = SockRef::from(&socket).set_tcp_quickack(true);
-            tcp_info(&socket).map(|info| shortest_round_trip(&info)).unwrap_or_default()
-        })
+    fn delay_of_handshake(&self) -> Option<Duration> {
+        let handshake = self.with_socket(|it| handshake_time_of(&it));
+        (handshake >= MIN_DELAYED_HANDSHAKE).then_some(MIN_DELAYED_HANDSHAKE)
     }
 
-    fn has_unread_input(&self) -> bool {
-        // The socket does not block, and gives its end as a length of zero.
-        self.with_socket(|socket| SockRef::from(&socket).peek(&mut [MaybeUninit::uninit()]).is_ok())
+    fn send_urgent_byte(&self) -> bool {
+        self.with_socket(client_path::send_urgent_byte).unwrap_or(false)
     }
 
     fn has_unacknowledged_output(&self) -> bool {

@@ -10,13 +10,11 @@ use cluster::MonoTime;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token};
 use runtime::clock;
+use runtime::handshake::{MAX_RESENDS, handshake_time_of, longest_handshake};
 use runtime::logging::LogThrottle;
-use runtime::tcp_info::tcp_info;
 
 /// Above the length of any listen queue, which the kernel's `somaxconn` bounds.
 const MAX_QUEUED_CONNECTIONS: usize = 1 << 16;
-/// By default the kernel gives up on a handshake after it has answered its SYN again five times.
-const MAX_RESENDS: u32 = 6;
 /// No client gives up on a request, and has another saved elsewhere, within this time. Counting shorter
 /// handshakes would make the first client after each change connect twice.
 const PROMPT_HANDSHAKE: Duration = Duration::from_millis(10);
@@ -133,32 +131,11 @@ impl<Stamp: Copy + Default + PartialEq> Acceptor<Stamp> {
     }
 }
 
-/// The most that the handshake of a connection that has just been accepted can have taken.
-pub fn handshake_time_of(socket: &TcpStream) -> Duration {
-    tcp_info(socket).map_or(Duration::ZERO, |it| {
-        handshake_time(it.tcpi_total_retrans, it.tcpi_rtt, it.tcpi_rttvar)
-    })
-}
-
-/// The most that a handshake can have taken, by the kernel's figures for the new connection.
-fn handshake_time(resends: u32, rtt_us: u32, rtt_variance_us: u32) -> Duration {
-    match resends {
-        // A variance with no sample is Linux's sign of a SYN cookie that came back with no timestamp. Those
-        // are good for two minutes.
-        0 if rtt_us == 0 && rtt_variance_us > 0 => longest_handshake(MAX_RESENDS),
-        // The handshake is the only sample so far.
-        0 => Duration::from_micros(rtt_us.into()),
-        _ => longest_handshake(resends.min(MAX_RESENDS)),
-    }
-}
-
-/// The kernel waits a second before it answers again, and twice as long each time after that.
-fn longest_handshake(resends: u32) -> Duration {
-    Duration::from_secs(3 << resends)
-}
-
 #[cfg(test)]
 mod tests {
+    use runtime::handshake::handshake_time;
+    use runtime::tcp_info::tcp_info;
+
     use super::*;
 
     #[test]

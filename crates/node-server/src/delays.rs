@@ -127,6 +127,19 @@ mod tests {
     }
 
     #[test]
+    fn no_close_shows_that_the_path_works_before_the_first_look() -> std::io::Result<()> {
+        let listener = TcpListener::bind("127.0.0.1:0")?;
+        let mut client = TcpStream::connect(listener.local_addr()?)?;
+        std::io::Write::write_all(&mut client, b"PING\r\n")?;
+        drop(client);
+        let (mut server, _) = listener.accept()?;
+        std::io::Read::read_to_end(&mut server, &mut Vec::new())?;
+        let info = runtime::tcp_info::tcp_info(&server)?;
+        assert!(!PacketCounts::default().has_closed_unasked(&info));
+        Ok(())
+    }
+
+    #[test]
     fn a_broken_path_has_mended_once_it_has_brought_input() -> std::io::Result<()> {
         let listener = TcpListener::bind("127.0.0.1:0")?;
         let mut client = TcpStream::connect(listener.local_addr()?)?;

@@ -52,6 +52,8 @@ pub struct OwnershipLog {
     /// When the process got its first map, unless it has lost a lane since, and when it last woke from a long pause.
     started_at: Option<MonoTime>,
     woke_at: Option<MonoTime>,
+    /// When a map last showed that it had been away, or was up again.
+    reconnected_at: Option<MonoTime>,
     newcomers: Newcomers,
 }
 
@@ -120,6 +122,11 @@ impl OwnershipLog {
         back_at.is_some_and(|at| arrived < at + SHORTEST_CLIENT_TIMEOUT)
     }
 
+    /// The same for a node that has kept running, but could not be reached.
+    pub fn was_just_cut_off(&self, arrived: MonoTime) -> bool {
+        self.reconnected_at.is_some_and(|at| arrived < at + SHORTEST_CLIENT_TIMEOUT)
+    }
+
     pub fn has_other_slots_than(&self, map: &ClusterMap) -> bool {
         self.slots != map.slots
     }
@@ -128,8 +135,13 @@ impl OwnershipLog {
     pub fn handle_map(&mut self, map: &ClusterMap, id: NodeId, address: &str, now: MonoTime) {
         self.newcomers.handle_map(map, id, now);
         let is_up = map.members.get(&id).is_some_and(|it| it.state == MemberState::Up);
-        if std::mem::replace(&mut self.is_up, is_up) && !is_up {
+        let was_up = std::mem::replace(&mut self.is_up, is_up);
+        if was_up && !is_up {
             self.handle_absence();
+        }
+        // A node that was cut off learns that from its next map, and is soon up again.
+        if (is_up != was_up) && (self.absence > OwnershipStamp::default()) {
+            self.reconnected_at = Some(now);
         }
         let earlier = self.known.replace(map.history.clone());
         if earlier.is_none() {

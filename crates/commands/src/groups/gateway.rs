@@ -12,6 +12,7 @@ use crate::error_code::Fate;
 use crate::failure::{CommandFailure, CommandResult, SYNTAX, fail};
 use crate::gateway_link::{GatewayLink, GatewayLinkId, PublisherStamp, Refusal, UNRUN};
 use crate::key_locks::GatewayClient;
+use crate::left_keys::{LeftKeys, WriteReach};
 use crate::meter::TRIAL_US;
 use crate::observers::TxnObservers;
 use crate::pubsub::PubSubAction;
@@ -111,6 +112,7 @@ pub fn gateway(context: &mut RequestContext, args: RequestArgs) -> CommandResult
         (Some(link), 5..) if verb.is_keyword("claim") && !link.is_shared => {
             return claim(context, args);
         }
+        (Some(link), 4) if verb.is_keyword("widen") && !link.is_shared => widen(context, &args[3])?,
         (Some(link), 4) if verb.is_keyword("for") && !link.is_shared => {
             let name = GatewayClient(args[3].integer()?);
             context.shared.observers.long.locks.set_sender(client, Some(name));
@@ -159,15 +161,29 @@ fn claim(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     let Some(user) = context.session().user.clone() else { return fail(SYNTAX) };
     let TxnObservers { long, watches, .. } = &mut context.shared.observers;
     let writes = COMMAND_TABLE.all_with_subcommands().filter(|it| it.has_flag(CommandFlag::Write));
-    let (writes, mut keys) = (Vec::from_iter(writes.map(|it| it.id)), Vec::new());
+    let (writes, mut keys) = (Vec::from_iter(writes.map(|it| it.id)), LeftKeys::default());
     for key in args.skip(5).iter() {
         // A client must not hold up the writers of keys that it may not write itself.
         if user.may_write(key, &writes, context.meter)? {
-            keys.push(watches.hash_of(key));
+            keys.add_key(key, watches);
         }
     }
-    long.locks.claim_left_keys(link, &keys, now);
+    long.locks.claim_left_keys(link, &keys.into_hashes(), now);
     context.reply.integer(long.locks.appoint_agent(link, name, rank).cast_signed());
+    Ok(())
+}
+
+/// Adds a whole slot to the claims of an agent, or `ALL` keys.
+fn widen(context: &mut RequestContext, word: &[u8]) -> CommandResult {
+    let reach = if word.is_keyword("all") {
+        WriteReach::Everything
+    } else {
+        let slot = u16::try_from(word.integer()?).ok().filter(|it| *it < HashSlot::COUNT);
+        WriteReach::Slot(HashSlot(slot.ok_or(SYNTAX)?))
+    };
+    let (link, now, mut keys) = (context.client, context.host.now(), LeftKeys::default());
+    keys.add_reach(reach, context.session().user.as_deref().ok_or(SYNTAX)?);
+    context.shared.observers.long.locks.claim_left_keys(link, &keys.into_hashes(), now);
     Ok(())
 }
 

@@ -3,7 +3,6 @@
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
-use std::time::Duration;
 
 use cluster::{ClockReading, MonoTime};
 use mio::net::TcpStream;
@@ -11,18 +10,15 @@ use mio::unix::SourceFd;
 use mio::{Interest, Token};
 use node::{ConnId, ConnKind, MAX_SLAB_LEN, Node, OwnershipStamp, slab_key};
 use runtime::clock;
+use runtime::handshake::{MIN_DELAYED_HANDSHAKE, handshake_time_of};
 
 use super::{SocketTable, enqueue, pass_on};
-use crate::acceptor::handshake_time_of;
 use crate::channel::{ConnError, ScratchBuffers, SocketChannel};
 use crate::connection::{ConnStage, DialRequest, SocketConn};
 use crate::loan::ChannelSlot;
 use crate::login::LoginOutcome;
 use crate::pending_conns::PendingClass;
 use crate::tcp::{self, StrainMeter};
-
-/// A handshake takes this long only if one of its packets was lost.
-const MIN_DELAYED_HANDSHAKE: Duration = Duration::from_secs(1);
 
 impl SocketTable {
     /// Takes a connection that has come to one of the node's ports.

@@ -32,6 +32,10 @@ impl MapRequests {
         self.is_held = is_held;
     }
 
+    pub fn is_held(&self) -> bool {
+        self.is_held
+    }
+
     pub fn tick(&mut self) {
         self.ticks_left = self.ticks_left.saturating_sub(1);
     }

@@ -172,12 +172,12 @@ impl ClientPath for UnseenPath {
 
     fn end_looks(&mut self) {}
 
-    fn acknowledge(&self) -> Duration {
-        Duration::ZERO
+    fn delay_of_handshake(&self) -> Option<Duration> {
+        None
     }
 
-    fn has_unread_input(&self) -> bool {
-        false
+    fn send_urgent_byte(&self) -> bool {
+        true
     }
 
     fn has_unacknowledged_output(&self) -> bool {

@@ -9,6 +9,7 @@ use crate::actor::{ActorId, NodeAddress, PortKind};
 use crate::crowds::node_shown_to;
 use crate::direct_client::DirectClient;
 use crate::faults::Fault;
+use crate::network::MachineState;
 use crate::time::millis;
 use crate::world::World;
 
@@ -328,4 +329,47 @@ fn a_search_for_the_hot_tag_finds_its_keys_at_any_front() {
         world.wait(12_000);
         assert_eq!(shown_node(&world, &key), world.holder(0));
     }
+}
+
+#[test]
+fn a_dead_front_s_clients_are_shown_the_owner_though_no_controller_runs() {
+    let (mut world, key, front) = cluster_with_fronts();
+    let slot = commands::slot_of(key.as_bytes());
+    let client = DirectClient::connect(&mut world, &key);
+    let is_shown_at_front = |world: &mut World| {
+        let reply = client.ask(world, &["CLUSTER", "SLOTS"]);
+        reply
+            .split(&format!(":{slot}\r\n:{slot}\r\n"))
+            .nth(1)
+            .is_some_and(|rest| rest.lines().nth(2) == Some(&format!("{front:?}")))
+    };
+    assert!(is_shown_at_front(&mut world));
+    world.end_all(&super::CONTROLLERS, MachineState::Stopped);
+    world.end_all(&[front], MachineState::Stopped);
+    world.wait(500);
+    assert!(!is_shown_at_front(&mut world));
+}
+
+#[test]
+#[should_panic(expected = "the key is found more than once")]
+fn known_bug_a_round_over_all_masters_finds_a_hot_key_twice() {
+    let (mut world, key, _) = cluster_with_fronts();
+    DirectClient::connect(&mut world, &key).ask(&mut world, &["SET", &format!("{{{key}}}a"), "x"]);
+    let found = world.holders(0..3).into_iter().filter(|&node| {
+        let client = DirectClient::connect_to(&mut world, node);
+        exchange(&mut world, client, &key, "KEYS {@}*").starts_with("*1")
+    });
+    assert_eq!(found.count(), 1, "the key is found more than once");
+}
+
+#[test]
+#[should_panic(expected = "no event is heard")]
+fn known_bug_a_subscriber_at_a_front_hears_no_event_of_the_hot_slot() {
+    let (mut world, key, front) = cluster_with_fronts();
+    let (writer, subscriber) =
+        (DirectClient::connect(&mut world, &key), DirectClient::connect_to(&mut world, front));
+    assert_eq!(exchange(&mut world, writer, &key, "CONFIG SET notify-keyspace-events KA"), "+OK");
+    subscriber.ask(&mut world, &["SUBSCRIBE", &format!("__keyspace@0__:{key}")]);
+    assert_eq!(exchange(&mut world, writer, &key, "INCR @"), ":2");
+    assert!(subscriber.take_replies(&mut world).contains("incrby"), "no event is heard");
 }

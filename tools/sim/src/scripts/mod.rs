@@ -31,6 +31,7 @@ mod kept_reads;
 mod large_sick_hosts;
 mod lasting_gaps;
 mod late_changes;
+mod leavers;
 mod left_writes;
 mod long_requests;
 mod long_scripts;

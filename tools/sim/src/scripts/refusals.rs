@@ -250,3 +250,79 @@ fn reads_of_a_stuck_write_do_not_hold_each_other_up_without_end() {
     }
     assert_eq!(exchange(&mut world, writer, "GET @a; PING", 20), "$1 1 +PONG");
 }
+
+/// If it did, the pipeline's next request could run first, once the map has come.
+#[test]
+fn a_returning_node_sends_no_request_back_to_the_heir_by_an_old_map() {
+    let mut world = cluster("3+2", 7, |it| it.network.latency = millis(1));
+    world.stop_clients().unwrap();
+    DirectClient::fill_every_lane(&mut world, 200, &"x".repeat(500));
+    world.inject(Fault::AdminRequest(controller::AdminRequest::SetRepairRate {
+        bytes_per_s: 1 << 10,
+    }));
+    let (node, key) = (world.holder(0), world.key_at(0));
+    world.inject(Fault::Delay(super::CONTROLLERS.to_vec(), vec![node], millis(100), millis(5000)));
+    world.inject(Fault::Pause(vec![node], millis(1000)));
+    world.wait_until(|it| it.holder(0) != node);
+    world.wait_until(|it| it.holder(0) == node);
+    let reply = DirectClient::connect_to(&mut world, node).ask(&mut world, &["GET", &key]);
+    assert!(reply.starts_with('$'), "{reply}");
+}
+
+#[test]
+fn a_write_that_may_be_late_is_refused_even_if_it_would_change_nothing() {
+    let mut world = calm_cluster();
+    let client = connect(&mut world, "ioredis");
+    pause_owner(&mut world);
+    assert_eq!(exchange(&mut world, client, "DEL @a; INCR @a", 50), "-ASK -ASK");
+}
+
+#[test]
+fn a_transaction_may_answer_an_ask_with_its_script_s_digest() {
+    let mut world = calm_cluster();
+    let (client, script) = (connect(&mut world, "ioredis"), "return(redis.call('incr',KEYS[1]))");
+    let digest = client.ask(&mut world, &["SCRIPT", "LOAD", script]);
+    pause_owner(&mut world);
+    let first = format!("MULTI; EVAL {script} 1 @a; EXEC");
+    assert_eq!(exchange(&mut world, client, &first, 50), "+OK +QUEUED -ASK");
+    let answer = format!("ASKING; MULTI; EVALSHA {} 1 @a; EXEC", digest.lines().nth(1).unwrap());
+    assert_eq!(exchange(&mut world, client, &answer, 50), "+OK +OK +QUEUED *1 :1");
+}
+
+/// go-redis would take a redirection of its last try for success.
+#[test]
+fn a_node_that_has_been_cut_off_redirects_no_watch_of_go_redis() {
+    let mut world = cluster("3+2", 7, |it| it.network.latency = millis(1));
+    world.stop_clients().unwrap();
+    world.wait(3000);
+    let (node, key) = (world.holder(0), world.key_at(1));
+    let others = [world.nodes_except(&[node]), super::CONTROLLERS.to_vec()].concat();
+    world.cut(&[node], &others, 3500);
+    world.wait(3600);
+    let client = DirectClient::connect_to(&mut world, node);
+    let requests = format!("CLIENT SETINFO LIB-NAME go-redis; WATCH {key}");
+    assert_eq!(exchange(&mut world, client, &requests, 2000), "+OK -TRYAGAIN:");
+}
+
+#[test]
+#[should_panic(expected = "a loop of redirections")]
+fn known_bug_redisson_is_asked_to_go_to_the_node_that_it_was_moved_to() {
+    let mut world = calm_cluster();
+    let client = connect(&mut world, "Redisson");
+    pause_owner(&mut world);
+    assert_ne!(exchange(&mut world, client, "INCR @a", 50), "-ASK", "a loop of redirections");
+}
+
+#[test]
+#[should_panic(expected = "the watch has stayed")]
+fn known_bug_a_watch_that_is_refused_stays_on_its_connection() {
+    let mut world = calm_cluster();
+    let [writer, watcher] = [(); 2].map(|()| connect(&mut world, "any"));
+    assert_eq!(exchange(&mut world, writer, "INCR @a", 50), ":1");
+    stall_parity(&mut world, 4000);
+    assert_eq!(exchange(&mut world, writer, "INCR @a", 5), "");
+    assert_eq!(exchange(&mut world, watcher, "WATCH @a", 6000), "-TRYAGAIN");
+    exchange(&mut world, writer, "INCR @a", 50);
+    let replies = exchange(&mut world, watcher, "MULTI; INCR @b; EXEC", 50);
+    assert_eq!(replies, "+OK +QUEUED *1 :1", "the watch has stayed");
+}

@@ -15,8 +15,8 @@ use crate::clients::{StopPhase, WakeCondition};
 use crate::jobs::LentLanes;
 use crate::lanes::TxnDenial;
 
-/// How much later than another node this one may read a new map, in a calm cluster.
-const MAP_SKEW: Duration = Duration::from_millis(10);
+/// How often a request looks whether its lane's heir has confirmed this node's map.
+const MAP_RETRY_DELAY: Duration = Duration::from_millis(2);
 /// How often a request looks whether a long script's journal has been applied.
 const BUSY_RETRY_DELAY: Duration = Duration::from_millis(2);
 /// How often a write looks for room that compaction or other lanes have made. An eviction in its own lane wakes it.
@@ -200,20 +200,24 @@ impl RequestAttempt<'_, '_, '_> {
             self.hold_or(wait, moved)
         } else if let Some(until) = self.node.ownership.newcomers().wait_for(owner, self.now()) {
             self.hold_or(WakeCondition::on(lane, Some(until)), moved)
-        } else if self.may_be_taking_back(lane, map) {
-            self.hold_or(WakeCondition::on(lane, Some(self.terms.arrived + MAP_SKEW)), moved)
+        } else if self.check_may_be_taking_back(lane, owner, map) {
+            self.hold_or(WakeCondition::on(lane, Some(self.now() + MAP_RETRY_DELAY)), moved)
         } else {
             moved
         }
     }
 
     /// Whether the heir may have sent the request here, by a map that this node has yet to read. To send it back
-    /// would cost the client two tries, and let its next request overtake this one.
-    pub(super) fn may_be_taking_back(&self, lane: LaneId, map: &ClusterMap) -> bool {
+    /// would cost the client two tries, and let its next request overtake this one. So the heir is asked (journal/4028).
+    fn check_may_be_taking_back(&mut self, lane: LaneId, heir: NodeId, map: &ClusterMap) -> bool {
         let lowest = map.stripe(lane.stripe).layers_of(lane.place).next();
-        lowest.is_some_and(|layer| layer.node == self.node.id)
-            && self.stop_phase == StopPhase::Serving
-            && self.node.txn_options.now < self.terms.arrived + MAP_SKEW
+        let is_returning = lowest.is_some_and(|layer| layer.node == self.node.id)
+            && (self.stop_phase == StopPhase::Serving);
+        let (transport, outbox) = (self.node.transport, self.node.lanes.outbox_mut());
+        // A node that has just woken asks no peer until it has heard from a controller, or has given that up.
+        is_returning
+            && !(transport.may_ask_for_map()
+                && outbox.check_has_no_later_map(heir, map.version(), self.terms.arrived))
     }
 }
 

@@ -90,6 +90,14 @@ impl RequestAttempt<'_, '_, '_> {
             Verdict::Overtakes if is_forwarded || self.node.map.is_some_and(is_own) => {
                 Err(self.ask_again())
             }
+            // Even if it would change nothing: ioredis follows no `ASK` in a pipeline of which some write has succeeded.
+            Verdict::MayBeLate
+                if self.outcome.is_write
+                    && self.node.map.is_some_and(is_own)
+                    && self.node.lanes.generation(lane).is_some() =>
+            {
+                Err(self.ask_again())
+            }
             _ => self.run(lane, Some(slot), verdict != Verdict::Recent, work),
         };
         if let Err(HostError::Ask(_)) = outcome {
@@ -176,6 +184,14 @@ impl GuardHost for RequestAttempt<'_, '_, '_> {
             && self.node.ownership.was_just_away(self.terms.arrived)
         {
             return Err(self.hold_or(wait, HostError::Refused(JUST_BACK_ERROR)));
+        }
+        // After a cut, a wait would only use up more tries, and bring the last one here when this guard has ended.
+        if hides_last_redirect
+            && is_elsewhere
+            && (self.stop_phase == StopPhase::Serving)
+            && self.node.ownership.was_just_cut_off(self.terms.arrived)
+        {
+            return Err(HostError::Refused(JUST_BACK_ERROR));
         }
         // A stripe that falls short gets its lanes back even on a stopping node, whose wait for watches is over.
         if self.stop_phase == StopPhase::Lingering && !is_elsewhere {

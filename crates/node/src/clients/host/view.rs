@@ -31,6 +31,10 @@ impl NodeView for RequestAttempt<'_, '_, '_> {
         self.has_left() || self.node.map.is_some_and(|map| self.node.lanes.outbox().is_cut_off(map))
     }
 
+    fn can_reach(&self, peer: NodeId) -> bool {
+        self.node.lanes.outbox().is_reachable(peer)
+    }
+
     fn lane_moves(&self) -> LaneMoves {
         self.node.ownership.moves(self.guard.connected, self.node.txn_options.now)
     }

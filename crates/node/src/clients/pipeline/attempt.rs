@@ -105,9 +105,8 @@ impl RequestPipeline {
         if !self.guard.recency.is_plain() {
             self.guard.recency.handle_library(engine.library(self.client));
         }
-        // Without probes, only a hangup shows that a client has given up. A probe's time must have been up before the
-        // last look at the sockets, or its answer could be unseen.
-        let may_be_abandoned = self.guard.presence.is_in_doubt(node.last_turn_at)
+        // Without probes, only a hangup shows that a client has given up.
+        let may_be_abandoned = self.guard.presence.is_in_doubt()
             && (self.guard.has_hung_up() || node.can_probe)
             && engine.may_write_next(self.client, input);
         let depends_on_earlier_writes = self.guard.applied.has_refused_repeat()
@@ -222,7 +221,9 @@ impl RequestPipeline {
     /// may hold up each request of a long pipeline, which must still advance.
     #[inline(always)]
     pub(super) fn charge_wait(&mut self, input_bytes: usize, since: MonoTime, now: MonoTime) {
-        if self.wait_reason().is_some_and(|reason| !reason.is_backpressure()) {
+        let Some(reason) = self.wait_reason() else { return };
+        self.holds.waited += now - since;
+        if !reason.is_backpressure() {
             let offsets = self.input.consumed_bytes..self.input.consumed_bytes + input_bytes as u64;
             self.holds.budget.handle_wait(offsets, now - since);
         }

@@ -1,5 +1,7 @@
 //! How the waits of a connection's earlier requests bear on those behind them.
 
+use std::time::Duration;
+
 use client_guard::HoldBudget;
 use cluster::MonoTime;
 use commands::StepResult;
@@ -19,6 +21,8 @@ pub struct PipelineHolds {
     pub early_at: MonoTime,
     /// Since when `CLIENT PAUSE` has held the first request.
     pub paused_since: Option<MonoTime>,
+    /// How long the answered requests have waited in all, since the input last ran out.
+    pub waited: Duration,
 }
 
 impl PipelineHolds {
@@ -30,6 +34,7 @@ impl PipelineHolds {
     #[inline]
     pub fn handle_input_drained(&mut self) {
         self.has_outwaited_map = false;
+        self.waited = Duration::ZERO;
     }
 
     /// Each attempt at a blocked request needs a lease of its own, or it would wait on at a node that is cut off.

@@ -10,7 +10,7 @@ mod step;
 
 use std::time::Duration;
 
-use client_guard::{ConnGuard, Hangup};
+use client_guard::{ConnGuard, Hangup, MIN_PATIENCE};
 use cluster::MonoTime;
 use commands::{ClientId, CommandEngine};
 use probes::{RarePath, reach};
@@ -71,6 +71,8 @@ struct InputProgress {
     drains: u64,
     /// Whether a request has read or written a lane since then.
     has_served_request: bool,
+    /// When a run last answered some requests, and had to leave others.
+    advanced_at: MonoTime,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -137,7 +139,7 @@ impl RequestPipeline {
 
     pub fn handle_hangup(
         &mut self,
-        engine: &CommandEngine,
+        runner: &RequestRunner,
         has_waited: bool,
         has_answered_all: bool,
         now: MonoTime,
@@ -148,10 +150,15 @@ impl RequestPipeline {
         self.guard.hung_up_at = Some(now);
         if self.is_slow_by_design() {
             self.guard.presence.excuse_wait(now);
+        } else if (self.holds.waited < MIN_PATIENCE) && !runner.admission.is_engaged() {
+            // For as long as the pipeline has advanced, its client has waited only for its own requests.
+            let oldest = self.replies.held_since().unwrap_or(now);
+            self.guard.presence.excuse_wait(self.input.advanced_at.min(oldest));
         }
         // A client that sends without waiting times out on its oldest request, however recent its last.
         let oldest = self.replies.held_since().or(self.waiting_since()).unwrap_or(now);
-        let paused_since = self.holds.paused_since.filter(|_| engine.has_replies_on(self.client));
+        let paused_since =
+            self.holds.paused_since.filter(|_| runner.engine.has_replies_on(self.client));
         let unanswered_since =
             Some(oldest.min(paused_since.unwrap_or(now))).filter(|_| !has_answered_all);
         let has_waiting_request = self.has_waiting_request();
@@ -277,6 +284,9 @@ impl RequestPipeline {
                 let length = self.step_refusals(&input[used..], runner, context.txn_options.now);
                 used += self.advance(length);
             }
+        }
+        if (1..input.len()).contains(&used) {
+            self.input.advanced_at = context.txn_options.now;
         }
         if self.guard.presence.has_seen_fault() {
             self.guard.abandon_writes(&mut runner.guard);

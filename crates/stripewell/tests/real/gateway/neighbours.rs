@@ -162,6 +162,7 @@ fn clients_whose_passwords_are_being_checked_are_not_displaced() -> Result<()> {
                 _ if !has_password => "-NOAUTH\r\n".to_owned(),
                 Some("CLUSTER") => all_slots_at(port),
                 Some("INCR") => format!(":{}\r\n", WRITES.fetch_add(1, Relaxed)),
+                _ if request.contains("CLAIM") => ":1\r\n".to_owned(),
                 _ => {
                     HAS_WOKEN.wait();
                     "+OK\r\n".to_owned()
