@@ -33,6 +33,9 @@ pub struct Recording {
     pub recorders: Vec<Recorder>,
     /// Whether the place's stand-in holds new writes, so that it has none in flight when it loses the place.
     pub is_closing: bool,
+    /// The version at which both recorders last went on with their frozen pages. It is their incarnation.
+    #[serde(with = "wire::AddedField::<5>")]
+    pub resumed_at: Option<MapVersion>,
 }
 
 /// One of the two nodes that have a place's changes.
@@ -54,9 +57,16 @@ pub struct RecordedLayer {
     pub began: MapVersion,
     /// The other copy, unless it is lost.
     pub twin: Option<Recorder>,
+    /// Whether no returning holder can have begun to take the layer in. While such a layer is its place's highest, its
+    /// recorders may go on with it.
+    #[serde(with = "wire::AddedField::<5>")]
+    pub may_go_on: bool,
 }
 
 impl Recording {
+    /// The first cluster version at which recorders may go on with a recording that has ended.
+    pub const RESUMES_SINCE: crate::ProtocolVersion = crate::ProtocolVersion(5);
+
     /// Both recorders, once the place has them. Until then neither is sent anything.
     pub fn pair(&self) -> Option<[Recorder; 2]> {
         self.recorders.as_slice().try_into().ok()
@@ -65,24 +75,24 @@ impl Recording {
     /// The layer that the recording leaves if it ends now.
     pub fn layer(&self) -> Option<Layer> {
         let [first, second] = self.pair()?;
-        Some(first.layer(self.place, RecordedLayer { began: first.origin, twin: Some(second) }))
+        let recorded = RecordedLayer { began: first.origin, twin: Some(second), may_go_on: true };
+        Some(first.layer(self.place, recorded))
+    }
+
+    /// Each recorder as a holder of the place, which is never whole.
+    pub fn holders(&self) -> impl Iterator<Item = Holder> + '_ {
+        self.recorders.iter().map(|&Recorder { node, origin }| Holder {
+            node,
+            incarnation: self.resumed_at.unwrap_or(origin),
+            whole: false,
+            stand_in: false,
+            origin,
+            has_resumed: self.resumed_at.is_some(),
+        })
     }
 }
 
 impl Recorder {
-    /// The recorder as a holder of its place, which is never whole.
-    pub fn holder(self) -> Holder {
-        let Self { node, origin } = self;
-        Holder {
-            node,
-            incarnation: origin,
-            whole: false,
-            stand_in: false,
-            origin,
-            has_resumed: false,
-        }
-    }
-
     fn layer(self, place: u8, recorded: RecordedLayer) -> Layer {
         let Self { node, origin } = self;
         let recorded = Some(recorded);
@@ -111,6 +121,12 @@ impl Layer {
         std::iter::once(self).chain(self.twin())
     }
 
+    /// The same layer, once a returning holder may have begun to take it in.
+    pub fn sealed(self) -> Self {
+        let recorded = self.recorded.map(|it| RecordedLayer { may_go_on: false, ..it });
+        Self { may_resume: false, recorded, ..self }
+    }
+
     /// The layer with only the copy that it names.
     pub fn without_twin(self) -> Self {
         Self { recorded: self.recorded.map(|it| RecordedLayer { twin: None, ..it }), ..self }
@@ -126,7 +142,7 @@ impl Stripe {
     /// Every recorder of such a recording, with its place.
     pub fn recorders(&self) -> impl Iterator<Item = (u8, Holder)> + '_ {
         let recordings = self.recordings.iter();
-        recordings.flat_map(|it| it.recorders.iter().map(|recorder| (it.place, recorder.holder())))
+        recordings.flat_map(|it| it.holders().map(|holder| (it.place, holder)))
     }
 
     /// Every node that has a running lane of the stripe, with its place: the holders and the recorders.

@@ -38,24 +38,27 @@ impl Successor {
 }
 
 impl ClusterMap {
-    /// Admits the `successor` in this `version`, and resumes each place that a predecessor holds whole. Returns false,
-    /// with nothing changed, if there is no such place.
+    /// Admits the `successor` in this `version`, and resumes each place that a predecessor holds whole, and ends each
+    /// move to a predecessor. Returns false, with nothing changed, if there is neither.
     ///
     /// It chooses no heir, drops no layer or member, and ends no halt.
     pub fn admit_successor(&mut self, successor: &Successor, version: MapVersion) -> bool {
         let lanes = self.resumable_lanes(successor);
         let holder_of = |&lane| self.holder(lane).expect("it is whole").node;
-        let predecessors = BTreeSet::from_iter(lanes.iter().map(holder_of));
+        let predecessors =
+            BTreeSet::from_iter(lanes.iter().map(holder_of).chain(self.awaited_copies(successor)));
         // Any other member on that directory that is not known to be dead may be a later process than the successor.
         let may_be_later = |(node, member): (_, &Member)| {
             successor.follows(member)
                 && member.state != MemberState::Dead
                 && !predecessors.contains(node)
         };
-        if lanes.is_empty() || !self.may_admit(successor) || self.members.iter().any(may_be_later) {
+        let latest = lanes.first().map(holder_of).or(predecessors.first().copied());
+        let Some(latest) = latest else { return false };
+        if !self.may_admit(successor) || self.members.iter().any(may_be_later) {
             return false;
         }
-        let latest = self.members[&holder_of(&lanes[0])].clone();
+        let latest = self.members[&latest].clone();
         for member in
             self.members.iter_mut().filter(|it| predecessors.contains(it.0)).map(|it| it.1)
         {
@@ -94,6 +97,16 @@ impl ClusterMap {
         let changed = self.stripes.iter().filter(|stripe| stripe.epoch == version);
         self.cancel_batches(&changed.filter_map(|stripe| stripe.stage.batch()).collect(), version);
         true
+    }
+
+    /// The predecessors that were being sent a lane, and for which its stripe's writes still wait.
+    fn awaited_copies(&self, successor: &Successor) -> impl Iterator<Item = NodeId> {
+        let running = self.stripes.iter().filter(|stripe| !stripe.halted);
+        let copies = running.filter_map(|stripe| Some(stripe.incoming?.holder));
+        let is_predecessors = |copy: &Holder| {
+            successor.follows(&self.members[&copy.node]) && copy.incarnation <= successor.map.1
+        };
+        copies.filter(is_predecessors).map(|copy| copy.node)
     }
 
     fn may_admit(&self, successor: &Successor) -> bool {

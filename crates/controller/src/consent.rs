@@ -35,7 +35,10 @@ impl Controller {
     /// The stripes whose surviving lanes may be out of date, as of now.
     pub(crate) fn unverified_stripes(&self) -> BTreeSet<StripeId> {
         let Some(map) = self.map() else { return BTreeSet::new() };
-        plan::find_unverified(map, &self.voters, self.electorate(map))
+        let is_kept = |lane, origin| {
+            self.nodes.heard(self.now).any(|(_, record)| record.kept.contains(&(lane, origin)))
+        };
+        plan::find_unverified(map, &self.voters, self.electorate(map), is_kept)
     }
 
     /// The silent nodes of `list` whose ports bear the operator out.

@@ -5,11 +5,13 @@
 //! lane of another stripe on to that host, and `places` makes it the heir once the room is free (`journal/1401`).
 //!
 //! Each such move frees enough for one lost lane, and takes no room that another is counting on. So the moves end.
+//!
+//! The room may be on a slow or draining host. Until the heir has it, no lane leaves such a host (`journal/4309`).
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use cluster::{ClusterMap, Holder, LaneId, NodeId, Stripe};
-use itertools::Itertools;
 
 use super::moves::{LaneMove, may_join_move};
 use super::placement::MemberLoad;
@@ -36,17 +38,24 @@ pub(super) enum Prospect {
     None,
 }
 
-/// The vacant places and those of stand-ins, if no node can take them now.
-pub(super) fn waiting_lanes(map: &ClusterMap, placement: &Placement) -> Vec<LaneId> {
+/// The vacant places and those of stand-ins, if some host could take them given the room.
+pub(super) fn lanes_that_need_room(map: &ClusterMap, placement: &Placement) -> Vec<LaneId> {
     let stripes = map.stripes_with_ids().filter(|(_, it)| !it.halted && it.incoming.is_none());
     let short = stripes.flat_map(|(stripe, it)| {
         let places = (0..).zip(&it.places).filter(|(_, holder)| !is_proper(holder));
         places.map(move |(place, _)| LaneId { stripe, place })
     });
-    let waits = |&lane: &LaneId| {
-        placement.bytes(lane) > 0 && placement.replacement(lane, map.stripe(lane.stripe)).is_none()
+    let needs_room = |&lane: &LaneId| {
+        (placement.bytes(lane) > 0) && placement.has_free_domain(lane, map.stripe(lane.stripe))
     };
-    short.filter(waits).collect()
+    short.filter(needs_room).collect()
+}
+
+/// Those of them that no node can take now.
+pub(super) fn waiting_lanes(map: &ClusterMap, placement: &Placement) -> Vec<LaneId> {
+    let mut lanes = lanes_that_need_room(map, placement);
+    lanes.retain(|&lane| placement.replacement(lane, map.stripe(lane.stripe)).is_none());
+    lanes
 }
 
 fn is_proper(holder: &Option<Holder>) -> bool {
@@ -82,30 +91,41 @@ impl RoomForHeirs {
         movable: &BTreeMap<NodeId, Vec<LaneId>>,
     ) -> Prospect {
         let stripe = map.stripe(lane.stripe);
-        let needed_bytes = placement.bytes(lane);
         let is_allowed = placement.relief_test(lane, stripe);
-        let is_promised =
-            |host| self.promised.iter().any(|it| (it.0.stripe, it.1) == (lane.stripe, host));
-        let heirs = placement.pod_nodes(stripe.pod);
-        let heirs = heirs.filter(|it| it.living && is_allowed(it) && !is_promised(it.host));
-        let roomiest_first = heirs.sorted_by_key(|it| u64::MAX - self.future_bytes[&it.node]);
+        let promised = self.promised.iter().filter(|it| it.0.stripe == lane.stripe);
+        let promised_hosts = Vec::from_iter(promised.map(|it| it.1));
+        let may_inherit = |it: &MemberLoad| {
+            it.may_help(stripe.pod) && is_allowed(it) && !promised_hosts.contains(&it.host)
+        };
+        let prospect = placement.search(stripe.pod, may_inherit, |mut heirs| {
+            heirs.sort_by_key(|it| (Reverse(self.future_bytes[&it.node]), it.node));
+            let mut roomiest = heirs.into_iter().take(MAX_GIVERS_CONSIDERED);
+            roomiest.find_map(|heir| self.provide_at(heir, lane, map, placement, movable))
+        });
+        prospect.unwrap_or(Prospect::None)
+    }
 
-        for heir in roomiest_first.take(MAX_GIVERS_CONSIDERED) {
-            let lacking_bytes = needed_bytes.saturating_sub(self.future_bytes[&heir.node]);
-            let prospect = if lacking_bytes == 0 {
-                Prospect::Coming
-            } else if let Some(next) = self.make_way(heir, lacking_bytes, map, placement, movable) {
-                *self.future_bytes_mut(next.from) += placement.bytes(next.lane);
-                *self.future_bytes_mut(next.to) -= placement.bytes(next.lane);
-                Prospect::AfterMove(next)
-            } else {
-                continue;
-            };
-            *self.future_bytes_mut(heir.node) -= needed_bytes;
-            self.promised.push((lane, heir.host));
-            return prospect;
-        }
-        Prospect::None
+    fn provide_at(
+        &mut self,
+        heir: &MemberLoad,
+        lane: LaneId,
+        map: &ClusterMap,
+        placement: &Placement,
+        movable: &BTreeMap<NodeId, Vec<LaneId>>,
+    ) -> Option<Prospect> {
+        let needed_bytes = placement.bytes(lane);
+        let lacking_bytes = needed_bytes.saturating_sub(self.future_bytes[&heir.node]);
+        let prospect = if lacking_bytes == 0 {
+            Prospect::Coming
+        } else {
+            let next = self.make_way(heir, lacking_bytes, map, placement, movable)?;
+            *self.future_bytes_mut(next.from) += placement.bytes(next.lane);
+            *self.future_bytes_mut(next.to) -= placement.bytes(next.lane);
+            Prospect::AfterMove(next)
+        };
+        *self.future_bytes_mut(heir.node) -= needed_bytes;
+        self.promised.push((lane, heir.host));
+        Some(prospect)
     }
 
     /// A move that would free `lacking_bytes` of `giver`. It leads to the roomiest node that can take a lane.
@@ -126,16 +146,19 @@ impl RoomForHeirs {
             placement.bytes(lane) >= lacking_bytes && is_protected(map.stripe(lane.stripe))
         });
         let future_bytes = &self.future_bytes;
-        let moves = lanes.flat_map(|lane| {
-            let stripe = map.stripe(lane.stripe);
-            let takers = placement.fitting(placement.pod_nodes(stripe.pod), lane, stripe);
-            takers
-                .filter(move |to| {
-                    may_join_move(to) && future_bytes[&to.node] >= placement.bytes(lane)
-                })
-                .map(move |to| LaneMove { lane, from: giver.node, to: to.node })
+        let may_take = |it: &MemberLoad| it.may_help(giver.pod) && may_join_move(it);
+        let best = placement.search(giver.pod, may_take, |takers| {
+            let moves = lanes.clone().flat_map(|lane| {
+                let stripe = map.stripe(lane.stripe);
+                placement
+                    .fitting(takers.iter().copied(), lane, stripe)
+                    .filter(move |to| {
+                        to.pod == stripe.pod && future_bytes[&to.node] >= placement.bytes(lane)
+                    })
+                    .map(move |to| LaneMove { lane, from: giver.node, to: to.node })
+            });
+            moves.max_by_key(|it| (future_bytes[&it.to], it.to))
         });
-        let best = moves.max_by_key(|it| future_bytes[&it.to]);
         if best.is_none() {
             self.stuck.insert(giver.node, lacking_bytes);
         }

@@ -10,15 +10,19 @@
 
 use std::collections::BTreeSet;
 
-use cluster::{ClusterMap, NodeId, NodeProfile, Stripe, StripeId, Voters};
+use cluster::{
+    ClusterMap, Holder, LaneId, Layer, MapVersion, NodeId, NodeProfile, Stripe, StripeId, Voters,
+};
 
 use super::MapBuilder;
 
-/// The stripes of `map` that are unverified, if just these processes are `heard`.
+/// The stripes of `map` that are unverified, if just these processes are `heard`. `is_kept` tells whether one of them
+/// has the pages of a lane and an origin.
 pub(crate) fn find_unverified<'a>(
     map: &ClusterMap,
     voters: &Voters,
     heard: impl IntoIterator<Item = &'a NodeProfile>,
+    is_kept: impl Fn(LaneId, MapVersion) -> bool,
 ) -> BTreeSet<StripeId> {
     let heard = Vec::from_iter(heard);
     // Exactly half of the votes are no quorum, but neither were the other half.
@@ -31,7 +35,9 @@ pub(crate) fn find_unverified<'a>(
     let memories = BTreeSet::from_iter(heard.iter().map(|profile| profile.vote_id));
     let is_forgotten = |node: NodeId| !memories.contains(&map.members[&node].profile.vote_id);
     stripes.retain(|&id| {
-        count_forgotten_places(map.stripe(id), is_forgotten) >= map.stripe(id).code.k.into()
+        let is_kept = |it: Layer| is_kept(LaneId { stripe: id, place: it.place }, it.origin);
+        count_forgotten_places(map.stripe(id), is_forgotten, is_kept)
+            >= map.stripe(id).code.k.into()
     });
     stripes
 }
@@ -49,8 +55,20 @@ pub(crate) fn halt_unverified(builder: &mut MapBuilder, unverified: BTreeSet<Str
 }
 
 /// How many places could have served in a later version with only forgotten nodes knowing of it.
-fn count_forgotten_places(stripe: &Stripe, is_forgotten: impl Fn(NodeId) -> bool) -> usize {
-    let holders = stripe.holders().filter(|(_, holder)| is_forgotten(holder.node));
+fn count_forgotten_places(
+    stripe: &Stripe,
+    is_forgotten: impl Fn(NodeId) -> bool,
+    is_kept: impl Fn(Layer) -> bool,
+) -> usize {
+    // A stand-in becomes a place's holder only on a node of its own, or once a layer below it is lost (`journal/4311`).
+    let stays_a_stand_in = |place, holder: Holder| {
+        stripe.is_provisional(place)
+            && stripe.placed().any(|(_, it)| it.node == holder.node && !it.stand_in)
+            && stripe.layers_of(place).all(|layer| layer.copies().any(&is_kept))
+    };
+    let holders = stripe.holders();
+    let holders =
+        holders.filter(|&(place, it)| is_forgotten(it.node) && !stays_a_stand_in(place, it));
     let mut places = BTreeSet::from_iter(holders.map(|(place, _)| place));
     // A former holder needs its heir in order to return, but it does not need a stand-in.
     let could_return = |&place: &u8| {
@@ -62,7 +80,7 @@ fn count_forgotten_places(stripe: &Stripe, is_forgotten: impl Fn(NodeId) -> bool
 
 #[cfg(test)]
 mod tests {
-    use cluster::{Holder, Layer, MapVersion, PlannedMove, PodId};
+    use cluster::{PlannedMove, PodId};
 
     use super::*;
 
@@ -111,11 +129,21 @@ mod tests {
         };
         let moving =
             Stripe { incoming: Some(PlannedMove { place: 0, holder: holder(6) }), ..plain.clone() };
-        let counts =
-            |stripe: &Stripe| [0, 6].map(|it| count_forgotten_places(stripe, |node| node.0 == it));
+        let counts = |stripe: &Stripe| {
+            [0, 6].map(|it| count_forgotten_places(stripe, |node| node.0 == it, |_| true))
+        };
         assert_eq!(counts(&plain), [1, 0]);
         assert_eq!(counts(&moving), [1, 1]);
         assert_eq!(counts(&replaced(false)), [0, 1]);
         assert_eq!(counts(&replaced(true)), [1, 1]);
+
+        let mut doubled = replaced(true);
+        doubled.places[0] = Some(Holder { whole: false, stand_in: true, ..holder(5) });
+        let count = |is_kept| count_forgotten_places(&doubled, |node| node.0 == 5, |_| is_kept);
+        assert_eq!(
+            [true, false].map(count),
+            [1, 2],
+            "one node is one place, while the layer lasts"
+        );
     }
 }

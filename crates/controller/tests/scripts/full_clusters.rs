@@ -571,3 +571,22 @@ fn a_code_whose_parity_would_not_fit_is_refused() {
     assert!(matches!(request_at(90), AdminReply::Refused(why) if why.contains("101% full")));
     assert!(!matches!(request_at(80), AdminReply::Refused(_)));
 }
+
+/// The slow host's lanes have gone into the room that was kept for rebuilds, so the only free room is its own.
+#[test]
+fn a_slow_host_that_is_partly_emptied_lends_its_room_to_the_repair_of_two_deaths() {
+    for emptied_percent in [25, 40, 60] {
+        let mut cluster = formed(FOUR_TWO, &hosts(9, 1, 1));
+        fill(&mut cluster);
+        let (slow, lanes) = (cluster.nodes[3].id, cluster.lanes(3));
+        cluster.nodes.iter_mut().for_each(|it| it.slow_peers.push((slow, ms(100))));
+        cluster.until("it is partly emptied", |it| {
+            it.lanes(3) * 100 <= lanes * (100 - emptied_percent)
+        });
+        kill_hosts(&mut cluster, &[0, 1]);
+        cluster.until("the repair", |it| {
+            let is_sound = |it: cluster::Holder| it.whole && !it.stand_in && it.node.0 > 1;
+            it.map().stripes.iter().all(|it| it.places.iter().all(|it| it.is_some_and(is_sound)))
+        });
+    }
+}

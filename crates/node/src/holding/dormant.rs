@@ -34,9 +34,9 @@ pub struct KeptLane {
 }
 
 impl KeptLane {
-    /// The memory that the node keeps for the lane.
+    /// The part of the lanes' room that the node keeps for this one. Its log is a buffer, as that of a held lane is.
     pub fn reserved_bytes(&self) -> u64 {
-        if self.is_left_behind { self.lane.present_bytes() } else { self.lane.size_bytes() }
+        if self.is_left_behind { self.lane.present_bytes() } else { self.lane.page_bytes() }
     }
 }
 

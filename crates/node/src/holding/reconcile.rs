@@ -364,8 +364,8 @@ impl<'a> StripeView<'a> {
         // Either recorder may be all that is left of a place's changes. [both-recorders]
         let followed_count = if follows_rule(Rule::BothRecorders) { 2 } else { 1 };
         let recorders = recordings.iter().flat_map(|it| {
-            let followed = it.pair().into_iter().flatten().take(followed_count);
-            followed.map(|recorder| holder_id(it.place, recorder.holder()))
+            let followed = it.holders().take(if it.pair().is_some() { followed_count } else { 0 });
+            followed.map(|recorder| holder_id(it.place, recorder))
         });
         StripeConfig {
             epoch: Epoch(self.stripe.epoch.0),
@@ -507,6 +507,18 @@ mod tests {
 
         reservations.set_limits(GrowthLimits { parity_bytes: 1000, ..GrowthLimits::UNBOUNDED });
         assert_eq!(reservations.reserve(LaneId { stripe: StripeId(1), ..id }, 0, 2000), 1000);
+    }
+
+    #[test]
+    fn a_dormant_lanes_log_takes_none_of_the_lanes_room() {
+        let (path, mut map) = (testkit::tmpfs_dir().unwrap(), samples::map(8, 1));
+        let (holding, table) = &mut table_in(path.path(), &map);
+        table.parity_mut(PARITY).unwrap().0.pad_log_to(1 << 20);
+        let origin = map.stripes[0].places[5].take().unwrap().origin;
+        apply_map(holding, table, &map, None, MonoTime(0));
+        let kept = holding.dormant.get_mut(PARITY, origin).unwrap();
+        assert!(kept.lane.size_bytes() > 0);
+        assert_eq!(kept.reserved_bytes(), 0);
     }
 
     const PARITY: LaneId = LaneId { stripe: StripeId(0), place: 5 };

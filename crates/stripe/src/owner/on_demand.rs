@@ -7,6 +7,10 @@ use crate::geometry::PAGES_PER_CHUNK;
 use crate::message::PagePriority;
 use crate::page_set::PageSet;
 
+/// A stand-in that has been closed takes writes again if the next version has not come after this many ticks, which are
+/// a second. The controller may be gone. If it is only late, the writes that are then in flight become uncertain.
+const MAX_CLOSED_TICKS: u8 = 10;
+
 /// What a node can spare for its caches now.
 #[derive(Clone, Copy)]
 pub struct CacheAllowance {
@@ -70,7 +74,9 @@ impl Owner {
     /// pages that it would write, or it is about to lose the place.
     #[cold]
     pub(super) fn holds_writes(&self) -> bool {
-        self.is_recorded_cache() || self.config.closing.contains(&self.place)
+        let is_closed =
+            self.config.closing.contains(&self.place) && (self.epoch_ticks < MAX_CLOSED_TICKS);
+        self.is_recorded_cache() || is_closed
     }
 
     /// The memory that [`Self::drop_on_demand_pages`] would free.

@@ -10,12 +10,18 @@ use super::Parity;
 use crate::message::ToOwner;
 use crate::{LaneIo, LaneMessage, Position};
 
-#[derive(Default)]
 pub struct RecorderRoom {
     /// What the node has been told that the pages take.
     counted_bytes: u64,
     /// Whether the owners have been told to refuse writes.
     is_full: bool,
+}
+
+impl RecorderRoom {
+    /// The node has already counted the pages with which a recorder resumes.
+    pub fn new(counted_bytes: u64) -> Self {
+        Self { counted_bytes, is_full: false }
+    }
 }
 
 impl Parity {

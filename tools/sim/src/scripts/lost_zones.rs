@@ -268,3 +268,81 @@ fn a_zone_whose_hosts_rejoin_in_different_versions_has_nothing_rebuilt() {
         world.assert_heals();
     }
 }
+
+#[test]
+fn restarts_and_pauses_in_an_outage_add_no_layer_and_lose_no_write() {
+    let mut world = in_three_zones(|_| ());
+    let absent = stop_a_zone(&mut world);
+    let living = world.nodes_except(&absent);
+    for (turn, &node) in living.iter().cycle().take(18).enumerate() {
+        match turn / living.len() {
+            0 => world.restart_all(&[node]),
+            1 => world.inject(Fault::Pause(vec![node], millis(1200))),
+            _ => world.restart_all(&living),
+        }
+        world.inject(Fault::LoadBurst(millis(20)));
+        world.wait(2500);
+        write_all_lanes(&mut world, &turn.to_string());
+        let map = world.map();
+        assert!(is_recorded(&map) && map.stripes.iter().all(|it| it.layers.len() == 2), "{turn}");
+    }
+    world.end_all(&zone(&world, 1), MachineState::PoweredOff);
+    world.start_all(&absent);
+    world.assert_heals();
+    assert_all_lanes_have(&mut world, "17");
+}
+
+#[test]
+fn the_status_tells_of_the_outage_while_other_nodes_keep_an_ended_recording() {
+    let mut world = in_three_zones(|_| ());
+    stop_a_zone(&mut world);
+    world.repeat_admin_request(&AdminRequest::RecordLostRacks(RecordingLimit::Nothing)).unwrap();
+    world.wait(3000);
+    assert!(world.map().stripes.iter().flat_map(|it| &it.layers).any(|it| it.recorded.is_some()));
+    let status = world.ask_status();
+    assert_eq!(status.repair.catching_up_lanes, 0);
+    assert!(status.summary.contains("writes are refused"), "{}", status.summary);
+}
+
+#[test]
+fn every_lane_takes_writes_whichever_version_of_a_zones_return_is_the_last() {
+    for versions in 1..=8 {
+        let mut world = in_three_zones(|_| ());
+        let zone = stop_a_zone(&mut world);
+        write_all_lanes(&mut world, "outage");
+        world.start_all(&zone);
+        for _ in 0..versions {
+            let version = world.map().version();
+            let is_over = |map: &ClusterMap| map.stripes.iter().all(|it| it.layers.is_empty());
+            world.wait_until(|it| it.map().version() != version || is_over(&it.map()));
+        }
+        world.wait(2);
+        world.end_all(&CONTROLLERS, MachineState::Stopped);
+        world.wait(3000);
+        write_all_lanes(&mut world, "return");
+        world.start_all(&CONTROLLERS);
+        world.assert_heals();
+        assert_all_lanes_have(&mut world, "return");
+    }
+}
+
+/// With no recorders, the outage would have taken no write, and these hosts would have had nothing of the stripe.
+#[test]
+#[should_panic(expected = "a stripe stays halted")]
+fn known_bug_a_recording_that_has_lost_one_copy_is_not_copied_again() {
+    let mut world = in_three_zones(|_| ());
+    let absent = stop_a_zone(&mut world);
+    write_all_lanes(&mut world, "outage");
+    let map = world.map();
+    let recorders = map.stripes[0].recordings[0].pair().unwrap();
+    for recorder in recorders {
+        let address = crate::actor::NodeAddress::of(recorder.node, &map);
+        world.end_all(&[ActorId::Node(address)], MachineState::PoweredOff);
+        world.start_all(&[ActorId::Node(address)]);
+        world.wait(10_000);
+    }
+    let (place, _) = map.stripes[0].placed().find(|(_, it)| it.whole).unwrap();
+    world.end_all(&[world.holder(place)], MachineState::PoweredOff);
+    world.start_all(&absent);
+    world.assert_heals();
+}

@@ -221,3 +221,41 @@ fn play(seed: u64) {
 fn successors_are_admitted_on_one_timeline_whatever_fails_meanwhile() {
     play_seeds(0..16, play);
 }
+
+#[test]
+fn an_owner_that_restarts_beside_a_dead_parity_with_no_controller_serves_reads_again() {
+    for dead in [&[4][..], &[1, 5]] {
+        let mut world = busy_cluster(1);
+        let key = world.key_at(0);
+        let ask = |world: &mut World, words: &[&str]| {
+            crate::direct_client::DirectClient::connect(world, &key).ask(world, words)
+        };
+        assert_eq!(ask(&mut world, &["SET", &key, "kept"]), "+OK\r\n");
+        world.end_all(&CONTROLLERS, MachineState::PoweredOff);
+        world.wait(5000);
+        world.inject(Fault::LoadBurst(millis(20)));
+        world.wait(5);
+        world.end_all(&world.holders(dead.iter().copied()), MachineState::PoweredOff);
+        world.wait(500);
+        world.restart_all(&host_at(&world, 0));
+        world.wait(4000);
+        assert_eq!(ask(&mut world, &["GET", &key]), "$4\r\nkept\r\n", "{dead:?}");
+        world.start_all(&CONTROLLERS);
+        world.assert_heals();
+    }
+}
+
+#[test]
+fn a_node_that_has_only_the_copy_of_a_move_is_admitted_with_no_controller() {
+    let mut world = cluster("4+2", 7, |it| it.keeps_lanes = true);
+    let spare = world.spares();
+    world.begin_drain(world.holder(0));
+    world.wait_until(|it| it.map().stripes[0].incoming.is_some());
+    world.wait(2);
+    world.end_all(&CONTROLLERS, MachineState::PoweredOff);
+    world.wait(5000);
+    assert!(world.map().stripes[0].incoming.is_some());
+    world.restart_all(&spare);
+    world.wait(3000);
+    assert!(world.saves_a_write());
+}

@@ -2,15 +2,16 @@
 //!
 //! It begins in the version that makes the place provisional, so that writes are held rather than refused. The next
 //! two versions each add a recorder. It ends, and becomes a layer, when either recorder is gone or the place changes
-//! hands. The two recorders always end together, so that either one has the whole layer.
+//! hands. The two recorders always end together, so that either one has the whole layer. If both are back before
+//! anything else has saved a write of the place, they go on with that layer (`journal/4306`).
 
-use cluster::{LaneId, NodeId, Recorder, Recording, RecordingLimit, StripeId};
+use cluster::{LaneId, Layer, NodeId, Recorder, Recording, RecordingLimit, StripeId};
 use probes::{RarePath, reach};
 
 use super::PlacePlanner;
 use crate::plan::Liveness;
 
-/// A place whose recorders keep failing is given no more after this many layers, which every map must carry.
+/// A place whose recorders keep failing is given no new ones after this many layers, which every map must carry.
 const MAX_LAYERS: usize = 32;
 
 impl PlacePlanner<'_> {
@@ -20,7 +21,7 @@ impl PlacePlanner<'_> {
         if let Some(recording) = stripe.recording(lane.place)
             && (self.builder.map.settings.recording_limit == RecordingLimit::Nothing
                 || recording.recorders.iter().any(|it| self.is_recorder_gone(it.node))
-                || self.has_quicker_recorders(lane))
+                || self.has_quicker_pair(lane, &recording.recorders.clone()))
         {
             reach(RarePath::RecordingBrokenOff);
             self.builder.end_recording(lane);
@@ -31,6 +32,13 @@ impl PlacePlanner<'_> {
             return;
         }
         let stand_in = self.builder.map.holder(lane);
+        if let Some(recorders) = self.resumable_recorders(lane, stand_in.map(|it| it.node)) {
+            reach(RarePath::RecordingResumed);
+            for recorder in recorders {
+                self.placement().0.count_recorder(recorder.node, lane);
+            }
+            return self.builder.resume_recording(lane, recorders);
+        }
         match self.choose_recorders(lane, stand_in.map(|it| it.node)) {
             // The stand-in's pages are named by this version, so no recorder's can be.
             Some(_) if stand_in.is_some_and(|it| it.origin == self.builder.version()) => {
@@ -40,7 +48,8 @@ impl PlacePlanner<'_> {
             None => {
                 self.builder.end_recording(lane);
                 if stand_in.is_some_and(|it| it.origin != self.builder.version())
-                    && self.choose_recorders(lane, None).is_some()
+                    && (self.resumable_recorders(lane, None).is_some()
+                        || self.choose_recorders(lane, None).is_some())
                 {
                     self.add_stand_in(lane);
                 }
@@ -54,12 +63,8 @@ impl PlacePlanner<'_> {
         lane: LaneId,
         stand_in: Option<NodeId>,
     ) -> Option<[NodeId; 2]> {
-        let (settings, stripe) = (&self.builder.map.settings, self.stripe(lane.stripe));
-        let is_wanted = settings.recording_limit != RecordingLimit::Nothing
-            && !settings.rebuilds_lost_racks
-            && stripe.has_slots()
-            && stripe.layers_of(lane.place).count() < MAX_LAYERS;
-        if !is_wanted {
+        let layer_count = self.stripe(lane.stripe).layers_of(lane.place).count();
+        if !self.may_record(lane) || layer_count >= MAX_LAYERS {
             return None;
         }
         let (placement, builder) = self.placement();
@@ -68,13 +73,40 @@ impl PlacePlanner<'_> {
         placement.recorders(lane, stripe, stand_in, chosen.map(|it| it.node))
     }
 
-    /// Whether a place has a slow recorder, and could have a pair with fewer. Every write of the stripe waits for its
-    /// recorders, and to end a recording costs no protection. But a slow recorder is better than none.
-    fn has_quicker_recorders(&mut self, lane: LaneId) -> bool {
-        let stripe = self.stripe(lane.stripe);
-        let recorders = stripe.recorders().filter(|&(place, _)| place == lane.place);
-        let slow_count = recorders.filter(|(_, it)| self.is_slow(it.node)).count();
-        if slow_count == 0 || stripe.layers_of(lane.place).count() + 1 >= MAX_LAYERS {
+    fn may_record(&self, lane: LaneId) -> bool {
+        let settings = &self.builder.map.settings;
+        settings.recording_limit != RecordingLimit::Nothing
+            && !settings.rebuilds_lost_racks
+            && self.stripe(lane.stripe).has_slots()
+    }
+
+    /// The recorders of the place's highest layer, if they should go on with it beside this `stand_in`. A new pair would
+    /// take the same pages again, and add a layer.
+    fn resumable_recorders(
+        &mut self,
+        lane: LaneId,
+        stand_in: Option<NodeId>,
+    ) -> Option<[Recorder; 2]> {
+        let map = &self.builder.map;
+        let copies = self.finder.last_recorders(lane, map)?;
+        let is_ready = |copy: &Layer| {
+            self.finder.is_at_hand(lane, *copy, map)
+                && !self.input.is_stopping(copy.node)
+                && Some(copy.node) != stand_in
+        };
+        // A restarted node may have been given another host or rack.
+        let [one, other] = copies.map(|it| &map.members[&it.node].profile);
+        let are_apart = (one.host != other.host) && (one.rack.is_none() || one.rack != other.rack);
+        let may_go_on = self.may_record(lane) && copies.iter().all(is_ready) && are_apart;
+        let recorders = copies.map(|Layer { node, origin, .. }| Recorder { node, origin });
+        (may_go_on && !self.has_quicker_pair(lane, &recorders)).then_some(recorders)
+    }
+
+    /// Whether some of a place's `recorders` are slow, and it could have a pair with fewer. Every write of the stripe
+    /// waits for its recorders, and to end a recording costs no protection. But a slow recorder is better than none.
+    fn has_quicker_pair(&mut self, lane: LaneId, recorders: &[Recorder]) -> bool {
+        let slow_count = recorders.iter().filter(|it| self.is_slow(it.node)).count();
+        if slow_count == 0 || self.stripe(lane.stripe).stack(lane.place).len() >= MAX_LAYERS {
             return false;
         }
         let (placement, builder) = self.placement();

@@ -6,12 +6,13 @@
 
 use std::cmp::Ordering;
 
-use cluster::{Holder, LaneId, MemberState, NodeId, ProbationStage, Slowness, Stripe};
+use cluster::{Holder, LaneId, MemberState, NodeId, ProbationStage, Slowness, Stripe, StripeId};
 use probes::{RarePath, reach};
 
 use super::PlacePlanner;
 use crate::plan::moves::MAX_MOVES_PER_NODE;
 use crate::plan::return_window::ROUNDS;
+use crate::plan::room_for_heirs::lanes_that_need_room;
 use crate::slowness::price;
 
 impl PlacePlanner<'_> {
@@ -31,11 +32,24 @@ impl PlacePlanner<'_> {
         if is_due
             && (sound >= usize::from(k))
             && !self.damaged.contains(&lane.stripe)
+            && !self.is_short_of_room(lane.stripe)
             && self.have_watches_ended(lane)
             && self.add_heir(lane, |it| it.accepts_lanes())
         {
             reach(RarePath::SlowParityReplaced);
         }
+    }
+
+    /// Whether a lost lane of this stripe's pod has yet to be given room. A slow host's lanes must then take none, and its own room
+    /// may be needed.
+    pub(super) fn is_short_of_room(&mut self, id: StripeId) -> bool {
+        if self.short_of_room.is_none() {
+            let (placement, builder) = self.placement();
+            let waiting = lanes_that_need_room(&builder.map, placement).into_iter();
+            self.short_of_room =
+                Some(waiting.map(|it| builder.map.stripe(it.stripe).pod).collect());
+        }
+        self.short_of_room.as_ref().is_some_and(|pods| pods.contains(&self.stripe(id).pod))
     }
 
     /// Whether `node` is slow, and yet its `lane` would cost more with an heir.
