@@ -319,7 +319,14 @@ fn every_lane_takes_writes_whichever_version_of_a_zones_return_is_the_last() {
         world.wait(2);
         world.end_all(&CONTROLLERS, MachineState::Stopped);
         world.wait(3000);
-        write_all_lanes(&mut world, "return");
+        // The store may have a version that no node has been sent, so any node may be the owner.
+        for key in [0, 1, 2, 3].map(|place| world.key_at(place)) {
+            let is_saved = world.nodes_except(&[]).into_iter().any(|node| {
+                let client = DirectClient::connect_to(&mut world, node);
+                client.ask(&mut world, &["SET", &key, "return"]) == "+OK\r\n"
+            });
+            assert!(is_saved, "{key} after {versions} versions");
+        }
         world.start_all(&CONTROLLERS);
         world.assert_heals();
         assert_all_lanes_have(&mut world, "return");
