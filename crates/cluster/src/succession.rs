@@ -118,8 +118,8 @@ impl ClusterMap {
             && profile.validate().is_ok()
             && profile.versions.contains(self.settings.cluster_version)
             && stored::check_lane_format(self, profile.lane_format).is_ok()
-            // A restore must note each new holder, which only the planner does.
-            && self.settings.restore.is_none()
+            // A restore must note each new holder of a closed lane, which only the planner does.
+            && self.settings.restore.as_ref().is_none_or(|job| job.closed.is_empty())
     }
 
     /// The successor may have ended since it spoke, and another process may hold its places by now. That one's

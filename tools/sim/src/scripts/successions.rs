@@ -259,3 +259,17 @@ fn a_node_that_has_only_the_copy_of_a_move_is_admitted_with_no_controller() {
     world.wait(3000);
     assert!(world.saves_a_write());
 }
+
+#[test]
+fn a_flush_that_has_ended_without_its_command_keeps_no_host_from_its_lanes() {
+    let mut world = cluster("4+2", 7, |it| it.keeps_lanes = true);
+    world.stop_clients().unwrap();
+    world.repeat_admin_request(&controller::AdminRequest::Flush { id: 1 }).unwrap();
+    world.wait(3000);
+    assert!(world.map().settings.restore.as_ref().is_some_and(|job| job.is_complete()));
+    world.end_all(&CONTROLLERS, MachineState::PoweredOff);
+    world.wait(5000);
+    world.restart_all(&host_at(&world, 0));
+    world.wait(2500);
+    assert!(has_every_place(&world) && world.saves_a_write());
+}

@@ -65,6 +65,32 @@ fn a_checksum_that_flips_in_a_dormant_lane_soon_costs_only_its_page() {
     assert_eq!(StateDir::open(path.path(), GEOMETRY, BOOT).unwrap().1.lanes.len(), 2);
 }
 
+fn flip_the_last_byte(path: &Path) {
+    flip(path, fs::metadata(path).unwrap().len() - 1);
+}
+
+#[test]
+fn a_flip_beyond_the_last_checksum_costs_no_whole_lane() {
+    let (path, mut dir) = new_dir();
+    let lane = written_lane(&mut dir);
+    ["0.sums", "1.sums"].iter().for_each(|name| flip_the_last_byte(&path.path().join(name)));
+    assert_survives_a_restart(lane, dir, path.path());
+}
+
+#[test]
+fn a_flip_beyond_the_last_checksum_of_a_layer_is_soon_mended() {
+    let (path, mut dir) = new_dir();
+    let mut lane = written_lane(&mut dir);
+    lane.deliver();
+    let former = lane.replace(PARITY.place, &mut dir);
+    lane.change(800, 0, b"missed", || true);
+    lane.deliver();
+    flip_the_last_byte(&path.path().join("2.sums"));
+    (0..30).for_each(|_| lane.parity.tick(&mut lane.io));
+    drop((lane, former, dir));
+    assert_eq!(StateDir::open(path.path(), GEOMETRY, BOOT).unwrap().1.lanes.len(), 3);
+}
+
 #[test]
 fn a_flip_in_the_header_of_a_log_is_mended_at_the_next_tick() {
     for offset in (0..HEADER_BYTES as u64 / 4).step_by(3) {
