@@ -113,6 +113,24 @@ fn a_node_that_is_killed_and_restarted_takes_its_lanes_back_with_little_rebuilt(
 }
 
 #[test]
+#[should_panic(expected = "writes wait for")]
+fn known_bug_a_parity_that_has_missed_much_holds_up_writes_while_it_catches_up() {
+    let mut world = filled_cluster(7, 8, true);
+    let holder = whole_holders(&world)[5].unwrap();
+    let is_returning =
+        |world: &World| world.map().stripes[0].places[5].is_some_and(|it| it.is_returning());
+    world.inject(kill(holder));
+    world.run_until(world.network.now + ABSENCE).unwrap();
+    DirectClient::fill_every_lane(&mut world, KEYS_PER_LANE, &VALUE.to_uppercase());
+    world.inject(Fault::Start(ActorId::Node(holder)));
+    world.wait_until(is_returning);
+    let began = world.network.now;
+    world.wait_until(|it| !is_returning(it));
+    let took = world.network.now - began;
+    assert!(took < millis(500), "writes wait for {took:?}");
+}
+
+#[test]
 fn a_healthy_node_that_is_replaced_by_mistake_takes_its_lanes_back_with_little_rebuilt() {
     takes_its_lane_back(8, false, |holder| Fault::Suspect(holder, ABSENCE));
 }

@@ -11,6 +11,7 @@ use cluster::timeouts::GIVE_UP_TIMEOUT;
 use cluster::{ClusterMap, LaneId, MapVersion, MonoTime, Stripe, StripeId};
 use stripe::{DeferredFree, DormantLane, LayerSource};
 
+use super::sent_ahead::SentAhead;
 use crate::transport::Envelope;
 
 /// By lane and origin. A node can have two layers of one place.
@@ -25,6 +26,7 @@ pub struct KeptLane {
     pub is_suspect: bool,
     /// Set while the lane has been given back, and is taking the later layers in.
     pub returning: Option<Return>,
+    pub sent_ahead: SentAhead,
     /// The epoch of its stripe in which the map was first seen not to count on the lane.
     pub dropped_in: Option<MapVersion>,
     /// Since when the node has had maps that do not know the lane's origin.
@@ -61,6 +63,7 @@ impl DormantLanes {
             lane,
             is_suspect: false,
             returning: None,
+            sent_ahead: SentAhead::default(),
             dropped_in: None,
             unknown_since: None,
             is_left_behind: false,

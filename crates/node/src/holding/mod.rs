@@ -13,6 +13,7 @@ mod recorders;
 pub mod records;
 mod returning;
 mod room;
+mod sent_ahead;
 mod state_dir;
 mod stats;
 mod tenancy;

@@ -4,6 +4,8 @@
 use cluster::{ClusterMap, LaneId, MapVersion, MonoTime, NodeId, StripeId};
 use stripe::{CatchUp, HolderId, LaneMessage, LayerRequest};
 
+use super::dormant::KeptLane;
+use super::sent_ahead::SentAhead;
 use super::{Holding, reconcile};
 use crate::lanes::held::{HeldLane, LaneRole, LaneState};
 use crate::lanes::{LaneTable, LaneTimer};
@@ -202,8 +204,22 @@ impl Holding {
         let LaneAddress { place, incarnation } = envelope.from;
         let id = LaneId { stripe: envelope.stripe, place };
         let Some(kept) = self.dormant.get_mut(id, MapVersion(incarnation)) else { return };
-        let io = &mut lanes.io(envelope);
-        let bytes = kept.lane.answer(to, request, io);
+        let KeptLane { lane, sent_ahead, .. } = kept;
+        let LayerRequest::Pages(first) = request else {
+            *sent_ahead = SentAhead::default();
+            lane.answer(to, request, &mut lanes.io(envelope));
+            return;
+        };
+        let mut bytes = 0;
+        if sent_ahead.must_answer(to, first) {
+            bytes += lane.answer(to, request, &mut lanes.io(envelope));
+        }
+        let round_trip = lanes.outbox().round_trip_to(NodeId(to.node));
+        while lanes.outbox().has_small_backlog()
+            && let Some(next) = sent_ahead.take_next(round_trip, |it| lane.next_reply_after(it))
+        {
+            bytes += lane.answer(to, LayerRequest::Pages(next), &mut lanes.io(envelope));
+        }
         lanes.record_catch_up(bytes);
     }
 
