@@ -121,7 +121,7 @@ fn known_bug_a_parity_that_has_missed_much_holds_up_writes_while_it_catches_up()
         |world: &World| world.map().stripes[0].places[5].is_some_and(|it| it.is_returning());
     world.inject(kill(holder));
     world.run_until(world.network.now + ABSENCE).unwrap();
-    DirectClient::fill_every_lane(&mut world, KEYS_PER_LANE, &VALUE.to_uppercase());
+    DirectClient::fill_every_lane(&mut world, KEYS_PER_LANE, &VALUE.to_uppercase().repeat(4));
     world.inject(Fault::Start(ActorId::Node(holder)));
     world.wait_until(is_returning);
     let began = world.network.now;
