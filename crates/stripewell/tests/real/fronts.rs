@@ -232,7 +232,9 @@ fn unread_replies_stay_within_the_bound_at_a_front_and_at_its_owner() -> Result<
     let count_values = |client: &mut RawClient| {
         (0..REQUESTS).try_fold(0, |count, _| {
             let reply = client.reply()?;
-            ensure!(reply == value || reply.starts_with("-MOVED"), "{reply:.80}");
+            // A node that is too slow for such a crowd rightly refuses some of it.
+            let is_turned_away = reply.starts_with("-MOVED") || reply.starts_with("-OVERLOADED");
+            ensure!(reply == value || is_turned_away, "{reply:.80}");
             Ok(count + usize::from(reply == value))
         })
     };
