@@ -27,10 +27,11 @@ The suite has over 400 performances, and took two minutes on three shared cores.
 
 ## What the scenes missed
 
-Twelve callers then sent random pipelines through each package, while the same servers lost, refused, delayed and moved one request in 25. That load is not in the suite, since it cannot be repeated exactly. Python, ioredis and Jedis passed. It found four bugs, which are now scenes:
+Twelve callers then sent random pipelines through each package, while the same servers lost, refused, delayed and moved one request in 25. That load is not in the suite, since it cannot be repeated exactly. It found five bugs, which are now scenes:
 
 - **go-redis ran writes twice**, by a mistake in the fix of clients9-5. A slow try leaves the hook without calling the next, and go-redis then gives the hook's error to every command that has none. So one stand-in's `NOTRUN` became the answer of writes that had run. The hook now returns no server's error there (`after_a_silence_only_the_writes_that_have_not_run_are_run`).
 - Lettuce followed a redirection although a later write had run with its reply lost. It now follows one only while nothing flies behind it (`nor_does_it_if_the_later_reply_is_lost`).
+- Jedis chose a node for each request of a try, so one slot's writes could go to two nodes. By reading, redis-py could too, if another thread changed the map meanwhile (`one_try_sends_a_slots_writes_to_one_node`).
 - The stand-in for a pop of valkey-go had no deadline (`a_pop_that_is_settled_has_a_deadline_too`).
 - valkey-go's one redirection still swaps two writes if the lane goes back before it is followed. That is open. The library takes a limit of 0 for no limit, and a dedicated connection serves one slot. What is left is to send to each node's own client, by a second map of slots in the package.
 
@@ -41,4 +42,4 @@ Twelve callers then sent random pipelines through each package, while the same s
 
 ## What it does not check
 
-It asserts no speed. Its deep pipelines only have a limit of 100 s, which the quadratic work of ioredis and Lettuce passed, and Go's did not. Lettuce's source at 7.9 was not at hand, so its behaviour comes from the scenes.
+It asserts no speed (4402 has the figures). Its deep pipelines only have a limit of 100 s, which the quadratic work of ioredis and Lettuce passed, and Go's did not. Lettuce's source at 7.9 was not at hand, so its behaviour comes from the scenes.

@@ -22,3 +22,19 @@ For the same reason, scripts of different tags keep their order only at a gatewa
 ## What it costs
 
 A write of ioredis that is refused, while a later write of its tag runs, now gets `TRYAGAIN:` even if another caller made the later one. It used to be sent again in silence.
+
+## Deep pipelines in every package
+
+These are the seconds that 40,000 `SET`s of different keys took through a gateway, as the best of three. The client shared three busy cores with the gateway and three nodes, so the times include the servers' work for tickets.
+
+|library|by itself|package of 0.4.0|package now|
+|---|---|---|---|
+|go-redis|0.27|0.43|0.34|
+|valkey-go|0.25|0.46|0.34|
+|Jedis|0.37|0.57|0.74|
+|asyncio|0.77|1.24|1.67|
+|Lettuce|0.71|1.60|1.68|
+|redis-py|0.56|1.50|1.76|
+|ioredis|0.43|1.40|1.54|
+
+The time is in proportion to the depth now, but the last four miss the aim of twice the library's time. ioredis took 1.82 s until the tries of one turn left in one system call. What is left there is mostly garbage collection. In Python it is spread over the two more words of each command and the objects of each call.

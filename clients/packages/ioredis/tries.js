@@ -144,6 +144,12 @@ function startTries(connection, commands, call) {
   const tries = commands.map((command, index) => new Try(command, connection, call, index === commands.length - 1));
   const watchdog = watchdogs.get(connection) ?? new Watchdog(connection);
   watchdogs.set(connection, watchdog);
+  // The tries of one turn leave in one system call, as the commands of ioredis's own pipeline do.
+  const socket = connection.stream;
+  if (connection.status === "ready" && !socket.writableCorked) {
+    socket.cork();
+    process.nextTick(() => socket.uncork());
+  }
   for (const [index, attempt] of tries.entries()) {
     attempt.previous = tries[index - 1];
     watchdog.add(attempt);

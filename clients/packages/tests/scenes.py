@@ -414,6 +414,14 @@ def nor_does_it_if_the_lane_goes_back_at_once(table: Table) -> None:
     expect_pushes_in_order(table, "RPUSH log 1; RPUSH log 2")
 
 
+@scene(at="nodes", only=["redis-py", "asyncio", "jedis"])
+def one_try_sends_a_slots_writes_to_one_node(table: Table) -> None:
+    """The other libraries route a pipeline by themselves, or take its commands one by one."""
+    table.warm_up()
+    table.servers.plan("RPUSH", move_to(1), move_to(2))
+    expect(table.send("RPUSH log 1; RPUSH log 2"), ["1", "2"])
+
+
 @scene()
 def after_a_silence_only_the_writes_that_have_not_run_are_run(table: Table) -> None:
     def run_in_silence(servers: Servers, request: Request) -> Any:

@@ -210,13 +210,18 @@ class Sender:
     async def _try(self, requests: Sequence[Request], watches: Watches | None) -> Address | None:
         """Sends to every node before it reads from any. Returns a node that has failed, if there is one."""
         shares: dict[Address, Exchange] = {}
+        # A slot's requests keep their order only on one connection, and another thread may change the map meanwhile.
+        ways: dict[int, Address] = {}
         for request in requests:
             try:
-                address = request.asked or await self.servers.owner_of(request.slot)
+                address = ways.get(request.slot) or request.asked or await self.servers.owner_of(request.slot)
             except SlotNotCoveredError as error:
                 request.call.failed(error, was_sent=False, is_passing=True)
-            else:
-                shares.setdefault(address, Exchange(self.servers, address, watches)).requests.append(request)
+                continue
+            ways[request.slot] = address
+            if address not in shares:
+                shares[address] = Exchange(self.servers, address, watches)
+            shares[address].requests.append(request)
         try:
             for exchange in shares.values():
                 await exchange.send()

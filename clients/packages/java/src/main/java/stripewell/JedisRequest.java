@@ -19,7 +19,7 @@ final class JedisRequest {
   private static final int TICKET_BYTES = 80;
 
   final Call call;
-  final int slot;
+  int slot;
 
   /** The node that the last reply has named, or null. */
   HostAndPort redirection;
@@ -105,6 +105,8 @@ final class JedisRequest {
     }
     isAsked = reply instanceof JedisAskDataException;
     redirection = reply instanceof JedisRedirectionException moved ? moved.getTargetNode() : null;
+    // A script that names no key learns its slot from a redirection.
+    slot = reply instanceof JedisRedirectionException moved ? moved.getSlot() : slot;
     call.replied(reply instanceof JedisDataException error ? error : null);
   }
 

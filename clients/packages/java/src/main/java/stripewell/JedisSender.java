@@ -3,6 +3,7 @@ package stripewell;
 import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Set;
@@ -153,8 +154,13 @@ final class JedisSender implements CommandExecutor {
   private HostAndPort tryOnce(List<JedisRequest> requests, Pin pin) {
     // Threads borrow in one order, so that none waits for a pool while it keeps another thread from its own.
     var exchanges = new TreeMap<HostAndPort, Exchange>(Comparator.comparing(HostAndPort::toString));
+    // A slot's requests keep their order only on one connection, and another thread may change the map meanwhile.
+    var ways = new HashMap<Integer, HostAndPort>();
     for (var request : requests) {
-      var address = request.redirection != null ? request.redirection : servers.ownerOf(request.slot);
+      if (!ways.containsKey(request.slot)) {
+        ways.put(request.slot, request.redirection != null ? request.redirection : servers.ownerOf(request.slot));
+      }
+      var address = ways.get(request.slot);
       if (address == null) {
         request.fail(new JedisConnectionException("slot " + request.slot + " has no owner"), false, true);
       } else {
