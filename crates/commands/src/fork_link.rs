@@ -21,7 +21,7 @@ pub enum Errand {
     /// Answer with the reply to this command on subscriptions. It must publish nothing yet.
     Consult(OwnedArgs, RespVersion),
     /// Add a batch to the draft of the journal.
-    Stage { batch: JournalBatch, reserves_room: bool },
+    Stage { batch: JournalBatch, has_grown: bool },
     /// Tell the observers that these keys are about to change.
     Announce(OwnedArgs),
 }

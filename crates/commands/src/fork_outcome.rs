@@ -51,6 +51,8 @@ pub struct ForkBase {
 pub struct ForkOutcome {
     pub run: ForkRun,
     pub base: ForkBase,
+    /// Whether the latest transaction has come to commit this. One whose watch has broken does not.
+    pub is_wanted: Cell<bool>,
     /// Whether the latest transaction has left the reply out, for its length.
     pub is_reply_withheld: Cell<bool>,
 }

@@ -257,7 +257,8 @@ impl RequestMeter {
     /// Fails if a request that runs in slices has grown to this size.
     pub fn check_long_size(&self, bytes: usize) -> CommandResult {
         if bytes > self.limits.long_bytes {
-            return Err(CommandFailure::LimitExceeded(TOO_LARGE_IN_SLICES.into()));
+            // A script keeps each long string that it has staged, and on a fork only the last of each key.
+            return Err(self.outgrow(TOO_LARGE_IN_SLICES));
         }
         Ok(())
     }

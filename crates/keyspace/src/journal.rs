@@ -101,13 +101,15 @@ impl JournalBatch {
 /// Gathers effects into batches.
 pub(crate) struct BatchBuilder<'l, F> {
     open: JournalBatch,
+    /// Whether the effects that follow free as much as they take, and so need no padding.
+    pub is_replacing: bool,
     is_locked: &'l dyn Fn(&[u8]) -> bool,
     emit: F,
 }
 
 impl<'l, E, F: FnMut(JournalBatch) -> Result<(), E>> BatchBuilder<'l, F> {
     pub fn new(is_locked: &'l dyn Fn(&[u8]) -> bool, emit: F) -> Self {
-        Self { open: JournalBatch::default(), is_locked, emit }
+        Self { open: JournalBatch::default(), is_replacing: false, is_locked, emit }
     }
 
     /// Adds an effect, which rewrites at least `rewritten_bytes` however short it is itself.
@@ -137,7 +139,7 @@ impl<'l, E, F: FnMut(JournalBatch) -> Result<(), E>> BatchBuilder<'l, F> {
         open.rewritten_bytes += rewritten_bytes.max(open.encoded.len() - bytes_before);
         open.has_trims = is_trim;
         open.has_expiries |= matches!(effect, Effect::Expire { .. });
-        if stored > 0 {
+        if stored > 0 && !self.is_replacing {
             open.growth_bytes +=
                 stored * STORED_ITEM_BYTES + 2 * (open.encoded.len() - bytes_before);
         }
@@ -150,6 +152,15 @@ impl<'l, E, F: FnMut(JournalBatch) -> Result<(), E>> BatchBuilder<'l, F> {
     }
 }
 
+/// The batch at the front of a lane's journal.
+struct FirstBatch {
+    effects: Vec<Effect>,
+    /// How many elements of the list it takes, and how many of those are padding.
+    count: usize,
+    padding_count: usize,
+    is_last: bool,
+}
+
 /// A lane has one journal at most. No node has the id 0 and the seed 0, so no draft has this name.
 fn journal_key() -> DraftKey {
     DraftKey::new([0; 3])
@@ -158,13 +169,12 @@ fn journal_key() -> DraftKey {
 impl Keyspace<'_> {
     /// Adds a batch to the draft of a journal. Unless it is the first, the draft must have just been renewed.
     ///
-    /// A journal that has been committed must not run out of room. So if the changes make the lane grow, pass
-    /// `reserves_room`: the batch is then padded, and frees as much as it will need.
+    /// A journal that has been committed must not run out of room. So the batch is padded, and frees as much as it will
+    /// need. It cannot count on what other batches free, which may come later, or only by maintenance.
     pub fn append_to_journal(
         &mut self,
         draft: &DraftKey,
         batch: &JournalBatch,
-        reserves_room: bool,
     ) -> Result<(), ValueError> {
         // These keys had expired before the script began, so they go now, and are announced ahead of its writes.
         if batch.has_expiries {
@@ -173,7 +183,7 @@ impl Keyspace<'_> {
             self.with_time_held(|keys| keys.apply_effects(&expiries))?;
         }
         let padding_bytes = batch.growth_bytes.saturating_sub(batch.encoded.len());
-        let padding = vec![PADDING; if reserves_room { padding_bytes } else { 0 }];
+        let padding = vec![PADDING; padding_bytes];
         let mut parts =
             Vec::from_iter(batch.encoded.chunks(PIECE_BYTES).map(|it| [&[PART], it].concat()));
         parts.last_mut().expect("no batch is empty")[0] = LAST_PART;
@@ -237,11 +247,24 @@ impl Keyspace<'_> {
 
     /// Applies the next batch of the lane's journal. Returns whether the lane still has one.
     pub fn advance_journal(&mut self) -> Result<bool, TxnAbort> {
+        self.take_journal_step(Self::apply_first_batch)
+    }
+
+    /// The same in a lane that is short of room, where each member that a batch stores gets a step of its own. Its
+    /// leaf moves, and maintenance can then close the hole before the next does.
+    pub fn advance_cramped_journal(&mut self) -> Result<bool, TxnAbort> {
+        self.take_journal_step(|keys| Ok(keys.store_member_ahead()? || keys.apply_first_batch()?))
+    }
+
+    fn take_journal_step(
+        &mut self,
+        step: impl FnOnce(&mut Self) -> Result<bool, ValueError>,
+    ) -> Result<bool, TxnAbort> {
         if !self.pass_journal(None)? {
             return Ok(false);
         }
         self.allow_overdraft(true);
-        let outcome = self.with_time_held(Self::apply_first_batch);
+        let outcome = self.with_time_held(step);
         self.allow_overdraft(false);
         outcome.map_err(|error| match error {
             ValueError::Aborted(abort) => abort,
@@ -249,28 +272,51 @@ impl Keyspace<'_> {
         })
     }
 
-    fn apply_first_batch(&mut self) -> Result<bool, ValueError> {
+    /// Stores one member of the first batch that its collection lacks, if there is any. The batch stays, and will
+    /// store that member again to no effect. Only its padding goes.
+    fn store_member_ahead(&mut self) -> Result<bool, ValueError> {
+        let FirstBatch { effects, padding_count, .. } = self.first_batch()?;
+        for effect in &effects {
+            let Effect::Copy(copy) = effect else { continue };
+            let Some(one) = self.first_lacking_member(copy)? else { continue };
+            self.list(&journal_key(), &Unmetered)?.remove(0..padding_count)?;
+            return self.apply_copy(&one).map(|_| true);
+        }
+        Ok(false)
+    }
+
+    fn first_batch(&mut self) -> Result<FirstBatch, ValueError> {
         let name = journal_key();
         let (list, mut encoded, mut count) = (self.list(&name, &Unmetered)?, Vec::new(), 0);
+        let mut padding_count = 0;
         loop {
             let element =
                 (count < list.len()).then(|| list.get(count)).ok_or(ValueError::Damaged)??;
             count += 1;
             match element {
-                [PADDING, ..] => {}
+                [PADDING, ..] => padding_count += 1,
                 [PART, part @ ..] => encoded.extend_from_slice(part),
                 [LAST_PART, part @ ..] => break encoded.extend_from_slice(part),
                 _ => return Err(ValueError::Damaged),
             }
         }
-        let (is_last, effects) = (count == list.len(), decode(&encoded)?);
+        Ok(FirstBatch {
+            effects: decode(&encoded)?,
+            count,
+            padding_count,
+            is_last: count == list.len(),
+        })
+    }
+
+    fn apply_first_batch(&mut self) -> Result<bool, ValueError> {
+        let FirstBatch { effects, count, is_last, .. } = self.first_batch()?;
         self.request_keys(&effects)?;
         let has_trims = matches!(effects.first(), Some(Effect::Trim { .. }));
         if has_trims && !self.apply_effects(&effects)? {
             return Ok(true);
         }
         // The batch goes first, so that its effects can use its room.
-        self.list(&name, &Unmetered)?.remove(0..count)?;
+        self.list(&journal_key(), &Unmetered)?.remove(0..count)?;
         if !has_trims {
             self.apply_effects(&effects)?;
         }

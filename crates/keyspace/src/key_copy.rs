@@ -205,6 +205,26 @@ impl Keyspace<'_> {
         }))
     }
 
+    /// A copy of just the first member that `copy` would add to a collection, or change there.
+    pub(crate) fn first_lacking_member(
+        &mut self,
+        copy: &KeyCopy,
+    ) -> Result<Option<KeyCopy>, ValueError> {
+        let CopyStep::Members { present, expires_at_ms, .. } = &copy.step else { return Ok(None) };
+        let collection = self.collection(&copy.key[..], present.kind(), &Unmetered)?;
+        for member in present.members() {
+            // A field that has expired may read as missing even once it is stored.
+            if member.expires_at_ms.is_none() && collection.get(member.name)? != Some(member) {
+                let mut one = Value::with_no_members(present.kind()).expect("it has members");
+                one.push(member);
+                let (absent, expires_at_ms) = (Vec::new(), *expires_at_ms);
+                let step = CopyStep::Members { present: one, absent, expires_at_ms, now_ms: 0 };
+                return Ok(Some(KeyCopy { key: copy.key.clone(), step }));
+            }
+        }
+        Ok(None)
+    }
+
     /// All of a hash, a set or a sorted set, if one record has it.
     fn packed_members_of(&mut self, key: &[u8]) -> Result<Option<ValuePiece>, ValueError> {
         let kind = self.find_record(key.into())?.map(|record| record.meta.kind);

@@ -37,7 +37,7 @@ impl ClusterStatus {
             warnings.push(format!(
                 "A long script's changes to one of the slots {} cannot be applied on {nodes}, so that slot \
                  takes no write. The node keeps trying. It needs a stripe that takes writes, and some \
-                 free memory: delete keys of those slots, or add a host.",
+                 free memory: delete keys of the other slots, or add a host.",
                 slots_of(bugs.iter().flat_map(|it| &it.stuck_journals).copied().collect()),
             ));
         }

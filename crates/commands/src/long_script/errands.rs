@@ -27,14 +27,14 @@ pub fn run(
         Errand::Consult(words, protocol) => {
             context.transact(None, |txn| consult(txn, words.as_args(), *protocol, &mut answer))?;
         }
-        Errand::Stage { batch, reserves_room } => {
+        Errand::Stage { batch, has_grown } => {
             context.host.expect_write();
             context.transact(base.slot.as_ref().map(|it| it.0), |txn| {
                 let keys = txn.keys.drafts();
                 // Changes that free memory must work in a full cluster.
-                keys.allow_overdraft(!reserves_room);
+                keys.allow_overdraft(!has_grown);
                 base.check(keys, true)?;
-                keys.append_to_journal(&base.draft, batch, *reserves_room)?;
+                keys.append_to_journal(&base.draft, batch)?;
                 keys.allow_overdraft(false);
                 Ok(())
             })?;

@@ -449,8 +449,12 @@ impl LongScript {
             ProgramEnd::Failed(failure) => Err(failure.into()),
             ProgramEnd::Ran(run) => {
                 if let Stage::Running(_, base) = std::mem::replace(&mut self.stage, Stage::Locked) {
-                    let outcome =
-                        ForkOutcome { run: *run, base, is_reply_withheld: Cell::new(false) };
+                    let outcome = ForkOutcome {
+                        run: *run,
+                        base,
+                        is_wanted: Cell::new(false),
+                        is_reply_withheld: Cell::new(false),
+                    };
                     self.stage = Stage::Ran(outcome.into());
                 }
                 Ok(())
@@ -463,7 +467,7 @@ impl LongScript {
         let Stage::Ran(outcome) = &mut self.stage else { unreachable!("the caller has looked") };
         let ForkOutcome { run, base, .. } = Rc::get_mut(outcome).expect("no commit is running");
         let batch = run.only_batch.clone().expect("it has just passed a limit");
-        errands::run(context, base, &Errand::Stage { batch, reserves_room: run.has_grown })?;
+        errands::run(context, base, &Errand::Stage { batch, has_grown: run.has_grown })?;
         run.only_batch = None;
         self.must_stage = false;
         Ok(())
@@ -487,6 +491,7 @@ impl LongScript {
     ) -> CommandResult {
         let start = context.reply.mark();
         outcome.is_reply_withheld.set(false);
+        outcome.is_wanted.set(false);
         context.shared.observers.long.finding = Some(Finding::Forked(outcome.clone()));
         let result = if is_lone_command(command) {
             if command.has_flag(CommandFlag::Write) {
@@ -508,8 +513,10 @@ impl LongScript {
         if shared.observers.changes.begun_count() != self.change_logs {
             shared.observers.changes.clear();
         }
-        shared.observers.stats.add_calls(&outcome.run.stats);
-        shared.observers.monitor.add_committed(outcome.run.calls.clone());
+        if outcome.is_wanted.get() {
+            shared.observers.stats.add_calls(&outcome.run.stats);
+            shared.observers.monitor.add_committed(outcome.run.calls.clone());
+        }
         shared.access.denials.get_mut().add_all(&outcome.run.denials);
         shared.scripts.get_mut().add_newly_used(&outcome.run.scripts, context.meter);
         if result.is_ok() && outcome.is_reply_withheld.get() {

@@ -170,13 +170,13 @@ impl Program {
         &mut self,
         changes: &mut ForkChanges,
         compressor: &mut ValueCompressor,
-        reserves_room: bool,
+        has_grown: bool,
     ) -> CommandResult<Option<JournalBatch>> {
         let Self { link, fork, slot, .. } = self;
         let (mut first, mut count) = (None, 0);
         let is_locked = &|key: &[u8]| Some(slot_of(key)) == *slot;
         let (mut original, mut decompressor) = (fork.original(), ValueCompressor::default());
-        let mut original = (!reserves_room).then(|| original.keys(&mut decompressor));
+        let mut original = (!has_grown).then(|| original.keys(&mut decompressor));
         changes.write_batches(
             &mut fork.keys(compressor),
             original.as_mut(),
@@ -188,9 +188,8 @@ impl Program {
                     return Ok(());
                 }
                 let mut batches = first.take().into_iter().chain([batch]);
-                batches.try_for_each(|batch| {
-                    link.send(Errand::Stage { batch, reserves_room }).map(drop)
-                })
+                batches
+                    .try_for_each(|batch| link.send(Errand::Stage { batch, has_grown }).map(drop))
             },
         )?;
         Ok(first)

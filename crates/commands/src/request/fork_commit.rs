@@ -81,7 +81,8 @@ impl CommandTxn<'_, '_> {
         outcome: &ForkOutcome,
         node_replies: Option<RequestArgs>,
     ) -> CommandResult {
-        let ForkOutcome { run, base, is_reply_withheld } = outcome;
+        let ForkOutcome { run, base, is_wanted, is_reply_withheld } = outcome;
+        is_wanted.set(true);
         if let Some((slot, _)) = base.slot {
             if self.slot.is_none() {
                 self.wanted_slot = Some(slot);

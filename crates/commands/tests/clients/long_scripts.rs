@@ -61,6 +61,22 @@ fn maintain(clients: &mut TestClients, state: &mut MaintenanceState) {
     }
 }
 
+/// Applies the journal with maintenance between its steps, as a node does if the journal lacks room.
+fn compact_beside_journal(clients: &mut TestClients, state: &mut MaintenanceState) {
+    let superblock = Superblock::new(0..=0, clients.host.map.as_ref().unwrap().seed);
+    let (now_ms, memory) = (clients.host.unix_us / 1000, lane_memory(clients));
+    state.begin_purge();
+    while Keyspace::new(memory, superblock, now_ms).advance_cramped_journal().unwrap() {
+        memory.commit();
+        let mut keys = Keyspace::new(memory, superblock, now_ms);
+        keys.follow_journal().unwrap();
+        keys.maintain(state).unwrap();
+        memory.commit();
+        assert!(!state.is_purged(), "nothing can expire beside a journal");
+    }
+    memory.commit();
+}
+
 const NAMES: [&str; 12] = ["z0", "z1", "h0", "h1", "s0", "s1", "l0", "l1", "x0", "x1", "t0", "t1"];
 
 /// A command whose outcome does not depend on how its keys are stored.
@@ -174,6 +190,9 @@ fn a_transaction_on_a_fork_does_what_it_would_in_one_turn_while_its_lane_changes
             });
             forking.host.faults.clear();
             assert!(slices > 1 && reply == expected, "seed {seed}, round {round}: {reply:.300}");
+            if round % 2 == 1 {
+                compact_beside_journal(&mut forking, &mut upkeep);
+            }
             plain.host.unix_us = forking.host.unix_us;
             for (found, expected) in contents(&mut forking).iter().zip(contents(&mut plain)) {
                 assert!(
@@ -324,19 +343,21 @@ fn a_stalled_script_loses_its_snapshot_with_its_locks_and_starts_again() {
 
 #[test]
 fn a_long_script_adds_short_items_beside_long_ones_in_short_steps() {
+    let pivot = "redis.call('lindex', KEYS[1], 2 * i - 2)";
+    let insert = format!("redis.call('linsert', KEYS[1], 'before', {pivot}, i)");
     let cases = [
         ("hset", "redis.call('hset', KEYS[1], 'short' .. i, i)", "hlen k"),
-        ("rpush", "redis.call('linsert', KEYS[1], 'after', i .. long, i)", "llen k"),
+        ("rpush", &insert, "llen k"),
     ];
     for (add, add_short, count) in cases {
-        let mut clients = forking_node();
-        for number in 1..=40 {
-            let (name, value) = (number.to_string(), format!("{number}{}", "v".repeat(300_000)));
+        let (mut clients, mut random) = (forking_node(), fastrand::Rng::with_seed(1));
+        for name in (1..=40).map(|number| number.to_string()) {
+            // To move bytes that are all alike would change few.
+            let value = String::from_iter((0..300_000).map(|_| random.alphanumeric()));
             let words = [add, "k", &name, &value];
             clients.send(&if add == "hset" { words.to_vec() } else { vec![add, "k", &value] });
         }
-        let script =
-            format!("local long = ('v'):rep(3e5) for i = 1, 40 do {add_short} end return 1");
+        let script = format!("for i = 1, 40 do {add_short} end return 1");
         assert_eq!(clients.ask(&long(&script)), "1");
         let superblock = Superblock::new(0..=0, clients.host.map.as_ref().unwrap().seed);
         let (memory, mut has_more) = (lane_memory(&mut clients), true);
@@ -372,6 +393,27 @@ fn a_long_script_that_only_deletes_fields_needs_little_room() {
     assert!(lane_memory(&mut clients).bytes().len() < length + length / 10);
     assert_eq!(clients.ask("hkeys {k}300"), "[save]");
     clients.check_lanes();
+}
+
+#[test]
+fn a_long_transaction_whose_watch_has_broken_counts_no_command() {
+    let mut clients = forking_node();
+    clients.ask(&format!("set k 1 px 100; watch k; multi; {}; incr k", long("")));
+    let mut slices = 0;
+    let reply = run_sliced(&mut clients, "exec", |clients| {
+        slices += usize::from(is_forked(clients));
+        clients.host.unix_us += if slices == 2 { 200_000 } else { 0 };
+    });
+    assert!(slices >= 2 && reply == "*-1\r\n", "{reply}");
+    assert!(!clients.ask("info commandstats").contains("cmdstat_incr"));
+}
+
+#[test]
+fn a_script_may_set_one_long_string_many_times() {
+    let script = "for i = 1, 7 do redis.call('set', KEYS[1], tostring(i):rep(2e6)) end return 1";
+    let mut clients = small_node();
+    assert_eq!(clients.send(&["eval", script, "1", "k"]), "1");
+    assert_eq!(clients.ask("getrange k 0 0"), "7");
 }
 
 #[test]

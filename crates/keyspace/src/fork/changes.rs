@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::ForkSource;
 use crate::entry::{PIECE_BYTES, ValueKind};
 use crate::journal::{BatchBuilder, Effect, JournalBatch};
-use crate::memory::{KeyChange, TrimmedRange};
+use crate::memory::{KeyChange, TrimmedRange, TxnAbort};
 use crate::meter::ValueError;
 use crate::operations::Keyspace;
 use crate::sequence_copy::SequenceLag;
@@ -29,6 +29,8 @@ enum ChangedPart {
     Whole,
     Members(Box<ChangedMembers>),
     Sequence(Box<SequenceLag>),
+    /// Its removal is in a batch already.
+    Removed,
 }
 
 /// The order of the changes does not matter. A member that is not named has kept its score, so it is gone just if it
@@ -125,8 +127,8 @@ impl ForkChanges {
 
     /// Gives `emit` the batches that make the snapshot's keys like those of the `fork`, in order.
     ///
-    /// If the `original` is given, a small collection that has only lost members is not copied whole. That takes time,
-    /// but lets a script free memory in a lane that has none.
+    /// If the `original` is given, a value that has not grown gets no padding, and a small collection that has only lost
+    /// members is not copied whole. That takes time, but lets a script free memory in a lane that has none.
     ///
     /// # Panics
     /// At a key that is not `is_locked`, since others may have written it since the snapshot.
@@ -147,10 +149,27 @@ impl ForkChanges {
                 batches.push(Effect::Trim { key: key.to_vec(), range: range.clone() }, 0)?;
             }
         }
+        // What the deletions free may be the only room for the rest.
+        for (key, part) in self.keys.iter_mut().filter(|_| original.is_some()) {
+            if matches!(part, ChangedPart::Whole)
+                && fork.expiry(&key[..]).map_err(ValueError::from)?.is_none()
+            {
+                copy_whole(fork, key, &mut |effect, bytes| batches.push(effect, bytes))?;
+                *part = ChangedPart::Removed;
+            }
+        }
         for (key, part) in &mut self.keys {
+            batches.is_replacing = match (&part, original.as_deref_mut()) {
+                (ChangedPart::Whole, Some(original)) => {
+                    fits_former_record(fork, original, key).map_err(ValueError::from)?
+                }
+                _ => false,
+            };
+            let original = original.as_deref_mut().filter(|_| batches.is_replacing);
             let push = &mut |effect, rewritten_bytes| batches.push(effect, rewritten_bytes);
             let is_copied = match part {
-                ChangedPart::Whole => match original.as_deref_mut() {
+                ChangedPart::Removed => true,
+                ChangedPart::Whole => match original {
                     Some(original) => copy_removals(fork, original, key, push)?,
                     None => false,
                 },
@@ -240,6 +259,21 @@ fn copy_sequence<E: From<ValueError>>(
     }
 }
 
+/// Whether one record has the key's value, as one had before, and the value has not grown.
+fn fits_former_record(
+    fork: &mut Keyspace<'_>,
+    original: &mut Keyspace<'_>,
+    key: &[u8],
+) -> Result<bool, TxnAbort> {
+    let value_bytes = |keys: &mut Keyspace<'_>| -> Result<Option<u32>, TxnAbort> {
+        let meta = keys.find_record(key.into())?.map(|record| record.meta);
+        Ok(meta.filter(|it| !it.kind.is_large()).map(|it| it.written_value_bytes()))
+    };
+    let Some(new_bytes) = value_bytes(fork)? else { return Ok(false) };
+    original.end_command();
+    Ok(value_bytes(original)?.is_some_and(|old_bytes| new_bytes <= old_bytes))
+}
+
 /// Returns false unless the key holds a small collection that has only lost members.
 fn copy_removals<E: From<ValueError>>(
     fork: &mut Keyspace<'_>,
@@ -247,9 +281,9 @@ fn copy_removals<E: From<ValueError>>(
     key: &[u8],
     push: PushEffect<'_, E>,
 ) -> Result<bool, E> {
-    let copy = fork.copy_removals(original, key)?;
-    original.end_command();
-    let Some((copy, rewritten_bytes)) = copy else { return Ok(false) };
+    let Some((copy, rewritten_bytes)) = fork.copy_removals(original, key)? else {
+        return Ok(false);
+    };
     push(Effect::Copy(copy), rewritten_bytes).map(|()| true)
 }
 

@@ -166,6 +166,11 @@ impl HashTable<'_> {
         budget: &mut StepBudget,
     ) -> Result<(), TxnAbort> {
         match task {
+            // Time stands still beside a journal, and a purge must not end without having reclaimed anything.
+            MaintenanceTask::ExpireBulky
+            | MaintenanceTask::Expire
+            | MaintenanceTask::SweepReceipts
+                if self.heap.has_journal() => {}
             MaintenanceTask::ExpireBulky => {
                 self.expire_bulky(&mut maintenance.bulky_sweep_rank, budget)?
             }

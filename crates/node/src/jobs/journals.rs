@@ -24,6 +24,8 @@ const WAIT_PER_RETRY_DELAY: u32 = 16;
 /// A journal that has got no further for this long has stalled, whatever it waits for. Its slot's requests then have
 /// their usual deadline.
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
+/// How soon such a journal is tried again.
+const STALLED_RETRY_DELAY: Duration = Duration::from_millis(10);
 /// A step that has failed for any other reason would most likely do so again at once.
 const REST_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
@@ -50,20 +52,21 @@ impl JournalScheduler {
         };
         let waited =
             options.now - lane.data().progress().journal_advanced_at.unwrap_or(options.now);
-        match outcome {
-            Ok(has_more) => has_more.then_some(Duration::ZERO),
-            Err(denial) if !is_wait(denial) => None,
-            Err(denial) => {
-                // The slot waits for pages all over the lane, each of which would take a round trip of its own.
-                if denial == TxnDenial::Aborted(TxnAbort::Absent)
-                    && let Some((data, mut io)) = table.data_mut(id)
-                    && !data.owner().is_on_demand()
-                {
-                    data.owner_mut().hurry_rebuild(&mut io);
-                }
-                Some((waited / WAIT_PER_RETRY_DELAY).clamp(RETRY_DELAY, REST_AFTER_FAILURE))
+        let delay = match outcome {
+            Ok(true) => Duration::ZERO,
+            // What a stalled journal waits for, such as room, may be gone again by the next heartbeat.
+            Ok(false) => {
+                let stall = lane.data().progress().journal_stall;
+                stall.filter(|it| it.is_waiting)?.retry_at - options.now
             }
+            Err(denial) if !is_wait(denial) => return None,
+            Err(_) => (waited / WAIT_PER_RETRY_DELAY).clamp(RETRY_DELAY, REST_AFTER_FAILURE),
+        };
+        // The slot may wait for pages all over the lane, each of which would take a round trip of its own.
+        if let Some((data, mut io)) = table.data_mut(id).filter(|it| !it.0.owner().is_on_demand()) {
+            data.owner_mut().hurry_rebuild(&mut io);
         }
+        Some(delay)
     }
 
     /// Applies a slice of the journal to the lane itself. Returns `None` if the journal has stalled.
@@ -83,16 +86,22 @@ impl JournalScheduler {
         if outcome == Ok(false) {
             progress.journal_view = None;
             progress.journal_advanced_at = None;
+            progress.is_journal_cramped = false;
         }
+        progress.is_journal_cramped |= outcome == Err(TxnDenial::Aborted(TxnAbort::Full));
         let Err(denial) = outcome else { return Some(outcome) };
         let is_brief = progress.journal_advanced_at.is_some_and(|at| now - at < LONGEST_WAIT);
         if is_wait(denial) && is_brief && progress.journal_stall.is_none() {
             return Some(outcome);
         }
+        let former = progress.journal_stall;
         progress.journal_stall = Some(JournalStall {
-            since: progress.journal_stall.map_or(now, |it| it.since),
-            retry_at: now + REST_AFTER_FAILURE,
-            lacks_room: denial == TxnDenial::Aborted(TxnAbort::Full),
+            since: former.map_or(now, |it| it.since),
+            retry_at: now + if is_wait(denial) { STALLED_RETRY_DELAY } else { REST_AFTER_FAILURE },
+            is_waiting: is_wait(denial),
+            // Each new claim for room is first waited for.
+            lacks_room: (denial == TxnDenial::Aborted(TxnAbort::Full))
+                || (is_wait(denial) && former.is_some_and(|it| it.lacks_room)),
         });
         None
     }

@@ -303,13 +303,12 @@ impl MaintenanceScheduler {
             return false;
         }
         let mut state = state.clone();
-        let JobProgress { eviction, journal_stall, .. } = lane.data().progress();
+        let JobProgress { eviction, is_journal_cramped, .. } = lane.data().progress();
         if lane.data().is_snapshot_filling() && (eviction.wanted_bytes == 0) {
             return false;
         }
         // A journal, or a write beside it, may need the room that only these steps can find.
-        let passes_journal =
-            journal_stall.is_some_and(|it| it.lacks_room) || (eviction.wanted_bytes > 0);
+        let passes_journal = *is_journal_cramped || (eviction.wanted_bytes > 0);
         let (before, mut backlog) = (lane.data().owner().position(), None);
         let outcome = lane.transact(options, &mut |keys| {
             if passes_journal {

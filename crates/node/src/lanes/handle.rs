@@ -130,7 +130,12 @@ impl LaneHandle<'_> {
         if access == LaneAccess::ReadOnly {
             self.data.admission.access = LaneAccess::Open;
         }
-        let step = &mut |keys: &mut Keyspace<'_>| keys.advance_journal().map(|it| has_more = it);
+        let is_cramped = self.data.progress.is_journal_cramped;
+        let step = &mut |keys: &mut Keyspace<'_>| {
+            let outcome =
+                if is_cramped { keys.advance_cramped_journal() } else { keys.advance_journal() };
+            outcome.map(|it| has_more = it)
+        };
         self.data.floor.is_waived = true;
         let outcome = self.attempt::<false>(options.unix_ms, false, step);
         (self.data.admission.access, self.data.floor.is_waived) = (access, false);

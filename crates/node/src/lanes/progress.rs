@@ -16,6 +16,8 @@ const REPORTED_STALL: std::time::Duration = std::time::Duration::from_secs(3);
 pub struct JournalStall {
     pub since: MonoTime,
     pub retry_at: MonoTime,
+    /// Whether the last step has only had to wait.
+    pub is_waiting: bool,
     /// Whether the last step failed for want of memory.
     pub lacks_room: bool,
 }
@@ -35,6 +37,8 @@ pub struct JobProgress {
     pub journal_stall: Option<JournalStall>,
     /// When the journal was met, or last got further.
     pub journal_advanced_at: Option<MonoTime>,
+    /// Whether a step of the present journal has lacked room.
+    pub is_journal_cramped: bool,
     pub journal_view: Option<Box<DatedView>>,
     /// Whether the lane is in the maintenance scheduler's queue.
     pub maintenance_due: bool,

@@ -295,7 +295,7 @@ fn a_burst_under_one_tag_evicts_the_idle_pages_of_other_lanes_before_its_own() {
 }
 
 /// That is more than a lane has in a full cache, and less than it may have.
-const BURST: usize = 75;
+const BURST: usize = 100;
 
 #[test]
 fn a_full_cache_that_has_lost_two_hosts_makes_room_to_rebuild_two_more() {

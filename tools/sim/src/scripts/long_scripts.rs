@@ -216,21 +216,23 @@ fn no_key_expires_under_a_long_script() {
 
 #[test]
 fn a_key_that_a_long_script_finds_expired_is_announced_before_the_script_writes_it() {
-    let (mut world, key) = cluster_after_one_run(|_| {});
-    let (listener, last) = (DirectClient::connect(&mut world, &key), format!("{key}{KEYS}"));
-    listener.ask(&mut world, &["CONFIG", "SET", "notify-keyspace-events", "K$x"]);
-    listener.ask(&mut world, &["SUBSCRIBE", &format!("__keyspace@0__:{last}")]);
-    // The key expires at once, which is well before maintenance would look at it.
+    let (mut world, key) = cluster_after_one_run(|it| it.skew = millis(0));
     let client = DirectClient::connect(&mut world, &key);
-    client.send_and_forget(&mut world, &["SET", &last, "old", "PX", "1"]);
-    assert_eq!(await_reply(&mut world, client), "+OK");
-    world.wait(2);
-    client.send_and_forget(&mut world, &["EVAL", ADVANCE, "1", &key, &KEYS.to_string()]);
+    client.ask(&mut world, &["CONFIG", "SET", "notify-keyspace-events", "K$x"]);
+    // So many keys expire together that maintenance cannot reclaim them all before the commit.
+    let at_ms = unix_ms(world.network.now + millis(3000));
+    let expire =
+        format!("for i = 1, 2000 do redis.call('set', KEYS[1] .. i, 0, 'pxat', {at_ms}) end");
+    client.ask_briefly(&mut world, &["EVAL", &expire, "1", &key], millis(2000));
+    let listener = DirectClient::connect(&mut world, &key);
+    listener.ask(&mut world, &["PSUBSCRIBE", &format!("__keyspace@0__:{key}?")]);
+    world.wait((at_ms + 2 - unix_ms(world.network.now)) as u64);
+    client.send_and_forget(&mut world, &["EVAL", ADVANCE, "1", &key, "9"]);
     assert_eq!(await_reply(&mut world, client), ":2");
-    world.wait(1000);
+    world.wait(2000);
     let messages = listener.take_replies(&mut world);
     let events = messages.lines().filter(|line| ["set", "expired"].contains(line));
-    assert_eq!(Vec::from_iter(events), ["set", "expired", "set"]);
+    assert_eq!(Vec::from_iter(events), [["expired"; 9], ["set"; 9]].concat());
 }
 
 /// With a parity away and no spare host, the lane can save no deletion. One fast clock raises no floor, so a plain read
@@ -342,11 +344,9 @@ fn key_in_another_slot(world: &World, key: &str) -> String {
     (0..).map(|it| format!("{{other{it}}}")).find(|it| is_neighbour(slot_of(it))).unwrap()
 }
 
-/// An owner that lives serves the slot within half a second. An heir takes over twice as long, since it must decode
-/// every page that the journal touches, though it serves the lane's other slots at once.
+/// An owner that lives serves the slot within half a second. An heir must also decode every page that the journal touches.
 #[test]
-#[should_panic(expected = "the slot waits")]
-fn known_bug_a_long_scripts_slot_waits_for_the_rebuild_of_its_lane() {
+fn a_long_scripts_slot_does_not_wait_for_the_rebuild_of_its_lane() {
     let (mut world, key) = cluster_after_one_run(|it| it.network.buffer_bytes = 1 << 20);
     stop_stalling(&mut world);
     let other = key_in_another_slot(&world, &key);
@@ -428,8 +428,7 @@ fn a_request_that_meets_hundreds_of_absent_pages_is_answered() {
         world.kill(&[0]);
         world.wait_until(|it| it.holder(0) != client.owner);
         let client = DirectClient::connect(&mut world, &key);
-        let stopwatches = world.processes.nodes.values_mut().flat_map(|it| &mut it.stopwatch);
-        stopwatches.for_each(|it| it.stop_stalling());
+        stop_stalling(&mut world);
         let (request, expected) = match is_script {
             true => (["EVAL", script, "1", &key, "2000"].map(String::from).into(), ":200000"),
             false => (zadd(&mut (0..40_000).step_by(200), 101), ":0"),
@@ -462,4 +461,61 @@ fn the_thousands_of_messages_of_a_long_script_all_come_in_order() {
     assert_eq!(client.take_replies(&mut world), ":2\r\n");
     let payloads = messages.lines().filter(|line| line.ends_with('.')).map(String::from);
     assert!(payloads.eq((1..=COUNT).map(|number| format!("n{number}."))));
+}
+
+/// Fills a lane that has a hash, `z`, and whatever `prepare` makes. A script then runs `add` for as many `i` as it is
+/// let, and deletes that hash, which only maintenance frees. Returns the reply to a later deletion in the slot.
+fn deletion_after_a_script_in_a_full_cluster(prepare: &str, add: &str, most: usize) -> String {
+    let mut world = cluster("3+2", 7, |it| {
+        it.network.latency = millis(1);
+        it.layout.stripes = 4;
+        it.memory_bytes = Some(3 << 20);
+    });
+    world.stop_clients().unwrap();
+    stop_stalling(&mut world);
+    let key = tag_of_first_lane(&world);
+    let run = |world: &mut World, script: &str| {
+        let script = format!(
+            "local ballast, a, z = ('-'):rep(300000), KEYS[1] .. 'a', KEYS[1] .. 'z' {script}"
+        );
+        let client = send(world, &script, &key);
+        await_reply(world, client)
+    };
+    for script in [prepare, "for i = 1, 200 do redis.call('hset', z, i, redis.sha1hex(i)) end"] {
+        assert_eq!(run(&mut world, script), "$-1");
+    }
+    let (client, mut numbers) = (DirectClient::connect(&mut world, &key), 0..);
+    for value in [2000, 100, 100].map(|length| "v".repeat(length)) {
+        world.wait(1000);
+        numbers.find(|number| {
+            client.send_and_forget(&mut world, &["SET", &format!("{key}{number}"), &value]);
+            await_reply(&mut world, client).starts_with("-OOM")
+        });
+    }
+    // These make the changes too many for one batch.
+    const MORE_CHANGES: &str =
+        "for i = 1, 8 do redis.call('set', z .. i, i) redis.call('del', z .. i) end";
+    let is_taken = |count: &usize| {
+        let reply = run(
+            &mut world,
+            &format!("for i = 1, {count} do {add} end {MORE_CHANGES} return redis.call('del', z)"),
+        );
+        // The draft of a script that was refused may stay until it expires.
+        world.wait(11_000);
+        reply == ":1"
+    };
+    (1..=most).rev().step_by(10).find(is_taken).expect("no script is taken");
+    world.wait(3000);
+    client.ask(&mut world, &["DEL", &format!("{key}0")])
+}
+
+/// Each new field moves its leaf, and leaves a hole that no later leaf fits.
+#[test]
+fn a_script_that_a_full_cluster_has_taken_is_applied() {
+    for fields in [600, 1000, 2000] {
+        let prepare =
+            format!("for i = 1, {fields} do redis.call('hset', a, i, redis.sha1hex(i)) end");
+        let add = "redis.call('hset', a, 10000 + i, redis.sha1hex(i))";
+        assert_eq!(deletion_after_a_script_in_a_full_cluster(&prepare, add, 90), ":1\r\n");
+    }
 }
