@@ -12,6 +12,4 @@ A full snapshot used to hold up every write of its lane until its script had end
 
 The script's own draft does not count towards the bound, or a script with a long journal would be ended by the next write of any other slot. Only maintenance that no write waits for still rests beside a snapshot that is filling. The evictor used to rest too, and so made other slots' writes wait.
 
-**Cost.** A script gets `TRYAGAIN` if its lane's other slots overwrite a snapshot's worth during each of nine tries: 7 MB of distinct bytes on a node of 512 MiB, and 54 MB at most. It used to end, at their expense.
-
-**Test.** `a_full_snapshot_starts_its_script_again_and_holds_up_no_write`.
+That alone starved scripts: [4222](4222-a-neighbour-starved-a-script.md) has what a second try now gets, and the tests.

@@ -54,6 +54,8 @@ pub struct LongRequestState {
 #[derive(Default)]
 pub struct Restarts {
     pub of_slices: u8,
+    /// Whether other slots' writes have ended a snapshot of its long script.
+    pub has_lost_snapshot: bool,
     /// The runs that have got further than the one before, and have then met an absent page.
     pub page_misses: u32,
     pub first_miss_at: Option<MonoTime>,

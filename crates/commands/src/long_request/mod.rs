@@ -47,7 +47,7 @@ use crate::request::{CommandFlag, CommandSpec, RequestContext};
 use crate::scan_progress::ScanProgress;
 
 const STOPPING: &str = "TRYAGAIN this node is stopping; nothing was changed";
-const TOO_MANY_RESTARTS: &str = "TRYAGAIN the request's keys kept expiring, moving or being flushed, or their lane was rewritten, while it ran; nothing was changed";
+const TOO_MANY_RESTARTS: &str = "TRYAGAIN the request's keys kept expiring, moving or being flushed while it ran; nothing was changed";
 const UNWANTED_READ: &str = "ERR this read went on for over 3 s after its connection was half-closed, or had a long \
                              pipeline behind it; send it alone on an open connection";
 

@@ -18,6 +18,7 @@ pub fn run(
     match errand {
         Errand::Fetch(range) => {
             let (slot, snapshot) = base.slot.as_ref().expect("an empty fork fetches nothing");
+            snapshot.require(range.clone());
             context.transact(Some(*slot), |txn| {
                 base.check(txn.keys.drafts(), false)?;
                 answer = txn.keys.drafts().read_snapshot(snapshot, range.clone())?;

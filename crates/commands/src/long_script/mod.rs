@@ -327,6 +327,14 @@ impl LongScript {
             }
             outcome = Err(failure.into());
         }
+        let snapshot = self.base().and_then(|base| base.slot.as_ref());
+        if is_current
+            && snapshot.is_some_and(|it| it.1.has_ended())
+            && matches!(outcome, Err(Interruption::Stale))
+        {
+            let restarts = &mut context.shared.observers.long.restarts;
+            restarts.entry(context.client).or_default().has_lost_snapshot = true;
+        }
         self.end(context, outcome.is_err() && is_current);
         match outcome {
             // A stalled command on large values has one of the keys. The script must not wait while it has the slot.
@@ -396,7 +404,11 @@ impl LongScript {
                 Ok(())
             })?;
         }
-        context.shared.observers.long.set_snapshot(snapshot.clone());
+        let long = &mut context.shared.observers.long;
+        if long.restarts.get(&context.client).is_some_and(|it| it.has_lost_snapshot) {
+            snapshot.iter().for_each(|snapshot| snapshot.make_firm());
+        }
+        long.set_snapshot(snapshot.clone());
         let program =
             Program::new(context, args, self.slot.zip(snapshot.as_deref()), self.link.clone())?;
         self.request_bytes = program.request_bytes();

@@ -285,30 +285,69 @@ fn has_snapshot(clients: &mut TestClients) -> bool {
     link.latest_background_ms() < u64::MAX
 }
 
-#[test]
-fn a_full_snapshot_starts_its_script_again_and_holds_up_no_write() {
+/// Overwrites 4 MB of another slot with values of this length. Returns whether no write had to wait.
+fn rewrite_neighbours(clients: &mut TestClients, letter: char, length: usize) -> bool {
+    (0..4_000_000 / length).all(|number| {
+        let (key, mut request) = (format!("{NEIGHBOUR}{number}"), Vec::new());
+        resp::encode_request(&mut request, &["set", &key, &letter.to_string().repeat(length)]);
+        clients.offer(1, &request) == StepResult::Answered { consumed: request.len() }
+    })
+}
+
+/// Runs a script, and rewrites its neighbours under each of its snapshots. Returns whether each rewrite got through.
+fn run_beside_rewrites(length: usize) -> Vec<bool> {
     let mut clients = small_node();
-    let rewrite = |clients: &mut TestClients, letter: &str| {
-        for number in 0..100 {
-            let (key, mut request) = (format!("{NEIGHBOUR}{number}"), Vec::new());
-            resp::encode_request(&mut request, &["set", &key, &letter.repeat(40_000)]);
-            assert_eq!(
-                clients.offer(1, &request),
-                StepResult::Answered { consumed: request.len() }
-            );
-        }
-    };
-    rewrite(&mut clients, "a");
-    let script = format!("eval \"{SPIN} return redis.call('incr', KEYS[1])\" 1 k");
-    let mut has_rewritten = false;
+    clients.ask("set k 1");
+    assert!(rewrite_neighbours(&mut clients, 'a', length));
+    let script = format!(
+        "eval \"redis.call('incr', KEYS[1]) {SPIN} return redis.call('incr', KEYS[1])\" 1 k"
+    );
+    let (mut rewrites, mut slices_of_snapshot) = (Vec::new(), 0);
     let reply = run_sliced(&mut clients, &script, |clients| {
-        if has_snapshot(clients) && !std::mem::replace(&mut has_rewritten, true) {
-            rewrite(clients, "b");
-            assert!(!has_snapshot(clients));
+        slices_of_snapshot = if has_snapshot(clients) { slices_of_snapshot + 1 } else { 0 };
+        if slices_of_snapshot == 3 {
+            rewrites.push(rewrite_neighbours(
+                clients,
+                (b'b' + rewrites.len() as u8).into(),
+                length,
+            ));
         }
     });
-    assert!(has_rewritten && reply == ":1\r\n", "{reply}");
-    assert_eq!(clients.ask(&format!("getrange {NEIGHBOUR}99 0 0")), "b");
+    assert_eq!(reply, ":3\r\n");
+    rewrites
+}
+
+#[test]
+fn a_full_snapshot_starts_its_script_again_and_holds_up_writes_only_on_the_second_try() {
+    assert_eq!(run_beside_rewrites(4_000), [true, false]);
+}
+
+#[test]
+fn long_values_of_other_slots_neither_wait_for_a_script_nor_start_it_again() {
+    assert_eq!(run_beside_rewrites(100_000), [true]);
+}
+
+#[test]
+fn a_snapshot_ends_rather_than_show_bytes_that_it_has_given_up() {
+    let mut clients = small_node();
+    assert!(rewrite_neighbours(&mut clients, 'a', 100_000));
+    let superblock = Superblock::new(0..=0, clients.host.map.as_ref().unwrap().seed);
+    let snapshot =
+        Keyspace::new(lane_memory(&mut clients), superblock, 0).take_snapshot(4 << 20).unwrap();
+    let former = lane_memory(&mut clients).bytes().to_vec();
+    assert!(rewrite_neighbours(&mut clients, 'b', 100_000) && !snapshot.has_ended());
+    for start in (0..former.len() as u32 - 512).step_by(512) {
+        snapshot.require(start..start + 512);
+        if snapshot.has_ended() {
+            break;
+        }
+        let mut keys = Keyspace::new(lane_memory(&mut clients), superblock, 0);
+        assert_eq!(
+            keys.read_snapshot(&snapshot, start..start + 512).unwrap(),
+            former[start as usize..][..512]
+        );
+    }
+    assert!(snapshot.has_ended());
 }
 
 #[test]

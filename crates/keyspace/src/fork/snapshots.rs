@@ -36,6 +36,11 @@ impl Keyspace<'_> {
     ) -> Result<Vec<u8>, TxnAbort> {
         /// Whoever reads a snapshot waits for each absent page in turn, so its neighbours are decoded with it.
         const READ_AHEAD_RATIO: u32 = 64;
+        snapshot.require(range.clone());
+        assert!(
+            !snapshot.has_ended(),
+            "the caller has required these bytes, and the lane has kept them"
+        );
         let mut bytes = Vec::with_capacity(range.len());
         let (length, end) = (self.memory.length(), range.end.min(snapshot.length));
         if let Some(present) = end.min(length).checked_sub(range.start) {

@@ -24,8 +24,8 @@ pub enum TxnAbort {
     DamagedValue,
     /// A collection that an earlier release made has yet to be checked to its end. Each try gets further.
     Unchecked,
-    /// A long script is in the way: the lane has a [journal](crate::journal), or a scan has met an expired key
-    /// that the script may yet prolong. The transaction will run again.
+    /// A long script is in the way: the lane has a [journal](crate::journal), a firm snapshot is full, or a scan
+    /// has met an expired key that the script may yet prolong. The transaction will run again.
     Busy,
     /// The work has panicked. Only the memory's owner says this, once it has caught the panic.
     Panicked,

@@ -18,6 +18,12 @@ use crate::superblock::Superblock;
 const CHUNK_BYTES: u32 = 64;
 /// What a chunk takes in a tree whose nodes may be half empty.
 const HELD_CHUNK_BYTES: usize = 2 * CHUNK_BYTES as usize;
+/// A snapshot that is filling gives up the inside of a write of this length. That is another slot's value, which its
+/// taker is unlikely to read. It keeps this much of each end, where keys and other records lie.
+const LONG_WRITE_BYTES: usize = 16 << 10;
+const KEPT_END_BYTES: u32 = 2 << 10;
+/// What it has given up is listed in aligned blocks of this length.
+const LOST_BLOCK_BYTES: u32 = 4 << 10;
 /// Maintenance rests once the snapshot has this part of its memory, so that the rest is left for clients' writes.
 const MAINTENANCE_DIVISOR: usize = 4;
 
@@ -30,10 +36,13 @@ pub struct Snapshot {
     pub(crate) length: u32,
     pub(crate) superblock: Superblock,
     pub(crate) now_ms: u64,
-    /// It ends once the writes of all but its taker have made it keep this much. No write ever waits for it.
+    /// It ends once the writes of all but its taker have made it keep this much, unless it `is_firm`.
     most_bytes: usize,
     others_bytes: Cell<usize>,
     has_ended: Cell<bool>,
+    is_firm: Cell<bool>,
+    /// A bit for each block whose former bytes it has given up.
+    lost_blocks: RefCell<Vec<u64>>,
     former_chunks: RefCell<BTreeMap<u32, [u8; CHUNK_BYTES as usize]>>,
     is_taker_writing: Cell<bool>,
 }
@@ -63,6 +72,41 @@ impl Snapshot {
     /// Frees the lane of the snapshot, which can no longer be read.
     pub fn end(&self) {
         self.has_ended.set(true);
+    }
+
+    /// Makes it give nothing up, so that others' writes wait once it is full. This is for a taker that has lost one
+    /// snapshot already, and might otherwise never end.
+    pub fn make_firm(&self) {
+        self.is_firm.set(true);
+    }
+
+    /// Ends the snapshot if it has given up any of `range`.
+    pub fn require(&self, range: Range<u32>) {
+        let lost = self.lost_blocks.borrow();
+        let is_lost = |block: u32| {
+            lost.get(block as usize / 64).is_some_and(|it| it >> (block % 64) & 1 == 1)
+        };
+        if (range.start / LOST_BLOCK_BYTES..range.end.div_ceil(LOST_BLOCK_BYTES)).any(is_lost) {
+            self.end();
+        }
+    }
+
+    fn is_filling(&self) -> bool {
+        self.others_bytes.get() > self.most_bytes / MAINTENANCE_DIVISOR
+    }
+
+    /// Gives up the inside of a long write, if it should. Returns the bytes that need not be kept.
+    fn give_up_inside(&self, range: &Range<u32>) -> Range<u32> {
+        let is_spared = self.is_firm.get() || self.is_taker_writing.get() || !self.is_filling();
+        if is_spared || range.len() < LONG_WRITE_BYTES {
+            return 0..0;
+        }
+        let first = (range.start + KEPT_END_BYTES).div_ceil(LOST_BLOCK_BYTES);
+        let end = (range.end - KEPT_END_BYTES) / LOST_BLOCK_BYTES;
+        let mut lost = self.lost_blocks.borrow_mut();
+        lost.resize(self.length.div_ceil(64 * LOST_BLOCK_BYTES) as usize, 0);
+        (first..end).for_each(|block| lost[block as usize / 64] |= 1 << (block % 64));
+        first * LOST_BLOCK_BYTES..end * LOST_BLOCK_BYTES
     }
 
     /// Whether its taker must start again.
@@ -97,6 +141,8 @@ impl SnapshotLink {
             most_bytes,
             others_bytes: Cell::new(0),
             has_ended: Cell::new(false),
+            is_firm: Cell::new(false),
+            lost_blocks: RefCell::default(),
             former_chunks: RefCell::default(),
             is_taker_writing: Cell::new(false),
         });
@@ -121,7 +167,7 @@ impl SnapshotLink {
 
     /// Whether work that nobody waits for should leave the lane alone.
     pub fn is_short_of_room(&self) -> bool {
-        self.get().is_some_and(|it| it.others_bytes.get() > it.most_bytes / MAINTENANCE_DIVISOR)
+        self.get().is_some_and(|it| it.is_filling())
     }
 
     /// Call this before a transaction overwrites or truncates `range`, in a lane of `length` bytes.
@@ -139,10 +185,15 @@ impl SnapshotLink {
             return Ok(());
         };
         let mut chunks = snapshot.former_chunks.borrow_mut();
-        for start in chunk_starts(range.start..range.end.min(snapshot.length)) {
+        let range = range.start..range.end.min(snapshot.length);
+        let lost = snapshot.give_up_inside(&range);
+        for start in chunk_starts(range).filter(|start| !lost.contains(start)) {
             let Entry::Vacant(entry) = chunks.entry(start) else { continue };
             if !snapshot.is_taker_writing.get() {
                 if snapshot.others_bytes.get() >= snapshot.most_bytes {
+                    if snapshot.is_firm.get() {
+                        return Err(TxnAbort::Busy);
+                    }
                     snapshot.end();
                     break;
                 }
