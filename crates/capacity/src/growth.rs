@@ -171,6 +171,12 @@ pub fn nodes_lost_for_good(map: &ClusterMap, node: NodeId) -> usize {
 pub fn permille_left_after_losses(map: &ClusterMap, node: NodeId, room: LaneRoom) -> u64 {
     let mut smaller = map.clone();
     smaller.settings.departures.retain(|address, _| is_member(map, address));
+    // With no spare host left, no room would let a further loss be repaired.
+    let pod = map.members[&node].pod;
+    let code = PodStripes::of(map, pod, &map.stripe_weights()).mean_code();
+    if PodHosts::of(&smaller, pod, code).sizes().len() as f64 <= code.width {
+        return 1000;
+    }
     let [now, then] = [map, &smaller]
         .map(|map| room.growth_and_slot_bytes(map, node, &mut RackReserve::default()).1);
     (1000 * then).checked_div(now).unwrap_or(1000).min(1000)

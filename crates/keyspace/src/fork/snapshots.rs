@@ -25,7 +25,11 @@ impl Keyspace<'_> {
         let kept = self.memory.snapshot_link().and_then(|link| link.get());
         let is_kept = kept.is_some_and(|kept| Rc::ptr_eq(&kept, snapshot));
         // It may be of a journal's view, and a transaction goes there once it has met the journal.
-        if is_kept { Ok(true) } else { self.open().map(|_| false) }
+        match is_kept {
+            true => Ok(true),
+            false if self.has_journal() => Err(TxnAbort::Busy),
+            false => self.open().map(|_| false),
+        }
     }
 
     /// The bytes in `range` of a snapshot that the lane keeps. Those beyond its length are zero.

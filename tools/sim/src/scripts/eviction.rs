@@ -313,3 +313,18 @@ fn a_full_cache_that_has_lost_two_hosts_makes_room_to_rebuild_two_more() {
         assert!(!world.map().stripes.iter().any(crate::checks::is_short));
     }
 }
+
+#[test]
+fn a_cache_with_no_spare_host_left_keeps_its_pages() {
+    let mut world = small_cluster(128 << 10, 14, false);
+    world.stop_clients().unwrap();
+    set_policy(&mut world, "volatile-lru", "page:");
+    write_pages(&mut world, 0..1000, "");
+    let count = |world: &mut World| {
+        (0..1000).filter(|it| request(world, &["EXISTS", &format!("page:{it}")]) == ":1").count()
+    };
+    let before = count(&mut world);
+    world.kill(&[0, 1]);
+    world.wait(40_000);
+    assert_eq!(count(&mut world), before);
+}

@@ -308,6 +308,10 @@ fn a_slot_is_read_though_its_journal_is_left_in_a_stripe_that_refuses_writes() {
     let long_read = format!("local ballast = ('-'):rep(300000) {READ}");
     let long_reader = send(&mut world, &long_read, &key);
     assert_eq!(await_reply(&mut world, long_reader), ":1");
+    let other = key_in_another_slot(&world, &key);
+    let long_read = "local ballast = ('-'):rep(300000) return redis.call('exists', KEYS[1])";
+    let long_reader = send(&mut world, long_read, &other);
+    assert_eq!(await_reply(&mut world, long_reader), ":0", "in another slot of the lane");
     let count = client.ask_briefly(&mut world, &["DBSIZE"], millis(200));
     assert!(count.trim()[1..].parse::<usize>().is_ok_and(|it| it > KEYS), "{count}");
 }
