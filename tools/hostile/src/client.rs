@@ -105,6 +105,11 @@ impl PipelineClient {
         Ok(true)
     }
 
+    /// Takes any number of replies from now on, as a subscriber must.
+    pub fn stop_counting(&mut self) {
+        self.pipeline.stop_counting();
+    }
+
     pub fn hang_up(self) {
         self.socket.reset();
     }

@@ -177,6 +177,29 @@ impl InProcessCluster {
         Ok(())
     }
 
+    /// Has a crowd of clients subscribe at a key's owner and read all that comes, while another client sends `messages`.
+    pub fn publish_to_crowd(
+        &mut self,
+        key: &[u8],
+        (count, subscriptions): (usize, &[Request]),
+        messages: &[Request],
+    ) -> anyhow::Result<()> {
+        let mut clients = Vec::new();
+        for (count, requests) in [(count, subscriptions), (1, messages)] {
+            let pipeline = requests.iter().collect::<Pipeline>();
+            for _ in 0..count {
+                clients.push(PipelineClient::new(
+                    self.connect(key)?,
+                    &pipeline,
+                    ReadPolicy::Discards,
+                ));
+            }
+            self.serve(&mut clients, Duration::MAX)?;
+            clients.iter_mut().for_each(PipelineClient::stop_counting);
+        }
+        Ok(())
+    }
+
     pub(crate) fn connect(&mut self, key: &[u8]) -> anyhow::Result<Socket> {
         let index = self.owner_index(key).context("the key has no owner")?;
         let (near, far) = Socket::pair(CLIENT_READ_BYTES);

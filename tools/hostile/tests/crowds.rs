@@ -95,3 +95,13 @@ fn a_crowd_with_thousands_of_channels_each_bloats_no_node() -> anyhow::Result<()
     let _alone = run_alone();
     bear_subscribers(cluster(256, 8)?, 1500, &[subscription("SUBSCRIBE", "{t}a", 2237)])
 }
+
+#[test]
+fn long_messages_to_a_crowd_that_reads_stretch_no_turn() -> anyhow::Result<()> {
+    let _alone = run_alone();
+    let mut cluster = cluster(1024, 8)?;
+    let message = Request::of("PUBLISH {t}").with("m".repeat(3000));
+    let subscriptions = ["PSUBSCRIBE *", "SUBSCRIBE {t}"].map(Request::of);
+    cluster.publish_to_crowd(KEY, (3000, &subscriptions), &vec![message; 20])?;
+    Ok(())
+}

@@ -227,11 +227,15 @@ impl ClientConns {
                 continue;
             }
             let bytes = frame.of(message, pattern, protocol);
-            client_conn.pipeline.replies.add_message(bytes, now);
+            let replies = &mut client_conn.pipeline.replies;
+            let capacity = replies.capacity();
+            replies.add_message(bytes, now);
+            // Fresh pages cost more than the copy, and the buffers of a crowd all grow at the same message.
+            let fresh_bytes = if replies.capacity() > capacity { replies.capacity() } else { 0 };
             if !std::mem::replace(&mut client_conn.has_new_messages, true) {
                 delivery.touched.push(conn);
             }
-            delivery.room_bytes = delivery.room_bytes.saturating_sub(bytes.len());
+            delivery.room_bytes = delivery.room_bytes.saturating_sub(bytes.len() + fresh_bytes);
             work_bytes += RECIPIENT_WORK_BYTES + bytes.len();
         }
         work_bytes
