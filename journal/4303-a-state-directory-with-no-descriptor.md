@@ -19,8 +19,8 @@ A node acts on a vote or a map only once it has recorded that, and its state dir
 
 To ignore a map whose tenancy cannot be written was the other option. But such a node would look alive, and hold its stripes up for good.
 
-A directory that has been removed is an exception: the node goes on voting, as one with no directory does. Otherwise a cleaner of `/dev/shm` would stop every failover.
+Only a shortage withholds a vote. At first any error did, but for a directory that was gone, and a `chown` of the directories then stopped every failover (zones9-3). Now the last vote's file is kept open, and takes the vote if its path fails. If that write fails too, the next process finds no vote. Test: `an_error_that_is_no_shortage_does_not_keep_a_node_from_voting`.
 
-**Cost.** Four more descriptors for each node. If the tmpfs of most voters has no room for a vote, even in the reserve, the map stands still until there is.
+**Cost.** Five more descriptors for each node. If the tmpfs of most voters has no room for a vote, even in the reserve, the map stands still until there is. Only the nodes' logs say why.
 
 **Tests.** `scripts/no_descriptors.rs` in the simulator, `a_vote_that_cannot_be_stored_is_an_error_and_leaves_the_last_one_and_the_tenancy`, and `a_directory_works_in_a_process_that_has_no_descriptor_left`.

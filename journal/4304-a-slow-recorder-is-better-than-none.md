@@ -13,3 +13,5 @@ Slow and draining nodes record as a last resort, by the same search that finds h
 **Cost.** Those stripes' writes wait for the slow host.
 
 **Test.** `a_slow_or_draining_host_records_if_its_zone_has_no_other`.
+
+**The first form of this fix lost keys** (zones9-1). It also used a node whose drain had ended, and whose operator had been told that it could be stopped. That node was retired with one copy of a zone's recordings. Such a node now records nothing and lends no room, so a zone needs three hosts besides it. Test: `a_host_whose_drain_has_ended_records_nothing`.

@@ -28,6 +28,7 @@ impl Placement {
         let may_record = |it: &MemberLoad| {
             it.living
                 && !it.stopping
+                && !it.is_drained
                 && Some(it.node) != stand_in
                 && is_free(it)
                 && self.halves_on_host(it, lane, stripe) < MAX_HALVES_PER_HOST
@@ -61,29 +62,37 @@ impl Placement {
             (it.sheds_lanes, it.pod != stripe.pod, it.recorded_load, tiebreak)
         });
         let exposure = self.exposure(lane, stripe);
-        let firsts = if chosen.is_some() { chosen.as_slice() } else { &candidates };
+        let firsts = chosen
+            .map_or_else(|| self.best_sources_first(&candidates, lane, stripe), |it| vec![it]);
         let mut pairs = firsts.iter().cartesian_product(&candidates);
         let (first, second) = pairs
             .find(|(one, other)| is_apart(one, other) && exposure.admits([one.host, other.host]))?;
-        let must_swap = chosen.is_none() && self.is_source_for_another_place(first, lane, stripe);
-        Some(if must_swap { [second.node, first.node] } else { [first.node, second.node] })
+        Some([first.node, second.node])
     }
 
-    /// Whether a return would take another place's changes from the host of `node`.
+    /// The `candidates` in the order in which they should be a place's first recorder.
     ///
     /// Nothing can check a recorder's pages, so damage there passes into the place that takes them in. A return takes the
-    /// first recorder's. So a host is the first for one place only, and its damage costs no more (`journal/4305`).
-    fn is_source_for_another_place(
+    /// first recorder's. So a host should be the first for one place only, and a place should use few such hosts
+    /// (`journal/4305`).
+    fn best_sources_first<'a>(
         &self,
-        node: &MemberLoad,
+        candidates: &[&'a MemberLoad],
         lane: LaneId,
         stripe: &Stripe,
-    ) -> bool {
+    ) -> Vec<&'a MemberLoad> {
         let running = stripe.recordings.iter();
         let running = running.filter_map(|it| Some((it.place, it.recorders.first()?.node)));
         let ended = stripe.layers.iter().filter(|it| it.recorded.is_some());
-        let mut sources = running.chain(ended.map(|it| (it.place, it.node)));
-        sources.any(|(place, it)| (place != lane.place) && (self.member_load(it).host == node.host))
+        let sources = running.chain(ended.map(|it| (it.place, it.node)));
+        let sources = Vec::from_iter(sources.map(|(place, it)| (place, self.member_load(it).host)));
+        let mut firsts = candidates.to_vec();
+        firsts.sort_by_key(|it| {
+            let serves_another =
+                sources.iter().any(|&(place, host)| place != lane.place && host == it.host);
+            (serves_another, it.sheds_lanes, !sources.contains(&(lane.place, it.host)))
+        });
+        firsts
     }
 
     /// How many other places of the stripe have changes on the host of `node`.

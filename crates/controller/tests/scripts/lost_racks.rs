@@ -214,3 +214,53 @@ fn no_host_gives_a_returning_zone_the_pages_of_two_places() {
         assert!(!places.is_empty() && places.values().all(|it| it.len() == 1), "{places:?}");
     }
 }
+
+#[test]
+fn a_host_whose_drain_has_ended_records_nothing() {
+    let mut cluster = nine_hosts_in_three_zones();
+    let address = cluster.nodes[1].profile.client_address.clone();
+    cluster.admin_request(AdminRequest::Drain { address });
+    cluster.until("the drain ends", |it| it.lanes(1) == 0);
+    cluster.set([0, 3, 6], Paused);
+    cluster.run(ms(3000));
+    assert!(cluster.map().stripes.iter().flat_map(Stripe::recorders).all(|it| it.1.node.0 != 1));
+}
+
+#[test]
+fn no_host_becomes_the_source_of_two_places_through_restarts_in_an_outage() {
+    let keeping = |n| NodeProfile { keeps_lanes: true, ..profile(n, 1, Some(3)) };
+    let mut cluster = TestCluster::formed(FOUR_TWO, (0..12).map(keeping));
+    cluster.set((0..12).step_by(3), Paused);
+    for node in (0..12_usize).filter(|it| !it.is_multiple_of(3)) {
+        cluster.run(ms(2000));
+        cluster.set([node], Killed);
+        cluster.run(ms(100));
+        cluster.restart(node);
+    }
+    cluster.run(ms(2000));
+    let map = cluster.map();
+    for stripe in &map.stripes {
+        let recordings = (0..6).flat_map(|it| stripe.stack(it)).filter(|it| it.recorded.is_some());
+        let sources = BTreeSet::from_iter(
+            recordings.map(|it| (&map.members[&it.node].profile.host, it.place)),
+        );
+        assert_eq!(BTreeSet::from_iter(sources.iter().map(|it| it.0)).len(), sources.len());
+    }
+}
+
+/// The first two hosts never come back, so their recordings protect nothing.
+#[test]
+#[should_panic(expected = "are not rebuilt")]
+fn known_bug_recordings_for_a_host_that_is_gone_keep_another_hosts_lanes_from_being_rebuilt() {
+    let mut cluster = nine_hosts_in_three_zones();
+    for host in [3, 6, 1, 2] {
+        cluster.set([host], Killed);
+        cluster.run(ms(8000));
+    }
+    let map = cluster.map();
+    let mut layers = map.stripes.iter().flat_map(|it| &it.layers);
+    assert!(
+        !layers.any(|it| it.recorded.is_none() && it.node.0 == 2),
+        "some lanes are not rebuilt"
+    );
+}

@@ -13,7 +13,8 @@ use std::{fs, io};
 use probes::{Rule, follows_rule};
 use rustix::io::Errno;
 
-use super::StateDir;
+use super::lane_maker::is_shortage;
+use super::{StateDir, open_private, overwrite, with_hash};
 
 pub(super) const VOTE_FILE: &str = "vote";
 
@@ -38,7 +39,9 @@ impl VoteFile {
 impl StateDir {
     /// Keeps the node's vote. After an error the last vote stands, so the node must not answer with this one.
     ///
-    /// It is no error if the directory is gone. The node is then like one that has none, and its last vote is void.
+    /// Only a shortage is an error. If the directory is gone or forbidden, that may last, and the node must go on voting.
+    /// The vote then goes into the file of the last one, which is kept open. Should that fail too, the next process finds
+    /// no vote.
     pub fn save_vote(&mut self, record: &[u8]) -> io::Result<()> {
         self.vote_count = self.vote_count.take().or_else(|| self.counts.take_free(&self.space));
         let count = self.vote_count.as_ref().ok_or(Errno::NOSPC)?;
@@ -49,9 +52,11 @@ impl StateDir {
             .replace_hashed(VOTE_FILE, &contents)
             .or_else(|_| self.write_hashed(VOTE_FILE, &contents));
         match written {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-            _ => count.set(number),
+            Ok(()) => self.last_vote = open_private(&self.path.join(VOTE_FILE), false).ok(),
+            Err(error) if is_shortage(&error) => return Err(error),
+            Err(_) => self.last_vote.iter().for_each(|it| _ = overwrite(it, &with_hash(&contents))),
         }
+        count.set(number);
         Ok(())
     }
 
@@ -71,6 +76,7 @@ impl StateDir {
         let taken = slot.and_then(|slot| self.counts.take_recovered(slot, &self.space));
         self.vote_count = taken.map(|(count, _)| count).filter(|it| Some(it.slot()) == slot);
         if let Some((count, file)) = self.vote_count.as_ref().zip(self.latest_vote_file()) {
+            self.last_vote = open_private(&self.path.join(VOTE_FILE), false).ok();
             return count.set(file.number);
         }
         _ = fs::remove_file(self.path.join(VOTE_FILE));

@@ -31,7 +31,7 @@ fn an_old_vote_that_is_put_back_is_refused() {
 }
 
 #[test]
-fn a_vote_that_could_not_be_replaced_is_refused() {
+fn a_vote_is_kept_though_its_directory_was_out_of_reach() {
     let temp = TempDir::new().unwrap();
     let (home, elsewhere) = (temp.path().join("home"), temp.path().join("elsewhere"));
     let mut dir = open(&home);
@@ -40,7 +40,7 @@ fn a_vote_that_could_not_be_replaced_is_refused() {
     dir.save_vote(b"new").unwrap();
     fs::rename(&elsewhere, &home).unwrap();
     drop(dir);
-    assert_eq!(open(&home).load_vote(), None);
+    assert_eq!(open(&home).load_vote().unwrap(), b"new");
 }
 
 #[test]
@@ -66,4 +66,18 @@ fn a_vote_is_made_void_with_no_descriptor() {
     dir.void_vote();
     drop(dir);
     assert_eq!(open(temp.path()).load_vote(), None);
+}
+
+/// A file in the directory's place fails every path through it, as a change of its owner would.
+#[test]
+fn an_error_that_is_no_shortage_does_not_keep_a_node_from_voting() {
+    let temp = TempDir::new().unwrap();
+    let (home, elsewhere) = (temp.path().join("home"), temp.path().join("elsewhere"));
+    let mut dir = open(&home);
+    dir.save_vote(b"old").unwrap();
+    fs::rename(&home, &elsewhere).unwrap();
+    fs::write(&home, b"").unwrap();
+    dir.save_vote(b"new").unwrap();
+    drop(dir);
+    assert_eq!(open(&elsewhere).load_vote().unwrap(), b"new");
 }
