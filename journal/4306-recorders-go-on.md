@@ -16,6 +16,6 @@ Two recorders that are back go on with their last recording, so a pause or a res
 
 The map gains `Recording::resumed_at`, the recorders' new incarnation, and `RecordedLayer::may_go_on`, which a return clears [seal-layers]. So this needs cluster version 5. A stand-in keeps off the last recorders' nodes.
 
-**What remains.** Where a zone has another free host, a recorder's absence still begins a new pair at once, since writes would otherwise wait. That adds a layer. At 32 the place gets no new pair, but its last one still goes on whenever both are there.
+**What remains.** A recorder that has ended is awaited for 0.25 s, as a holder is. Where a zone has another free host, any longer absence still begins a new pair, since writes would otherwise wait. That adds a layer. At 32 the place gets no new pair, but its last one still goes on whenever both are there.
 
 **Test.** `restarts_and_pauses_in_an_outage_add_no_layer_and_lose_no_write`.

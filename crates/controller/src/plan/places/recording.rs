@@ -39,6 +39,13 @@ impl PlacePlanner<'_> {
             }
             return self.builder.resume_recording(lane, recorders);
         }
+        if self.awaits_restart_of_recorder(lane) {
+            // A recording with no recorder holds the writes meanwhile.
+            if self.stripe(lane.stripe).recording(lane.place).is_none() {
+                self.builder.begin_recording(lane);
+            }
+            return;
+        }
         match self.choose_recorders(lane, stand_in.map(|it| it.node)) {
             // The stand-in's pages are named by this version, so no recorder's can be.
             Some(_) if stand_in.is_some_and(|it| it.origin == self.builder.version()) => {
@@ -100,6 +107,26 @@ impl PlacePlanner<'_> {
         let may_go_on = self.may_record(lane) && copies.iter().all(is_ready) && are_apart;
         let recorders = copies.map(|Layer { node, origin, .. }| Recorder { node, origin });
         (may_go_on && !self.has_quicker_pair(lane, &recorders)).then_some(recorders)
+    }
+
+    /// Whether the place's last recorders could go on, but for one that has just ended and may be restarting. It gets as
+    /// long as a holder would.
+    fn awaits_restart_of_recorder(&mut self, lane: LaneId) -> bool {
+        let map = &self.builder.map;
+        let Some(copies) = self.finder.last_recorders(lane, map).filter(|_| self.may_record(lane))
+        else {
+            return false;
+        };
+        let absent =
+            Vec::from_iter(copies.iter().filter(|&&it| !self.finder.is_at_hand(lane, it, map)));
+        !absent.is_empty()
+            && absent.iter().all(|copy| match self.input.liveness(copy.node) {
+                Liveness::Dead { since } => {
+                    map.members[&copy.node].profile.keeps_lanes
+                        && !self.timers.has_missed_restart(since, self.input.now)
+                }
+                _ => false,
+            })
     }
 
     /// Whether some of a place's `recorders` are slow, and it could have a pair with fewer. Every write of the stripe
