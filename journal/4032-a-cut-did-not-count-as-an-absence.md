@@ -12,6 +12,8 @@ A node that has been cut off redirects no `WATCH` of go-redis for 2 s, as after 
 
 **Fix.** A map that no longer has it up counts too, and so does the one that has it up again. A stopping node is exempt.
 
+**A wrong guess.** I first held the watch, as a restarted node does in case its lane comes back. 132 to 152 calls were then empty: each hold outlasted the client's timeout and used up a try, so the last try came when the 2 s were over. The watch is now refused at once, and none was empty.
+
 **Cost.** For those 2 s, go-redis gets `TRYAGAIN` for a watch of another node's key.
 
 **Test.** `a_node_that_has_been_cut_off_redirects_no_watch_of_go_redis`.

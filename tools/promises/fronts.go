@@ -215,7 +215,9 @@ func withFans(episode func(*run)) func(*run) {
 		for i := range 32 {
 			repeat(plain[i/2%len(plain)], oneOf(r.rng, 400*time.Millisecond, 4*time.Second), func(c *client) { c.cheer(l.hotStage(i).banner) })
 		}
-		for i, crowd := range plain {
+		for i := range plain {
+			// A machine that writes goes to the owner, so most of the fans only read.
+			crowd := plain[i%2]
 			repeat(crowd, oneOf(r.rng, 400*time.Millisecond, 4*time.Second), (*client).writeAndLook)
 			repeat(crowd, 20*time.Second, func(c *client) { c.takeTurns(c.warmStage().tag, c.nodeFor, &isOver) })
 			if i < desksPerStage {

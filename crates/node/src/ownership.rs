@@ -139,8 +139,11 @@ impl OwnershipLog {
         if was_up && !is_up {
             self.handle_absence();
         }
-        // A node that was cut off learns that from its next map, and is soon up again.
-        if (is_up != was_up) && (self.absence > OwnershipStamp::default()) {
+        // A node that was cut off learns that from its next map, and is soon up again. A pause has its own guard.
+        if (is_up != was_up)
+            && (self.absence > OwnershipStamp::default())
+            && !self.was_just_away(now)
+        {
             self.reconnected_at = Some(now);
         }
         let earlier = self.known.replace(map.history.clone());

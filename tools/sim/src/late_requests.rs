@@ -529,7 +529,7 @@ fn a_pooled_connection_of_go_redis_is_never_taken_to_ignore_refusals() {
 }
 
 #[test]
-fn a_late_write_whose_expiry_has_passed_is_answered_only_if_it_would_delete_nothing() {
+fn a_late_write_whose_expiry_has_passed_is_refused_whether_or_not_it_would_delete_a_key() {
     let mut world = idle_cluster(6);
     let home = owner_in(&world.map());
     let sockets = [0; 3].map(|_| connect(&mut world, LATE_CLIENT, home));
@@ -540,7 +540,7 @@ fn a_late_write_whose_expiry_has_passed_is_answered_only_if_it_would_delete_noth
     let words = [&b"RESTORE"[..], KEY.as_bytes(), b"1", &payload, b"REPLACE", b"ABSTTL"];
     encode_request(&mut restore, &words);
     send(&mut world, sockets[0], &restore);
-    assert_eq!(receive(&mut world, sockets[0]).0, "+OK\r\n");
+    assert!(receive(&mut world, sockets[0]).0.starts_with("-ASK"));
 
     write_again(&mut world);
     let set = encode(&[&["SET", KEY, "late", "PXAT", "1"]]);
