@@ -35,5 +35,5 @@ Refusing that would take every old connection of every heir, and the requests th
 **Tests.** `tools/sim/src/late_requests.rs` has a script for each way. The simulator's checker now orders a write before any that a later owner has saved, the scenario `LateRequests` delays
 requests past a return, and the rule `refuse-late-writes` is planted. `a_connection_in_the_listen_queue_keeps_the_stamp_from_before_it` and `a_connection_whose_handshake_was_held_up_keeps_the_stamp_from_before_it` cover the real port, with the test after it.
 `a_lane_that_was_shown_here_in_a_halt_is_not_new` and `a_lane_that_may_have_been_here_in_a_map_that_was_missed_is_not_new` cover first arrivals.
-The checker excuses only a write whose expiry had passed by its answer. That is answered only if it changes nothing: `a_late_write_whose_expiry_has_passed_is_answered_only_if_it_would_delete_nothing`.
+The checker excuses only a write whose expiry had passed by its answer. That is answered only if it changes nothing: `a_late_write_whose_expiry_has_passed_is_refused_whether_or_not_it_would_delete_a_key`.
 `known_bug_a_write_that_the_network_has_delayed_undoes_nothing_while_its_lane_stays` shows what is left.
