@@ -14,7 +14,7 @@ Input that has not run when its client hangs up either is dropped from there on,
 
 ## What is claimed
 
-`left_keys.rs` decides that for nodes and gateways alike. A script claims its slot. A flush claims everything, and so does a script that names no key, if its user may flush: anybody else could otherwise stall the writers of keys that it may not touch. A later flush or long script cannot ask key by key, so each claim also marks its slot and its node. All these are listed as keys with low hashes, so the line, the lapse and the gateways' ranks needed no change. A waiter does not take such a claim over, or a line of waiters would hold the whole node.
+`left_keys.rs` and `wide_claims.rs` decide that for nodes and gateways alike. A script claims its slot. A flush claims everything, and so does a script that names no key, if its user may flush: anybody else could otherwise stall the writers of keys that it may not touch. A later flush or long script cannot ask key by key, so each claim also marks its slot and its node. All these are listed as keys with low hashes, so the line, the lapse and the gateways' ranks needed no change. A waiter does not take such a claim over, or a line of waiters would hold the whole node.
 
 Claims are renewed every second. They lapse only if a client that is still there leaves its replies unread.
 

@@ -8,8 +8,10 @@ use cluster::HashSlot;
 use twox_hash::XxHash3_64;
 
 use crate::client_id::ClientId;
-use crate::forwarding::MAX_FORWARDED_REPLY_BYTES;
 
+/// The most bytes of replies to one batch of a front. Reads with more go to the owner by themselves, since they would hold up the
+/// deltas on the link.
+pub const MAX_FORWARDED_REPLY_BYTES: usize = 1 << 20;
 const WINDOW_SAMPLES: usize = 32;
 /// The window is judged at every so many samples.
 const SAMPLES_PER_LOOK: u32 = 4;

@@ -21,10 +21,6 @@ use crate::unusual::Unusual;
 /// A longer request goes to the owner by itself, since it would hold up the link between the two nodes.
 const LIMITS: ParseLimits = ParseLimits { bytes: 256 << 10, words: 1 << 14 };
 
-/// The most bytes of replies to one batch. Reads with more go to the owner by themselves, since they would hold up the
-/// deltas on the link.
-pub const MAX_FORWARDED_REPLY_BYTES: usize = 1 << 20;
-
 /// A read that a front may forward.
 #[derive(Clone, Copy, Debug)]
 pub struct Forwardable {

@@ -20,8 +20,8 @@ use probes::{Rule, follows_rule};
 use rustc_hash::FxHashSet;
 
 use crate::client_id::ClientId;
-use crate::left_keys::{WideClaim, WriteReach};
 use crate::watch::WatchTable;
+use crate::wide_claims::{WideClaim, WriteReach};
 
 /// How often a request that waits for a lock looks whether that is free.
 pub const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(4);

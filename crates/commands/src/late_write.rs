@@ -11,7 +11,7 @@ use crate::category::Category;
 use crate::dispatch::parse_limits;
 use crate::engine::CommandEngine;
 use crate::groups::COMMAND_TABLE;
-use crate::left_keys::{LeftKeys, WriteReach};
+use crate::left_keys::{LeftKeys, reach_of};
 use crate::observers::TxnObservers;
 use crate::request::{
     ClientId, ClientSession, CommandFlag, CommandHandler, CommandSpec, missing_right,
@@ -98,7 +98,9 @@ impl CommandEngine {
             {
                 has_write = true;
                 command.keys_in(args).for_each(|key| keys.add_key(key, watches));
-                WriteReach::of(command, args).into_iter().for_each(|it| keys.add_reach(it, user));
+                reach_of(command, args)
+                    .into_iter()
+                    .for_each(|it| keys.add_reach(it, user, &COMMAND_TABLE));
             }
         };
         if let Some(queue) = session.queue.as_ref().filter(|_| is_first) {

@@ -10,10 +10,10 @@
 //!    `dropped_request`, `engine`, `acl_file`, `lookahead` and `manual`: the entry
 //!    points.
 //! 2. `long_script` runs a script on a fork of its lane, and `groups` has the commands themselves, and the table of them all.
-//! 3. `script_runner` compiles and runs a script within a transaction, and `long_request` runs a command in slices.
+//! 3. `left_keys` says what a closed client's writes claim, `script_runner` compiles and runs a script within a transaction, and `long_request` runs a command in slices.
 //! 4. `request`: what a command is, and what it is given to work on.
 //! 5. `entry_reply`, `list_search`,
-//!    `typed_keyspace`, `observers`, `long_plan`, `fork_outcome`, `runaways`, `acl`, `key_locks`, `tracking`, `change_log`, `pubsub`, `statistics`,
+//!    `typed_keyspace`, `observers`, `long_plan`, `fork_outcome`, `runaways`, `acl`, `key_locks`, `wide_claims`, `tracking`, `change_log`, `pubsub`, `statistics`,
 //!    `latency`, `monitor`, `census`, `client_report`,
 //!    `script_cache`, `script_source`,
 //!    `sweep_guard`, `scan_progress`, `cluster_cursor`, `blocked`, `relayed_reads`, `watch`, `lost_watches`, `slowlog`, `cost`, `topology`, `glob`,
@@ -97,6 +97,7 @@ mod unblocking;
 mod unsupported;
 mod unusual;
 mod watch;
+mod wide_claims;
 
 pub use acl::{IMPORT_USER, UserTable};
 pub use acl_file::AclFileError;
@@ -106,14 +107,14 @@ pub use client_guard::{
 pub use client_id::ClientId;
 pub use client_report::{ClientFilter, ClientReport, ConnTraffic, SessionCounts};
 pub use cluster_cursor::plain_cursor;
-pub use crowds::{Crowd, KeyHash, load_of};
+pub use crowds::{Crowd, KeyHash, MAX_FORWARDED_REPLY_BYTES, load_of};
 pub use dispatch::StepResult;
 pub use dropped_request::DroppedRequest;
 pub use dry_run::{DryRunCursor, DryRunFn};
 pub use engine::CommandEngine;
 pub use error_code::{Fate, ScriptErrorMarks};
 pub use failure::{CROSS_SLOT, NOTHING_POPPED, refused_exec_error};
-pub use forwarding::{Forwardable, ForwardedLogin, MAX_FORWARDED_REPLY_BYTES};
+pub use forwarding::{Forwardable, ForwardedLogin};
 pub use gateway_link::{
     GatewayLinkId, MAX_KEPT_READ_BYTES, PublisherStamp, Refusal, SCRIPT_ERROR_PREFIX, UNKEPT, UNRUN,
 };
@@ -125,7 +126,6 @@ pub use hot_keys::HotKeys;
 pub use key_locks::LOCK_TIMEOUT;
 pub use late_write::ClaimedInput;
 pub use late_write::SecondRun;
-pub use left_keys::{WriteReach, written_keys};
 pub use lone_read::LoneReadHost;
 pub use lookahead::PeekedKey;
 pub use lost_watches::{LOST_WATCH_ERROR, LostWatches, MarkUpdate, can_lose_watch};
@@ -137,7 +137,7 @@ pub use pubsub::{
 };
 pub use refusal::RefusalTerms;
 pub use relayed_reads::{ReaderPlace, RelayedRead};
-pub use route::{Route, route};
+pub use route::{Route, route, written_keys};
 pub use screening::ScreeningResult;
 pub use script_source::MAX_SCRIPT_BYTES;
 pub use settings::{CommandSettings, MAX_REQUEST_BYTES, REDIS_VERSION, RequestLimits};
@@ -145,3 +145,4 @@ pub use slot::{slot_of, tag_of};
 pub use ticket::{AHEAD_PREFIX, DONE, FORGOTTEN_PREFIX, INVALID_TICKET, SUPERSEDED, Ticket};
 pub use tracking::{InvalidationTracker, NULL_INVALIDATION};
 pub use unusual::Unusual;
+pub use wide_claims::WriteReach;

@@ -7,8 +7,10 @@ use crate::arg::ArgExt;
 use crate::category::Category;
 use crate::failure::CommandFailure;
 use crate::groups::COMMAND_TABLE;
+use crate::left_keys::reach_of;
 use crate::request::{CommandFlag, CommandHandler};
 use crate::slot::slot_of;
+use crate::wide_claims::WriteReach;
 
 /// Where a request must go, and what may be done if it gets no answer.
 #[derive(Clone, Copy, Debug)]
@@ -58,4 +60,12 @@ pub fn route(args: RequestArgs<'_>) -> Result<Route, String> {
             && !is_in(Category::Scripting)
             && !is_in(Category::PubSub),
     })
+}
+
+/// The keys that a request names, and what else it could change, if it may write.
+pub fn written_keys<'a>(
+    args: RequestArgs<'a>,
+) -> Option<(impl Iterator<Item = &'a [u8]>, Option<WriteReach>)> {
+    let command = COMMAND_TABLE.resolve(args).ok().filter(|command| command.may_write())?;
+    Some((command.keys_in(args), reach_of(command, args)))
 }

@@ -118,7 +118,7 @@ pub fn withhold_reply(session: &mut ClientSession, out: &mut Vec<u8>, start: usi
     let is_error = out.get(start) == Some(&b'-');
     let is_change = session.latest_command.ends_with("subscribe") && session.queue.is_none();
     session.has_withheld_refusal =
-        is_error && crate::Fate::of(&out[start + 1..]).leaves_no_receipt();
+        is_error && crate::error_code::Fate::of(&out[start + 1..]).leaves_no_receipt();
     if is_error || !is_change {
         out.truncate(start);
     }

@@ -12,7 +12,7 @@ use crate::error_code::Fate;
 use crate::failure::{CommandFailure, CommandResult, SYNTAX, fail};
 use crate::gateway_link::{GatewayLink, GatewayLinkId, PublisherStamp, Refusal, UNRUN};
 use crate::key_locks::GatewayClient;
-use crate::left_keys::{LeftKeys, WriteReach};
+use crate::left_keys::LeftKeys;
 use crate::meter::TRIAL_US;
 use crate::observers::TxnObservers;
 use crate::pubsub::PubSubAction;
@@ -21,6 +21,7 @@ use crate::request::{
     RequestTicket, authorize,
 };
 use crate::ticket::{INVALID_TICKET, Ticket};
+use crate::wide_claims::WriteReach;
 
 /// A command's costly runs for gateways may take one part in so many of the time, before it must leave shared links.
 const COSTLY_SHARE: u64 = 10;
@@ -182,7 +183,7 @@ fn widen(context: &mut RequestContext, word: &[u8]) -> CommandResult {
         WriteReach::Slot(HashSlot(slot.ok_or(SYNTAX)?))
     };
     let (link, now, mut keys) = (context.client, context.host.now(), LeftKeys::default());
-    keys.add_reach(reach, context.session().user.as_deref().ok_or(SYNTAX)?);
+    keys.add_reach(reach, context.session().user.as_deref().ok_or(SYNTAX)?, &COMMAND_TABLE);
     context.shared.observers.long.locks.claim_left_keys(link, &keys.into_hashes(), now);
     Ok(())
 }

@@ -38,6 +38,7 @@ use crate::request::{CommandFlag, CommandHandler, CommandSpec, KeySpec, RequestC
 use crate::runaways;
 use crate::slot::slot_of;
 use crate::unusual::Unusual;
+use crate::wide_claims::WriteReach;
 
 const SLICE_US: u64 = 2_000;
 /// A snapshot may take this part of a script's memory.
@@ -213,7 +214,7 @@ fn begin_in(
     let TxnObservers { long, watches, changes, .. } = &mut context.shared.observers;
     // A fork knows of no claims, so it must not begin ahead of any write that a client has left in its slot.
     if let Some(slot) = slot
-        && let Some(refusal) = long.locks.refusal_within(crate::WriteReach::Slot(slot), client, now)
+        && let Some(refusal) = long.locks.refusal_within(WriteReach::Slot(slot), client, now)
     {
         return long_request::await_lock(context, refusal);
     }
