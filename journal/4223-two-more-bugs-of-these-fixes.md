@@ -2,7 +2,7 @@
 
 Subject: clients. Kind: bug. State: current.
 
-**Found by** the cases `neighbour-of-stalled-journal` and `cache-wiped-for-no-rebuild` of scripts9.
+**Found by** scripts9-3 and scripts9-4.
 
 |what|cause and fix|test|
 |---|---|---|
