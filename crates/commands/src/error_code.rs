@@ -3,7 +3,40 @@
 //!
 //! A script can write, and then fail in the very words of such an error. So [`ScriptErrorMarks`] says whose they are.
 
-use crate::gateway_link::{Refusal, SCRIPT_ERROR_PREFIX};
+/// What a gateway takes off a script's error before it passes that on.
+pub const SCRIPT_ERROR_PREFIX: &str = "SCRIPTERROR ";
+
+/// An error of a node after which nothing has changed, and another try may succeed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    /// The slot has another owner.
+    Moved,
+    /// The request must come again after `ASKING`.
+    Ask,
+    /// The slot cannot be served just now.
+    Unavailable,
+    /// The node lacks the script.
+    NoScript,
+    /// An earlier request of the batch was refused.
+    Skipped,
+    /// The request would hold up the others on a shared link.
+    LongRequest,
+    /// The node takes no more messages, and none that it has taken can still be overtaken.
+    Leaving,
+    /// The transaction may have left a broken watch on another link, unless the client of that link is soon heard of.
+    WatchInDoubt,
+    /// The request would publish, though its stamp says that it does not.
+    Undeclared,
+    /// The read must come again with no ticket.
+    Unkept,
+}
+
+impl Refusal {
+    /// The refusal that the code of `error` names, if any.
+    pub fn of(error: &[u8]) -> Option<Self> {
+        ErrorCode::of(error)?.refusal
+    }
+}
 
 /// What an error says of its request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -2,7 +2,7 @@
 //!
 //! A gateway declares each of its links with `STRIPEWELL GATEWAY`. The reply names the node's process. On such a link:
 //!
-//! - An error that comes from a script begins with [`SCRIPT_ERROR_PREFIX`]. So every other code is the node's own.
+//! - An error that comes from a script begins with [`SCRIPT_ERROR_PREFIX`](crate::SCRIPT_ERROR_PREFIX). So every other code is the node's own.
 //! - A `MULTI` that is refused still queues what follows, and its `EXEC` runs nothing.
 //! - A *batch* is some requests of one client. Once one of them gets a [`Refusal`], the later ones for its slot are
 //!   skipped, so that all can be sent again in their order. No request of a batch waits for an element.
@@ -40,9 +40,6 @@ use std::collections::BTreeSet;
 use cluster::{HashSlot, MonoTime};
 use serde::{Deserialize, Serialize};
 
-/// What a gateway takes off a script's error before it passes that on.
-pub const SCRIPT_ERROR_PREFIX: &str = "SCRIPTERROR ";
-
 /// The receipt that `SETTLE` saves.
 pub const UNRUN: &str = "UNRUN this request has not run, and never will";
 
@@ -58,38 +55,6 @@ pub(crate) const WATCH_IN_DOUBT: &str =
 pub(crate) const UNDECLARED: &str =
     "UNDECLARED this request publishes, and was sent as one that does not";
 pub(crate) const LEAVING: &str = "LEAVING this node is stopping, and has sent its last message";
-
-/// An error of a node after which nothing has changed, and another try may succeed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Refusal {
-    /// The slot has another owner.
-    Moved,
-    /// The request must come again after `ASKING`.
-    Ask,
-    /// The slot cannot be served just now.
-    Unavailable,
-    /// The node lacks the script.
-    NoScript,
-    /// An earlier request of the batch was refused.
-    Skipped,
-    /// The request would hold up the others on a shared link.
-    LongRequest,
-    /// The node takes no more messages, and none that it has taken can still be overtaken.
-    Leaving,
-    /// The transaction may have left a broken watch on another link, unless the client of that link is soon heard of.
-    WatchInDoubt,
-    /// The request would publish, though its stamp says that it does not.
-    Undeclared,
-    /// The read must come again with no ticket.
-    Unkept,
-}
-
-impl Refusal {
-    /// The refusal that the code of `error` names, if any.
-    pub fn of(error: &[u8]) -> Option<Self> {
-        crate::error_code::ErrorCode::of(error)?.refusal
-    }
-}
 
 /// The random number by which a gateway has declared a link.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -7,19 +7,19 @@
 //! The modules form layers. Each uses only those that come later in this list:
 //!
 //! 1. `screening`, `forwarding`, `route`, `unblocking`, `late_write`, `dry_run`, `lone_read`, `refusal`, `inspection`, `dispatch`,
-//!    `dropped_request`, `engine`, `acl_file`, `lookahead` and `manual`: the entry
+//!    `dropped_request`, `pubsub_moves`, `engine`, `acl_file`, `lookahead` and `manual`: the entry
 //!    points.
 //! 2. `long_script` runs a script on a fork of its lane, and `groups` has the commands themselves, and the table of them all.
 //! 3. `left_keys` says what a closed client's writes claim, `script_runner` compiles and runs a script within a transaction, and `long_request` runs a command in slices.
 //! 4. `request`: what a command is, and what it is given to work on.
 //! 5. `entry_reply`, `list_search`,
-//!    `typed_keyspace`, `observers`, `long_plan`, `fork_outcome`, `runaways`, `acl`, `key_locks`, `wide_claims`, `tracking`, `change_log`, `pubsub`, `statistics`,
+//!    `typed_keyspace`, `key_gate`, `observers`, `long_plan`, `fork_outcome`, `runaways`, `acl`, `key_locks`, `wide_claims`, `tracking`, `change_log`, `pubsub`, `statistics`,
 //!    `latency`, `monitor`, `census`, `client_report`,
 //!    `script_cache`, `script_source`,
 //!    `sweep_guard`, `scan_progress`, `cluster_cursor`, `blocked`, `relayed_reads`, `watch`, `lost_watches`, `slowlog`, `cost`, `topology`, `glob`,
 //!    `hot_keys`, `crowds`, `slot_traffic`, `score`, `scratch_bytes` and `long_double`: state and algorithms that know of no command.
 //! 6. `meter`, `fork_link` and `coroutine`: the time and memory of the running request, and how it is suspended.
-//! 7. `unsupported`, `arg`, `failure`, `host`, `settings`, `category`, `client_id`, `gateway_link`, `ticket`, `unusual`, `slot` and
+//! 7. `unsupported`, `arg`, `failure`, `host`, `settings`, `category`, `client_id`, `gateway_link`, `error_code`, `ticket`, `unusual`, `slot` and
 //!    `random`: the basic types.
 
 mod acl;
@@ -112,12 +112,10 @@ pub use dispatch::StepResult;
 pub use dropped_request::DroppedRequest;
 pub use dry_run::{DryRunCursor, DryRunFn};
 pub use engine::CommandEngine;
-pub use error_code::{Fate, ScriptErrorMarks};
+pub use error_code::{Fate, Refusal, SCRIPT_ERROR_PREFIX, ScriptErrorMarks};
 pub use failure::{CROSS_SLOT, NOTHING_POPPED, refused_exec_error};
 pub use forwarding::{Forwardable, ForwardedLogin};
-pub use gateway_link::{
-    GatewayLinkId, MAX_KEPT_READ_BYTES, PublisherStamp, Refusal, SCRIPT_ERROR_PREFIX, UNKEPT, UNRUN,
-};
+pub use gateway_link::{GatewayLinkId, MAX_KEPT_READ_BYTES, PublisherStamp, UNKEPT, UNRUN};
 pub use groups::{CLEARED_POSITION, PIECE_WORD, has_command, keys_of_write, slot_of_write};
 pub use host::{
     CommandHost, GuardHost, Hold, HostCounters, HostError, LaneMoves, NodeView, Scheduler, TxnBody,

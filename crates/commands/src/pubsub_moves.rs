@@ -6,8 +6,9 @@
 use cluster::HashSlot;
 use resp::ReplyWriter;
 
-use crate::pubsub::{ListedTopics, write_change};
-use crate::{ClientId, CommandEngine, TopicKind};
+use crate::client_id::ClientId;
+use crate::engine::CommandEngine;
+use crate::pubsub::{ListedTopics, TopicKind, TopicName, write_change};
 
 /// How the name of such a connection begins. ioredis keeps one to each master, and uses it for nothing else.
 const FOLLOWS_THE_MAP: &str = "ioredis-cluster(ssubscriber)";
@@ -36,7 +37,7 @@ impl CommandEngine {
                 moved.extend(clients.map(|&client| (client, name.clone())));
             }
         }
-        let end = |(client, name): (ClientId, crate::TopicName)| {
+        let end = |(client, name): (ClientId, TopicName)| {
             subscriptions.unsubscribe(client, kind, &name);
             let (mut notice, left) = (Vec::new(), subscriptions.reported_count(client, kind));
             let reply = &mut ReplyWriter::new(&mut notice, sessions[&client].protocol);

@@ -4,9 +4,9 @@ use resp::RequestArgs;
 
 use super::introspection::help;
 use crate::arg::ArgExt;
-use crate::error_code::ScriptErrorMarks;
+use crate::error_code::{SCRIPT_ERROR_PREFIX, ScriptErrorMarks};
 use crate::failure::{CommandFailure, CommandResult, exceed, fail};
-use crate::gateway_link::{SCRIPT_ERROR_PREFIX, UNDECLARED};
+use crate::gateway_link::UNDECLARED;
 use crate::request::CommandFlag::{NoMulti, NoScript, Read};
 use crate::request::{CommandSpec, CommandTxn, KeySpec, RequestContext, container, data, node};
 use crate::script_runner::{self, ScriptCall};

@@ -8,6 +8,7 @@ use keyspace::{Fork, ForkChanges, JournalBatch, Snapshot, ValueCompressor};
 use resp::{OwnedArgs, ReplyWriter, RequestArgs, RespVersion};
 
 use crate::acl::AccessControl;
+use crate::error_code::ScriptErrorMarks;
 use crate::failure::{CommandFailure, CommandResult};
 use crate::fork_link::{Errand, ForkLink, Holder};
 use crate::fork_outcome::ForkRun;
@@ -51,7 +52,7 @@ pub struct Program {
     access: AccessControl,
     table: &'static CommandTable,
     protocol: RespVersion,
-    marks_script_errors: crate::ScriptErrorMarks,
+    marks_script_errors: ScriptErrorMarks,
     now_us: u64,
     random_seed: u64,
 }

@@ -13,9 +13,9 @@ use resp::{ReplyFramer, ReplyWriter};
 
 use super::receipt_channels::{take_gaps, with_channels};
 use super::{CommandTxn, RequestContext};
-use crate::error_code::{Fate, ScriptErrorMarks};
+use crate::error_code::{Fate, SCRIPT_ERROR_PREFIX, ScriptErrorMarks};
 use crate::failure::{CommandFailure, CommandResult, exceed, fail};
-use crate::gateway_link::{MAX_KEPT_READ_BYTES, SCRIPT_ERROR_PREFIX, UNDECLARED, UNKEPT, UNRUN};
+use crate::gateway_link::{MAX_KEPT_READ_BYTES, UNDECLARED, UNKEPT, UNRUN};
 use crate::meter::RequestMeter;
 use crate::script_source::NO_SCRIPT;
 use crate::ticket::{AHEAD_PREFIX, DONE, FORGOTTEN_PREFIX, REUSED_TICKET, SUPERSEDED, Ticket};
