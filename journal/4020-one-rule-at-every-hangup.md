@@ -21,7 +21,7 @@ Claims are renewed every second. They lapse only if a client that is still there
 ## At a gateway
 
 Claims cost a connection to each node, which a client that writes and closes should not pay. So they are made once the requests have taken 10 ms, and not in a crowd. A test has 8,400 clients write one counter at a slow cluster, and close. With no bound, 3,027 of those writes ran. When only the first 256 claimed, 45 did: a claim sends every other writer of its key to a link of its own, where each that had left claimed the key in turn. A bound on the whole crowd did not help either, since one claim was enough to start that avalanche, and the node had 5,400 links. I guessed at that first claim twice. A trace showed that the wait for the login had counted as a slow pipeline, which it no longer does.
-So a wait on a link of its own now claims only after 10 ms too, and never for a lone write, which its node has in line already. A client that has closed without waiting, and has all its writes in flight, claims only after 0.2 s. And unless it waits for a long request, nobody claims while about 256 clients have left slow requests, or 16 if it has not waited. Those writes run with no claims, which is a gap in the rule.
+So a wait on a link of its own now claims only after 10 ms too. A client that has closed without waiting, and has all its writes in flight, claims only after 0.2 s. And unless it waits for a long request, nobody claims while about 256 clients have left slow requests, or 16 if it has not waited. Those writes run with no claims, which is a gap in the rule.
 A write that meets a fault after its client's hangup is not tried again. A gateway resets a link in order to stop its writes, so a node runs nothing more of such a link.
 
 ## Wrong guesses

@@ -2,7 +2,7 @@
 
 Subject: clients. Kind: bug. State: current.
 
-A write that is in doubt runs only once its client's kernel has acknowledged a byte of urgent data.
+This bug is open. Its fix was built, harmed live clients, and was undone.
 
 **Found by** k2.
 
@@ -15,10 +15,13 @@ A write that is in doubt runs only once its client's kernel has acknowledged a b
 |Wait longer, or acknowledge twice.|Still a guess, and nothing answers a bare acknowledgement.|
 |Wait for the next keepalive's answer.|An event, but Linux sends none within a second of input. That is the guide's timeout.|
 |Answer `ASK`, as after a lane's return.|Jedis's pipelines, plain connections and a gateway's clients follow none.|
-|**Send the urgent byte to every client in doubt.**|Chosen. An open socket acknowledges it, and a closed one resets.|
+|Send the urgent byte to every client in doubt.|Built in 80f5cd4c, and k2's case passed: an open socket acknowledges the byte, and a closed one resets. Undone, for the two reasons below.|
 
-TCP marks only one urgent byte, so it is sent only when all earlier output has arrived. One answer ends the doubt about the whole path. The timers, their extensions and the estimate of the round trip are deleted, at nodes and gateways.
+- **order9-2.** A proxy that splices, as Go's `io.Copy` does, never gets past an urgent byte. After an outage of 2 s, a write ran and its reply never came, 6 times of 6.
+- **order9-3.** TCP marks only one urgent byte, so a second turns an unread first into data. I had waited for the first to be acknowledged, but it must have been read. A client with a reply unread through two outages got a stray newline.
 
-**Cost.** A connection's first write after an outage waits for a delayed acknowledgement, up to about 50 ms. A firewall that clears TCP's urgent flag would show the client a stray newline then, which fails that one call. A gateway closes a client that answers nothing for 1.5 s.
+Both need only one outage or two, where k2 needs a second loss just after an outage. So the urgent byte goes only to clients that have hung up, as in 0.4.0.
 
-**Tests.** `a_write_behind_a_broken_path_is_in_doubt_until_its_client_acknowledges_the_urgent_byte` and `an_open_client_acknowledges_a_probe_unseen_and_a_closed_one_never`.
+**Left to try.** The keepalive's answer is a true event, and no client sees it. It would hold each connection's first write after an outage for over a second.
+
+**Test.** `known_bug_a_late_write_runs_if_its_acknowledgement_is_lost_too`.

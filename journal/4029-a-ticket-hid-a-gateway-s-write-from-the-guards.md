@@ -10,6 +10,6 @@ The guards now judge the command behind a ticket.
 
 **Cause.** A gateway's tickets order nothing against other paths, so its writes need the node's guard against late ones. That guard asked whether the next request may write, and got the answer for `ONCE`, which does not.
 
-**Fix.** The ticket is taken off first. **Cost.** After an outage between a gateway and a node, a link's first write waits for [a probe](4025-a-lost-acknowledgement-passed-for-a-live-client.md).
+**Fix.** The ticket is taken off first. **Cost.** After an outage between a gateway and a node, a link's first write waits two round trips for a probe.
 
 **Test.** `a_node_drops_a_held_write_of_a_link_that_has_closed_though_it_has_a_ticket`.

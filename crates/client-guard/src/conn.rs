@@ -90,7 +90,7 @@ impl ConnGuard {
         if self.applied.is_kept() {
             self.applied.handle_input(bytes, has_answered_all(), now);
         }
-        self.presence.handle_input(now);
+        self.presence.handle_input(bytes, now);
     }
 
     /// Every request that has arrived has run.

@@ -9,35 +9,50 @@
 //!
 //! A wait that needs no fault, such as one for a lock, is no evidence (journal/2150).
 //!
-//! **Only an event ends a doubt** (journal/4025). The write waits until the client's kernel has acknowledged a [`Probe`],
-//! which a closed socket answers with a reset. If neither comes, the write is refused at its deadline.
+//! A write that is in doubt waits for a [`Probe`], and runs if its client is still there. That rests on the client's kernel
+//! getting what the node sends, so the write does not run while an earlier reply is being sent again (journal/923). A client
+//! that has hung up counts as still there only once its kernel has acknowledged the probe (journal/3505).
 
 use std::time::Duration;
 
 use cluster::MonoTime;
+use cluster::timeouts::{ACKNOWLEDGE_SLACK, MAX_PROBE_TIME, REQUEST_HOLD_TIMEOUT};
 
 use crate::resends::MIN_PATIENCE;
 
+/// What the two kernels may take over an urgent byte, besides two round trips.
+const URGENT_BYTE_SLACK: Duration = Duration::from_millis(20);
 /// How often the driver looks for the acknowledgement of an urgent byte, which a kernel may delay by 40 ms.
-const RECEIPT_INTERVAL: Duration = Duration::from_millis(5);
+const RECEIPT_INTERVAL: Duration = Duration::from_millis(10);
 /// A client that writes and closes at once has closed by then. Its close shows that the path works only if it comes
 /// before the probe.
 const CLOSE_TIME: Duration = Duration::from_millis(3);
+/// TCP doubles what it sends in each round trip, so a few of them bring any pipeline that a node buffers.
+const MAX_PROBE_EXTENSIONS: u8 = 8;
+/// One round trip can bring many reads of this size, so they use no extension up.
+const BULK_INPUT_BYTES: usize = 1 << 10;
 
-/// What the driver does to learn whether a client is still there.
+/// What the driver sends a client to learn whether it is still there. Its program sees neither.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Probe {
-    /// It sends a byte of TCP's urgent data, which the client's program never sees. It does so only if all earlier output
-    /// has been acknowledged, since TCP can mark only one such byte at a time.
+    /// TCP's acknowledgement, without its usual delay. After a loss, the client's kernel sends one packet,
+    /// and keeps a hangup back until that is acknowledged.
+    Acknowledge,
+    /// A byte of TCP's urgent data, for a client that has hung up. A closed socket answers it with a reset.
+    /// One that has only shut down its sending side skips it.
     UrgentByte,
-    /// It only looks whether that byte has been acknowledged.
+    /// Nothing. The driver only looks whether the urgent byte has been acknowledged, since it may have been lost.
     Receipt,
 }
 
-/// What TCP said of a connection as it was probed.
+/// What TCP says of a connection that has just been probed.
 #[derive(Clone, Copy, Debug)]
 pub struct ProbeOutcome {
-    /// Whether the connection stood, and the client's kernel had acknowledged all that had been sent.
+    /// The shortest that the connection has had.
+    pub round_trip: Duration,
+    /// Whether an earlier reply has timed out, and has still not been acknowledged.
+    pub is_reply_lost: bool,
+    /// Whether the connection stands, and the client's kernel has acknowledged all that has been sent.
     pub is_all_received: bool,
 }
 
@@ -74,6 +89,12 @@ enum State {
     InDoubt(Probe, MonoTime),
     /// The driver has been asked for the probe.
     Requested(Probe),
+    Probing {
+        until: MonoTime,
+        wait: Duration,
+        extensions_left: u8,
+        latest_end: MonoTime,
+    },
 }
 
 impl Presence {
@@ -92,16 +113,6 @@ impl Presence {
         self.suspect_until = self.suspect_until.min(from);
     }
 
-    /// The client's close shows that the path works, so the input before it has not been held up.
-    pub fn handle_unasked_close(&mut self) {
-        self.end_doubt();
-    }
-
-    fn end_doubt(&mut self) {
-        self.suspect_until = MonoTime::default();
-        self.state = State::Present;
-    }
-
     /// The client's wait `until` then is no sign of a fault.
     pub fn excuse_wait(&mut self, until: MonoTime) {
         self.excused_at = self.excused_at.max(until);
@@ -112,21 +123,33 @@ impl Presence {
         now < self.suspect_until
     }
 
-    /// Input has arrived.
+    /// So many bytes have arrived.
     #[inline]
-    pub fn handle_input(&mut self, now: MonoTime) {
+    pub fn handle_input(&mut self, bytes: usize, now: MonoTime) {
         self.heard_at = now;
         self.has_seen_fault |= self.may_have_given_up;
-        if self.is_suspect(now) && (self.state == State::Present) {
-            self.state = State::InDoubt(Probe::UrgentByte, now + CLOSE_TIME);
+        let is_suspect = self.is_suspect(now);
+        match &mut self.state {
+            State::Present if is_suspect => {
+                self.state = State::InDoubt(Probe::Acknowledge, now + CLOSE_TIME);
+            }
+            // A hangup would be behind this input too.
+            State::Probing { until, wait, extensions_left, latest_end } if *extensions_left > 0 => {
+                *until = (now + *wait).min(*latest_end);
+                *extensions_left -= u8::from(bytes < BULK_INPUT_BYTES);
+            }
+            _ => {}
         }
     }
 
     /// Every request that has arrived has run.
     #[inline]
     pub fn handle_input_drained(&mut self) {
-        // After a hangup, the socket may still hold input from before it.
-        if !self.may_have_given_up {
+        // The socket may still hold input from before the hangup.
+        if !matches!(
+            self.state,
+            State::Present | State::InDoubt(Probe::UrgentByte | Probe::Receipt, _)
+        ) {
             self.state = State::Present;
         }
     }
@@ -147,7 +170,7 @@ impl Presence {
         if has_waited || (is_overdue && hangup.has_waiting_request) {
             self.handle_delay(now + MIN_PATIENCE);
         }
-        if self.is_suspect(now) || self.is_in_doubt() {
+        if self.is_suspect(now) {
             self.may_have_given_up = true;
             self.state = State::InDoubt(Probe::UrgentByte, now);
         }
@@ -166,13 +189,18 @@ impl Presence {
 
     /// Whether a write must wait for a probe, or for the answer to one.
     #[inline]
-    pub fn is_in_doubt(&self) -> bool {
-        self.state != State::Present
+    pub fn is_in_doubt(&self, now: MonoTime) -> bool {
+        match self.state {
+            State::Present => false,
+            State::InDoubt(..) | State::Requested(_) => true,
+            State::Probing { until, .. } => now < until,
+        }
     }
 
     /// When a write that is in doubt should be tried again, unless it awaits the driver.
     pub fn deadline(&self, now: MonoTime) -> Option<MonoTime> {
         match self.state {
+            State::Probing { until, .. } => Some(until),
             State::InDoubt(_, from) if now < from => Some(from),
             _ => None,
         }
@@ -190,14 +218,31 @@ impl Presence {
 
     /// The driver has sent the probe that was requested.
     pub fn handle_probe_sent(&mut self, outcome: ProbeOutcome, now: MonoTime) {
-        let State::Requested(probe) = self.state else { return };
-        match probe {
-            Probe::Receipt if outcome.is_all_received => self.end_doubt(),
-            Probe::UrgentByte if outcome.is_all_received => {
-                self.state = State::InDoubt(Probe::Receipt, now + RECEIPT_INTERVAL);
+        let wait_with = |slack| MAX_PROBE_TIME.min(2 * outcome.round_trip + slack);
+        let wait = match self.state {
+            // That outlasts the write, which is refused unless the reply gets through and brings a reset first.
+            State::Requested(Probe::Acknowledge) if outcome.is_reply_lost => {
+                2 * REQUEST_HOLD_TIMEOUT
             }
-            _ => self.state = State::InDoubt(probe, now + RECEIPT_INTERVAL),
-        }
+            State::Requested(Probe::UrgentByte) => {
+                self.state = State::InDoubt(Probe::Receipt, now + wait_with(URGENT_BYTE_SLACK));
+                return;
+            }
+            State::Requested(Probe::Receipt) if !outcome.is_all_received => {
+                self.state = State::InDoubt(Probe::Receipt, now + RECEIPT_INTERVAL);
+                return;
+            }
+            State::Requested(Probe::Receipt) => Duration::ZERO,
+            State::Requested(_) => wait_with(ACKNOWLEDGE_SLACK),
+            _ => return,
+        };
+        let latest_end = now + wait.max(MAX_PROBE_TIME);
+        self.state = State::Probing {
+            until: now + wait,
+            wait,
+            extensions_left: MAX_PROBE_EXTENSIONS,
+            latest_end,
+        };
     }
 }
 
@@ -206,6 +251,8 @@ mod tests {
     use super::*;
 
     const ROUND_TRIP: Duration = Duration::from_millis(1);
+    const CLEAR: ProbeOutcome =
+        ProbeOutcome { round_trip: ROUND_TRIP, is_reply_lost: false, is_all_received: true };
 
     fn hangup_with(waiting_since: Option<MonoTime>) -> Hangup {
         let has_waiting_request = waiting_since.is_some();
@@ -218,7 +265,7 @@ mod tests {
         presence.excuse_wait(later);
         let hangup = Hangup { has_waited: true, ..hangup_with(Some(MonoTime(0))) };
         presence.handle_hangup(hangup, later + ROUND_TRIP);
-        assert!(!presence.is_in_doubt() && !presence.has_seen_fault());
+        assert!(!presence.is_in_doubt(later + ROUND_TRIP) && !presence.has_seen_fault());
     }
 
     #[test]
@@ -226,43 +273,54 @@ mod tests {
         let (mut presence, later) = (Presence::new(MonoTime(0)), MonoTime(5_000_000));
         presence.handle_hangup(Hangup { has_waited: true, ..Hangup::default() }, later);
         assert!(!presence.has_seen_fault());
-        presence.handle_input(later);
+        presence.handle_input(1, later);
         assert!(presence.has_seen_fault());
     }
 
-    /// The client is in doubt through all of `probes`, each with whether all output has been acknowledged, and then no longer.
-    fn assert_doubt_lasts(presence: &mut Presence, mut now: MonoTime, probes: &[(Probe, bool)]) {
-        for &(probe, is_all_received) in probes {
-            assert!(presence.is_in_doubt());
-            now = presence.deadline(now).unwrap_or(now);
-            assert_eq!(presence.request_probe(now), Some(probe));
-            presence.handle_probe_sent(ProbeOutcome { is_all_received }, now);
-        }
-        assert!(!presence.is_in_doubt());
-    }
-
     #[test]
-    fn a_write_behind_a_broken_path_is_in_doubt_until_its_client_acknowledges_the_urgent_byte() {
+    fn a_write_behind_a_broken_path_waits_for_a_hangup_that_is_a_round_trip_behind_it() {
         let (mut presence, arrival) = (Presence::new(MonoTime(0)), MonoTime(5_000_000));
-        presence.handle_delay(arrival + Duration::from_secs(10));
-        presence.handle_input(arrival);
+        presence.handle_delay(arrival + Duration::from_secs(1));
+        presence.handle_input(1, arrival);
         assert_eq!(presence.request_probe(arrival), None);
-        let probes = [
-            &[(Probe::UrgentByte, false), (Probe::UrgentByte, true)][..],
-            &[(Probe::Receipt, false); 200],
-            &[(Probe::Receipt, true)],
-        ];
-        assert_doubt_lasts(&mut presence, arrival, &probes.concat());
-        presence.handle_input(arrival + Duration::from_secs(2));
-        assert!(!presence.is_in_doubt(), "one answer proves the path");
+        let arrival = arrival + CLOSE_TIME;
+        assert_eq!(presence.request_probe(arrival), Some(Probe::Acknowledge));
+        presence.handle_probe_sent(CLEAR, arrival);
+        assert!(presence.is_in_doubt(arrival + ROUND_TRIP));
+        assert!(!presence.is_in_doubt(arrival + 3 * ROUND_TRIP));
+
+        presence.handle_hangup(hangup_with(Some(arrival)), arrival + ROUND_TRIP);
+        assert!(presence.is_in_doubt(arrival + 3 * ROUND_TRIP));
+        assert_eq!(presence.request_probe(arrival + ROUND_TRIP), Some(Probe::UrgentByte));
     }
 
     #[test]
     fn a_client_that_has_hung_up_is_in_doubt_until_it_acknowledges_the_urgent_byte() {
-        let (mut presence, now) = (Presence::new(MonoTime(0)), MonoTime(5_000_000));
+        let (mut presence, mut now) = (Presence::new(MonoTime(0)), MonoTime(5_000_000));
         presence.handle_hangup(hangup_with(Some(MonoTime(0))), now);
-        let probes = [(Probe::UrgentByte, true), (Probe::Receipt, false), (Probe::Receipt, true)];
-        assert_doubt_lasts(&mut presence, now, &probes);
+        let lost = ProbeOutcome { is_all_received: false, ..CLEAR };
+        for (probe, outcome) in
+            [(Probe::UrgentByte, lost), (Probe::Receipt, lost), (Probe::Receipt, CLEAR)]
+        {
+            assert!(presence.is_in_doubt(now));
+            assert_eq!(presence.request_probe(now), Some(probe));
+            presence.handle_probe_sent(outcome, now);
+            now = presence.deadline(now).unwrap();
+        }
+        assert!(!presence.is_in_doubt(now));
+    }
+
+    /// Nothing answers a bare acknowledgement, so its loss looks like a client that is still there (journal/4025).
+    #[test]
+    #[should_panic(expected = "silence has ended the doubt")]
+    fn known_bug_a_late_write_runs_if_its_acknowledgement_is_lost_too() {
+        let (mut presence, arrival) = (Presence::new(MonoTime(0)), MonoTime(5_000_000));
+        presence.handle_delay(arrival + Duration::from_secs(1));
+        presence.handle_input(1, arrival);
+        let sent_at = arrival + CLOSE_TIME;
+        presence.request_probe(sent_at);
+        presence.handle_probe_sent(CLEAR, sent_at);
+        assert!(presence.is_in_doubt(sent_at + 10 * ROUND_TRIP), "silence has ended the doubt");
     }
 
     #[test]
@@ -270,10 +328,10 @@ mod tests {
         for (gap, is_doubtful) in [(ROUND_TRIP, true), (MIN_PATIENCE, false)] {
             let (mut presence, arrival) = (Presence::new(MonoTime(7)), MonoTime(5_000_000));
             presence.handle_delay(arrival + MIN_PATIENCE);
-            presence.handle_input(arrival);
+            presence.handle_input(1, arrival);
             presence.handle_input_drained();
-            presence.handle_input(arrival + gap);
-            assert_eq!(presence.is_in_doubt(), is_doubtful);
+            presence.handle_input(1, arrival + gap);
+            assert_eq!(presence.is_in_doubt(arrival + gap), is_doubtful);
         }
     }
 
@@ -282,8 +340,8 @@ mod tests {
         for has_waiting_request in [false, true] {
             let (mut presence, later) = (Presence::new(MonoTime(0)), MonoTime(5_000_000));
             presence.handle_hangup(hangup_with(has_waiting_request.then_some(later)), later);
-            presence.handle_input(later);
-            assert_eq!(presence.is_in_doubt(), has_waiting_request);
+            presence.handle_input(1, later);
+            assert_eq!(presence.is_in_doubt(later), has_waiting_request);
         }
     }
 }

@@ -19,7 +19,7 @@ use crate::budget::{Account, Holding};
 use crate::deliveries::AnsweredMessages;
 use crate::frames;
 use crate::hangup::{ClientStatus, MIN_WAIT, Presence};
-use crate::left_writes::{LeftClaims, SLOW_TIME, is_write_of_one_key};
+use crate::left_writes::{LeftClaims, SLOW_TIME};
 use crate::link::{Link, LinkFailure, LinkUse, PendingReplies, Replies};
 use crate::nodes::{Address, LinkPool, Nodes};
 use crate::pacing::{Pace, choose_parts};
@@ -526,23 +526,11 @@ impl Caller {
         {
             return replies;
         }
-        if self.needs_claims() {
-            let mut open = parts.iter().filter(|part| part.is_open());
-            let is_lone = open.next().is_some_and(|it| is_write_of_one_key(&it.request))
-                && open.next().is_none();
-            if is_long && is_lone && !has_more {
-                // Its node has it in that key's line already.
-                self.status.claims.replace(Some(self.new_claims().into()));
-            } else if is_long || waiters.has_room_for_claims(has_waited) {
-                self.claim_left_writes(parts).await;
-                self.check_claims(parts);
-            }
+        if self.needs_claims() && (is_long || waiters.has_room_for_claims(has_waited)) {
+            self.claim_left_writes(parts).await;
+            self.check_claims(parts);
         }
         self.await_replies(pending, later, WRITE_PATIENCE).await
-    }
-
-    fn new_claims(&self) -> LeftClaims {
-        LeftClaims::new(self.name(), self.pool.clone(), &self.nodes.gateway.long_waiters)
     }
 
     /// The client has hung up. Claims the keys of the open `parts`, and those of all its input.
@@ -552,7 +540,8 @@ impl Caller {
         }
         let open = parts.iter().filter(|part| part.is_open()).map(|part| &part.request);
         let running = Vec::from_iter(open.chain(&self.later_shares).cloned());
-        let mut claims = self.new_claims();
+        let mut claims =
+            LeftClaims::new(self.name(), self.pool.clone(), &self.nodes.gateway.long_waiters);
         // A silent node must not keep the writes from being stopped.
         let given_up =
             poll_fn(|_| if self.has_given_up() { Poll::Ready(()) } else { Poll::Pending });

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use cluster::MonoTime;
-use cluster::timeouts::REQUEST_HOLD_TIMEOUT;
+use cluster::timeouts::{ACKNOWLEDGE_SLACK, MAX_PROBE_TIME};
 
 use crate::budget::{Account, Holding};
 use crate::client_path::{ClientPath, ClientSocket, HangupTimes, PeerState};
@@ -39,8 +39,10 @@ const LINGER_TIME: Duration = Duration::from_secs(2);
 /// How long a client that has hung up gets to acknowledge its replies, and how often the kernel is asked.
 const LAST_ACKNOWLEDGEMENT_TIME: Duration = Duration::from_secs(2);
 const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_millis(1);
-/// How often the answer to a probe is looked for.
-const PROBE_INTERVAL: Duration = Duration::from_millis(3);
+/// TCP doubles what it sends in each round trip, so a few of them bring a long pipeline.
+const MAX_PROBE_ROUNDS: usize = 8;
+/// A round that brings this much is part of a long pipeline, and is not counted.
+const BULK_INPUT_BYTES: usize = 1 << 10;
 
 /// The client has gone after a wait, or holds too much. Nothing more of it may run.
 pub struct Dropped;
@@ -445,22 +447,27 @@ impl ClientIo {
         self.hangup.is_suspect()
     }
 
-    /// Waits until the client's kernel shows that its socket is open, or else for the hangup that it has kept back.
-    /// A client that shows neither is closed, since silence proves nothing (journal/4025).
+    /// Has the input acknowledged at once, and waits for a hangup that the client's kernel may have kept back.
     pub async fn probe(&mut self) -> Result<(), Dropped> {
-        let (deadline, mut is_sent) = (self.clock.now() + REQUEST_HOLD_TIMEOUT, false);
-        while self.status.presence.get() == Presence::Present {
-            if is_sent && !self.path.has_unacknowledged_output() {
-                break;
-            } else if self.clock.now() >= deadline {
-                self.give_up();
-                return Err(Dropped);
+        let ends_at = self.clock.now() + MAX_PROBE_TIME;
+        let mut rounds_left = MAX_PROBE_ROUNDS;
+        while (rounds_left > 0) && !self.has_hung_up() && (self.clock.now() < ends_at) {
+            let round_trip = self.path.acknowledge();
+            let until = ends_at.min(self.clock.now() + 2 * round_trip + ACKNOWLEDGE_SLACK);
+            let input_bytes = self.input_bytes;
+            self.read_until(until).await?;
+            // The driver reads a little in each turn, so a round can end while the socket is full. Such a round
+            // has timed the gateway and not the network, and does not count.
+            if (self.input_bytes < MAX_PIPELINE_BYTES) && self.path.has_unread_input() {
+                continue;
             }
-            // A client that writes and closes at once has closed by the first probe, and is spared that.
-            self.read_until(self.clock.now() + PROBE_INTERVAL).await?;
-            is_sent = is_sent || (!self.has_hung_up() && self.path.send_urgent_byte());
+            // A hangup would be behind any further input.
+            match self.input_bytes.saturating_sub(input_bytes) {
+                0 => break,
+                count => rounds_left -= usize::from(count < BULK_INPUT_BYTES),
+            }
         }
-        self.hangup.end_doubt();
+        self.hangup.handle_probe_end();
         Ok(())
     }
 
@@ -555,7 +562,7 @@ impl ClientIo {
         let follows_pause = self.pauses.aftermath(now).is_some();
         if self.status.presence.get() == Presence::Present {
             if self.hangup.is_path_in_doubt(now) && self.path.has_closed_unasked() {
-                self.hangup.end_doubt();
+                self.hangup.handle_unasked_close();
             }
             // The counts of packets mean something only from one look to the next.
             let follows_delay =

@@ -38,9 +38,11 @@ pub trait ClientPath {
     /// If the handshake has lost a packet, for how long input may arrive that is as old as it.
     fn delay_of_handshake(&self) -> Option<Duration>;
 
-    /// Sends a byte that an open socket acknowledges and hides, and a closed one answers with a reset. Returns false, and
-    /// sends nothing, while earlier output is on its way.
-    fn send_urgent_byte(&self) -> bool;
+    /// Acknowledges the input at once, and returns the connection's shortest round trip.
+    fn acknowledge(&self) -> Duration;
+
+    /// Whether input, or its end, has arrived that the driver has yet to pass on.
+    fn has_unread_input(&self) -> bool;
 
     /// Whether some bytes that were written may not have arrived.
     fn has_unacknowledged_output(&self) -> bool;

@@ -14,8 +14,8 @@
 //! Any other hangup is no fault, and nor is a wait for a long request. Whatever such a client has sent still runs, and
 //! `left_writes` keeps that in order.
 //!
-//! Suspect input runs only once its client's kernel has acknowledged a probe. A node probes a client that has hung up
-//! too, to spare one that is only half-closed. That does not work through a load balancer (journal/1336).
+//! A node also sends a byte of urgent data, to spare a half-closed client. That does not work through a load balancer
+//! (journal/1336).
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -96,7 +96,7 @@ impl Hangup {
 
     /// `aftermath` is when that of a pause ends, if one has just ended.
     pub fn handle_input(&mut self, now: MonoTime, aftermath: Option<MonoTime>) {
-        self.is_suspect |= self.is_path_in_doubt(now);
+        self.is_suspect = self.is_path_in_doubt(now);
         self.heard_at = now;
         self.stale_until = self.stale_until.max(aftermath);
     }
@@ -115,15 +115,14 @@ impl Hangup {
         }
     }
 
-    /// The client has answered a probe, or its close shows that the path works.
-    pub fn end_doubt(&mut self) {
+    /// The close shows that the path works, so the input before it has not been held up.
+    pub fn handle_unasked_close(&mut self) {
         self.broken_until = MonoTime(0);
         self.is_suspect = false;
     }
 
     /// All the input so far has run.
     pub fn handle_input_drained(&mut self) {
-        self.is_suspect = false;
         self.has_been_held_up = false;
     }
 
@@ -139,6 +138,11 @@ impl Hangup {
 
     pub fn is_suspect(&self) -> bool {
         self.is_suspect
+    }
+
+    /// No hangup has followed the suspect input in time to have been held up with it.
+    pub fn handle_probe_end(&mut self) {
+        self.is_suspect = false;
     }
 
     pub fn stale_until(&self) -> Option<MonoTime> {

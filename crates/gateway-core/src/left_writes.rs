@@ -80,19 +80,6 @@ struct NodeKeys {
     reaches: BTreeSet<WriteReach>,
 }
 
-/// Whether all that `requests` could change is one key, which they name once.
-pub fn is_write_of_one_key(requests: &[u8]) -> bool {
-    let mut count = 0;
-    frames::for_each_request(requests, |args| {
-        count += match written_keys(args.split_ticket().1) {
-            Some((keys, None)) => keys.count(),
-            Some((_, Some(_))) => 2,
-            None => 0,
-        };
-    });
-    count == 1
-}
-
 impl LeftClaims {
     pub fn new(name: i64, pool: Rc<LinkPool>, waiters: &LongWaiters) -> Self {
         Self {

@@ -1,6 +1,7 @@
 //! What the kernel knows of a client's connection.
 
 use std::cell::RefCell;
+use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -11,7 +12,8 @@ use gateway_core::{ClientPath, ClientSocket, HangupTimes, PathReport, PeerState}
 use runtime::client_path::{self, FIRST_LOOK_DELAY, PacketCounts, PathStage};
 use runtime::handshake::{MIN_DELAYED_HANDSHAKE, handshake_time_of};
 use runtime::send_queue::unacknowledged_bytes;
-use runtime::tcp_info::tcp_info;
+use runtime::tcp_info::{shortest_round_trip, tcp_info};
+use socket2::SockRef;
 
 const TCP_ESTABLISHED: u8 = 1;
 const TCP_CLOSE: u8 = 7;
@@ -86,8 +88,16 @@ impl ClientPath for KernelPath {
         (handshake >= MIN_DELAYED_HANDSHAKE).then_some(MIN_DELAYED_HANDSHAKE)
     }
 
-    fn send_urgent_byte(&self) -> bool {
-        self.with_socket(client_path::send_urgent_byte).unwrap_or(false)
+    fn acknowledge(&self) -> Duration {
+        self.with_socket(|socket| {
+            _ = SockRef::from(&socket).set_tcp_quickack(true);
+            tcp_info(&socket).map(|info| shortest_round_trip(&info)).unwrap_or_default()
+        })
+    }
+
+    fn has_unread_input(&self) -> bool {
+        // The socket does not block, and gives its end as a length of zero.
+        self.with_socket(|socket| SockRef::from(&socket).peek(&mut [MaybeUninit::uninit()]).is_ok())
     }
 
     fn has_unacknowledged_output(&self) -> bool {

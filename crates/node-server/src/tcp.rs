@@ -1,11 +1,11 @@
 //! What the kernel knows of a TCP connection, how soon it resends, and the probes that it can send.
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::os::fd::{AsRawFd, BorrowedFd};
 
 use auth::KEEPALIVE_TIME;
 use node::{Probe, ProbeOutcome};
-use runtime::tcp_info::tcp_info;
+use runtime::tcp_info::{shortest_round_trip, tcp_info};
 use socket2::{SockRef, TcpKeepalive};
 
 /// The state in which the other end has acknowledged all that was sent, and the end of it.
@@ -16,6 +16,8 @@ const TCP_DELACK_MAX_US: libc::c_int = 46;
 /// The floors to try for a peer's retransmission timeout, best first. The kernel takes no less than two of
 /// its ticks, which is 20 ms if it was built with `HZ=100`.
 const PEER_TIMEOUT_FLOORS_US: [libc::c_int; 2] = [8_000, 20_000];
+/// The state of a connection that has been reset.
+const TCP_CLOSE: u8 = 7;
 /// Many networks lose some packets all the time. A full link that starves a connection loses far more.
 const PACKETS_PER_HARMLESS_LOSS: u32 = 100;
 
@@ -50,13 +52,27 @@ pub fn keep_alive(socket: BorrowedFd<'_>) {
         SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME));
 }
 
-/// Carries out a probe, and returns what TCP knew of the connection before it.
+/// Sends a probe, and returns what TCP then knows of the connection.
 pub fn send_probe(socket: BorrowedFd<'_>, probe: Probe) -> io::Result<ProbeOutcome> {
-    let is_all_received = match probe {
-        Probe::UrgentByte => runtime::client_path::send_urgent_byte(socket)?,
-        Probe::Receipt => runtime::client_path::is_all_received(socket)?,
-    };
-    Ok(ProbeOutcome { is_all_received })
+    match probe {
+        Probe::Acknowledge => SockRef::from(&socket).set_tcp_quickack(true)?,
+        Probe::UrgentByte => match SockRef::from(&socket).send_out_of_band(b"\n") {
+            // A full socket has replies on their way, which a closed one answers in the same way.
+            Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(error),
+            _ => {}
+        },
+        Probe::Receipt => {}
+    }
+    let info = tcp_info(&socket)?;
+    Ok(ProbeOutcome {
+        round_trip: shortest_round_trip(&info),
+        // This counts the timeouts since the last acknowledgement of anything new.
+        is_reply_lost: info.tcpi_retransmits > 0,
+        // A reset empties the counts too. A byte that could not leave this host is only unsent.
+        is_all_received: (info.tcpi_unacked == 0)
+            && (info.tcpi_notsent_bytes == 0)
+            && (info.tcpi_state != TCP_CLOSE),
+    })
 }
 
 /// Tells whether the network is holding a connection back. Its fields are as of the last call.
@@ -152,25 +168,18 @@ mod tests {
     }
 
     #[test]
-    fn an_open_client_acknowledges_a_probe_unseen_and_a_closed_one_never() -> io::Result<()> {
-        for is_open in [true, false] {
-            let listener = std::net::TcpListener::bind("127.0.0.1:0")?;
-            let client = std::net::TcpStream::connect(listener.local_addr()?)?;
-            let client = Some(client).filter(|_| is_open);
-            let (mut server, _) = listener.accept()?;
-            let probe = |probe| send_probe(std::os::fd::AsFd::as_fd(&server), probe);
-            assert!(probe(Probe::UrgentByte)?.is_all_received);
-            while !probe(Probe::Receipt)?.is_all_received && server.take_error()?.is_none() {
-                std::thread::yield_now();
-            }
-            assert_eq!(probe(Probe::Receipt)?.is_all_received, is_open);
-            if let Some(mut client) = client {
-                server.write_all(b"x")?;
-                let mut input = [0];
-                client.read_exact(&mut input)?;
-                assert_eq!(&input, b"x");
-            }
-        }
+    fn a_probe_sends_the_acknowledgement_that_a_used_connection_delays() -> io::Result<()> {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0")?;
+        let mut client = std::net::TcpStream::connect(listener.local_addr()?)?;
+        let (mut server, _) = listener.accept()?;
+        // A prompt reply to an earlier request leaves a socket so.
+        SockRef::from(&server).set_tcp_quickack(false)?;
+        let packets_sent = tcp_info(&server)?.tcpi_segs_out;
+        client.write_all(b"x")?;
+        server.read_exact(&mut [0])?;
+
+        send_probe(std::os::fd::AsFd::as_fd(&server), Probe::Acknowledge)?;
+        assert!(tcp_info(&server)?.tcpi_segs_out > packets_sent);
         Ok(())
     }
 }

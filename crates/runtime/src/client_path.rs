@@ -27,7 +27,6 @@ const ANSWER_SLACK: Duration = Duration::from_millis(30);
 /// Linux waits no longer than this to send a lost packet again.
 const MAX_RESEND_DELAY: Duration = Duration::from_secs(120);
 
-const TCP_CLOSE: u8 = 7;
 const TCP_CLOSE_WAIT: u8 = 8;
 /// Linux sends a lone packet again after 0.2 s, and once more after 0.4 s. No acknowledgement is delayed for that long.
 const MIN_REPEATS: u32 = 2;
@@ -163,25 +162,6 @@ pub fn wait_before_hangup(info: &libc::tcp_info, is_reset: bool) -> Duration {
     // An orderly close counts as an acknowledgement. The time of a reset is not kept.
     let hangup_age_ms = if is_reset { 0 } else { info.tcpi_last_ack_recv };
     Duration::from_millis(info.tcpi_last_data_recv.saturating_sub(hangup_age_ms).into())
-}
-
-/// Whether the connection stands, and the client's kernel has acknowledged all that has been sent.
-pub fn is_all_received(socket: BorrowedFd<'_>) -> io::Result<bool> {
-    let info = tcp_info(&socket)?;
-    // A reset empties the counts too. A byte that could not leave this host is only unsent.
-    Ok((info.tcpi_unacked == 0) && (info.tcpi_notsent_bytes == 0) && (info.tcpi_state != TCP_CLOSE))
-}
-
-/// Asks the client's kernel whether its socket is still open, and returns whether that could be asked yet. An open one
-/// acknowledges the byte, and keeps it from its program. A closed one answers with a reset.
-///
-/// A second urgent byte would turn one that is still on its way into ordinary data, so all output must have arrived.
-pub fn send_urgent_byte(socket: BorrowedFd<'_>) -> io::Result<bool> {
-    let may_send = is_all_received(socket)?;
-    if may_send {
-        SockRef::from(&socket).send_out_of_band(b"\n")?;
-    }
-    Ok(may_send)
 }
 
 /// Undoes the first [`look`]. Keepalives then begin only after `idle_time`.

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::os::fd::AsRawFd;
+use std::time::Duration;
 
 /// Asks the kernel for them.
 #[allow(unsafe_code)]
@@ -16,6 +17,12 @@ pub fn tcp_info(socket: &impl AsRawFd) -> io::Result<libc::tcp_info> {
             _ => Err(io::Error::last_os_error()),
         }
     }
+}
+
+/// The shortest round trip that a connection has had.
+pub fn shortest_round_trip(info: &libc::tcp_info) -> Duration {
+    // The average includes the other end's delayed acknowledgements, and the minimum may have no sample.
+    Duration::from_micros(info.tcpi_min_rtt.min(info.tcpi_rtt).into())
 }
 
 /// How many packets a socket has dropped, such as duplicates. The count wraps.

@@ -220,7 +220,7 @@ impl SocketTable {
             if hangup.was_held_up {
                 node.handle_delay(id, now + MIN_PATIENCE);
             } else if hangup.is_unasked {
-                node.handle_unasked_close(id);
+                node.handle_working_path(id, now);
             }
             if hangup.has_waited {
                 node.handle_late_hangup(id, now);

@@ -176,8 +176,12 @@ impl ClientPath for UnseenPath {
         None
     }
 
-    fn send_urgent_byte(&self) -> bool {
-        true
+    fn acknowledge(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    fn has_unread_input(&self) -> bool {
+        false
     }
 
     fn has_unacknowledged_output(&self) -> bool {

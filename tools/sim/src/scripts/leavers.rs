@@ -217,6 +217,35 @@ fn a_closed_client_s_pipeline_runs_however_long_that_takes() {
     assert_eq!(call(&mut world, &count, &format!("INCR {count}")), ":40001");
 }
 
+/// The write waits for a claim on its whole slot, and so is in no key's line at its node.
+#[test]
+fn a_lone_write_that_is_left_at_a_gateway_behind_a_stranger_s_script_undoes_nothing() {
+    (30..38).for_each(leave_lone_write_behind_script);
+}
+
+fn leave_lone_write_behind_script(gap_ms: u64) {
+    let (mut world, boards) = distant_cluster_with_a_board();
+    world.add_gateway();
+    let (board, key) = (&boards[0], format!("{}:other", boards[0]));
+    let leaver = DirectClient::connect_to(&mut world, ActorId::GATEWAY);
+    assert_eq!(leaver.ask(&mut world, &["PING"]), "+PONG\r\n");
+    let [stranger, later] = [(); 2].map(|()| DirectClient::connect(&mut world, board));
+    let holder = begin_slow_union(&mut world, &boards);
+    send(&mut world, stranger, "ZADD @ 1 late; EVAL return(1) 1 @", board, "");
+    stranger.hang_up(&mut world);
+    world.wait(5);
+    leaver.send_and_forget(&mut world, &["SET", &key, "old"]);
+    world.wait(80);
+    leaver.hang_up(&mut world);
+    world.wait(gap_ms);
+    assert_eq!(holder.take_replies(&mut world), "", "the lock has ended too soon");
+    // Each of the two looks again every few milliseconds, and either may be the first to find the slot free.
+    later.send_and_forget(&mut world, &["SET", &key, "new"]);
+    assert_eq!(await_reply(&mut world, later), "+OK");
+    world.wait(500);
+    assert_eq!(call(&mut world, &key, &format!("GET {key}")), "$3\r\nnew");
+}
+
 #[test]
 fn a_gateway_stops_the_waiting_write_of_a_client_that_it_has_closed() {
     let (mut world, boards) = distant_cluster_with_a_board();

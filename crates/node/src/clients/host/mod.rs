@@ -50,6 +50,7 @@ pub struct NodeContext<'a> {
     pub started: MonoTime,
     /// Whether the driver sends [probes](super::Probe).
     pub can_probe: bool,
+    pub last_turn_at: MonoTime,
 }
 
 /// One attempt at one request.

@@ -105,8 +105,9 @@ impl RequestPipeline {
         if !self.guard.recency.is_plain() {
             self.guard.recency.handle_library(engine.library(self.client));
         }
-        // Without probes, only a hangup shows that a client has given up.
-        let may_be_abandoned = self.guard.presence.is_in_doubt()
+        // Without probes, only a hangup shows that a client has given up. A probe's time must have been up before the
+        // last look at the sockets, or its answer could be unseen.
+        let may_be_abandoned = self.guard.presence.is_in_doubt(node.last_turn_at)
             && (self.guard.has_hung_up() || node.can_probe)
             && engine.may_write_next(self.client, input);
         let depends_on_earlier_writes = self.guard.applied.has_refused_repeat()
