@@ -313,11 +313,15 @@ impl Caller {
         let (mut retry, mut tried_at, mut pace) = (Retry::Now, None, Pace::Batched);
         while retry != Retry::Never {
             if retry == Retry::AfterRefresh {
+                let has_waited = self.status.awaits_long_request.get() || self.status.has_claims();
                 self.set_awaits_long_request(false);
                 self.nodes.overload.handle_trouble(self.nodes.clock.now());
                 self.nodes.refresh(&self.pool).await;
-                // No claim outlasts a fault, and a client that has hung up may have gone on long ago.
-                if self.has_hung_up() {
+                // No claim outlasts a fault, and a client that has hung up may have gone on long ago. But one that
+                // writes and closes at once must get through a slot's move.
+                let now = self.nodes.clock.now();
+                let is_held_up = self.first_tried_at.is_none_or(|at| now - at >= MIN_WAIT);
+                if self.has_hung_up() && (has_waited || is_held_up) {
                     self.status.presence.set(Presence::GivenUp);
                 }
             }
