@@ -186,9 +186,10 @@ class Cluster extends ioredis.Cluster {
   }
 
   /** @type {ioredis.Cluster["sendCommand"]} */
-  sendCommand(command, stream) {
+  sendCommand(command, stream, node) {
     noteLogin(this, command, this.options.redisOptions?.username);
-    return isForLibrary(command, stream) ? super.sendCommand(command) : senderOf(this).take(command, stream);
+    if (isForLibrary(command, stream)) return super.sendCommand(command);
+    return senderOf(this).take(command, stream, node?.slot);
   }
 
   /** @param {ioredis.Callback<"OK">} [callback] */

@@ -24,7 +24,8 @@ const { Line } = require("./line.js");
  * @property {Turn} turn
  * @property {Queue[]} queues
  * @property {Phase[]} phases The phases that wait for its end.
- * @property {Entry[]} followers The entries that wait for its first try.
+ * @property {Entry} [pop] The last entry before it in its turn that blocks, which none of its tries may pass.
+ * @property {Entry[]} followers The entries that wait for its next try.
  * @property {number} obstacles How many things it waits for, besides its queues.
  * @property {"held" | "flying" | "ended"} state
  */
@@ -86,8 +87,8 @@ class Turn {
   phase = new Phase("");
   /** Its requests that have had no try. @type {Entries} */
   unsent = new Line();
-  /** The last of those that blocks, which no later request may pass. @type {Entry | undefined} */
-  unsentPop;
+  /** Its last request that blocks. @type {Entry | undefined} */
+  lastPop;
   /** A flush of this turn may yet arrive, and would delete its later writes. */
   isCutShort = false;
 }
@@ -136,9 +137,8 @@ class Order {
     this.#turn.phase = this.#turn.phase.take(entry, call.phase);
     this.#flushPhase = this.#flushPhase.take(entry, call.isFlush ? "flush" : "");
     this.#turn.unsent.add(entry);
-    this.#turn.unsentPop?.followers.push(entry);
-    entry.obstacles += Number(Boolean(this.#turn.unsentPop));
-    if (call.blocksForMs) this.#turn.unsentPop = entry;
+    entry.pop = this.#turn.lastPop;
+    if (call.blocksForMs) this.#turn.lastPop = entry;
     if (call.name.endsWith("publish")) this.#unsentMessages.add(entry);
     this.#offer(entry);
   }
@@ -230,6 +230,12 @@ class Order {
     if (entry.state !== "held" || entry.obstacles > 0) return;
     if (entry.turn.isCutShort && call.isPending) call.giveUp("since an earlier command has failed");
     if (!call.isPending) return this.#end(entry);
+    const { pop } = entry;
+    if (pop && (pop.state === "held" || (pop.state === "flying" && pop.request.call.isSettling))) {
+      pop.followers.push(entry);
+      entry.obstacles++;
+      return;
+    }
     // Such a call passes no earlier one of any tag, since it may publish news of that call, or wait for its effects.
     const followsAll = !call.hasTicket || call.blocksForMs || (call.mayPublish && this.#isOneServer);
     if (followsAll && (entry.turn.unsent.before(entry) || this.#unsentMessages.before(entry))) return;
@@ -254,7 +260,6 @@ class Order {
 
   /** @param {Entry} entry */
   #leaveUnsent(entry) {
-    if (entry.turn.unsentPop === entry) entry.turn.unsentPop = undefined;
     for (const follower of entry.followers.splice(0)) this.#release(follower);
     for (const line of [entry.turn.unsent, this.#unsentMessages]) {
       const wasFirst = line.first === entry;

@@ -4,7 +4,7 @@ const ioredis = require("ioredis");
 const { Issuer } = require("./issuer.js");
 const { Order } = require("./order.js");
 const { Call, TRY_TIMEOUT_MS } = require("./tickets.js");
-const { startTries } = require("./tries.js");
+const { forgetScripts, startTries } = require("./tries.js");
 
 /** @typedef {ioredis.Command} Command */
 
@@ -82,12 +82,14 @@ class Sender {
   }
 
   /**
-   * Takes a command from the application. The commands of a pipeline have a stream.
-   * @type {(command: Command, stream: unknown) => Promise<unknown>}
+   * Takes a command from the application. The commands of a pipeline have a stream, and at the nodes a slot, to which
+   * those with no key go.
+   * @type {(command: Command, stream: unknown, pipelineSlot?: number) => Promise<unknown>}
    */
-  take(command, stream) {
+  take(command, stream, pipelineSlot) {
     const request = this.#requestOf(command, Boolean(stream));
     if (request) {
+      request.slot ??= pipelineSlot;
       if (performance.now() >= this.#nextReading) this.#readClock();
       this.#awaitingClock?.push(request);
       this.#order.add(request, this.#awaitingClock ? 1 : 0);
@@ -210,6 +212,8 @@ class Sender {
       const isDefined = request.commands[0].constructor.name === "CustomScriptCommand";
       if (isDefined && !call.hasFailed && error?.message.startsWith("NOSCRIPT")) call.failed(error, false, true);
       else call.replied(error);
+      // The node lacks the script, or has refused the try that had its body. This call may get no other try.
+      if (isDefined && call.state !== "answered") forgetScripts(request.attempt.connection);
     }
     if (call.isPending || call.mayHaveRun) this.#servers.refresh();
     if (call.isPending) this.#afterFailure(request, performance.now() - beganAt);
@@ -226,7 +230,7 @@ class Sender {
   #afterFailure(request, tookMs) {
     const { call } = request;
     call.hasFailed = true;
-    call.isPatient(tookMs);
+    call.isPatient(tookMs, request.attempt?.isBehindPop);
     if (call.name === "watch") {
       // A WATCH that was sent again could land after a read that it should guard. So it counts as made and then lost:
       // the EXEC names it, gets null, and the application begins again.

@@ -197,9 +197,10 @@ class Call {
   /**
    * Whether it has time for another try. A wait in good order is no failure, so the time begins anew.
    * @param {number} tryTookMs
+   * @param {boolean} wasBehindPop Whether the try had to wait for a call that blocks.
    */
-  isPatient(tryTookMs = 0) {
-    const hasBlocked = HAS_BLOCKED_MS < tryTookMs && tryTookMs < this.blocksForMs;
+  isPatient(tryTookMs = 0, wasBehindPop = false) {
+    const hasBlocked = HAS_BLOCKED_MS < tryTookMs && (wasBehindPop || tryTookMs < this.blocksForMs);
     if (hasBlocked || !Number.isFinite(this.deadline)) this.deadline = performance.now() + PATIENCE_MS;
     return performance.now() <= this.deadline;
   }

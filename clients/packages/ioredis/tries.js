@@ -10,10 +10,32 @@ const { TRY_TIMEOUT_MS } = require("./tickets.js");
 const TICK_MS = 250;
 const LONG_REQUEST = 1 << 16;
 
+/**
+ * What ioredis is shown in the place of each socket. It notes there which defined scripts it has sent whole.
+ * @type {WeakMap<object, object>}
+ */
+const scriptMarks = new WeakMap();
+
+/** @param {object} socket */
+function scriptMarkOf(socket) {
+  if (!scriptMarks.has(socket)) scriptMarks.set(socket, {});
+  return /** @type {object} */ (scriptMarks.get(socket));
+}
+
+/**
+ * Makes ioredis send each defined script whole, at its next use on this connection.
+ * @param {ioredis.Redis} connection
+ */
+function forgetScripts(connection) {
+  scriptMarks.delete(connection.stream);
+}
+
 class Try extends ioredis.Command {
   wasSent = false;
   /** Whether it was held back, since its user would not find the receipt of the try before it. */
   hasOtherUser = false;
+  /** Whether it follows a call that blocks on its connection, and so waits as long as that. */
+  isBehindPop = false;
   /** Where a long request ends among the bytes of its connection. */
   endsAt = 0;
   /** The try before this in its transaction. @type {Try | undefined} */
@@ -48,7 +70,8 @@ class Try extends ioredis.Command {
     this.wasSent = true;
     // ioredis sends the body of a defined script once for each socket, and takes a refused try for that once. A missing
     // script would tear a transaction, so there, and after any failure, ioredis is shown a socket that it has not seen.
-    const encoded = this.command.toWritable(this.call.name === "exec" || this.call.hasFailed ? {} : socket);
+    const needsBody = this.call.name === "exec" || this.call.hasFailed;
+    const encoded = this.command.toWritable(needsBody ? {} : scriptMarkOf(socket));
     if (encoded.length > LONG_REQUEST) this.endsAt = this.connection.stream.bytesWritten + encoded.length;
     if (this.prefix.length === 0) return encoded;
     const count = this.command.args.length + 1 + this.prefix.length;
@@ -85,6 +108,8 @@ class Watchdog {
   #silentTicks = 0;
   #bytesRead = 0;
   #bytesSent = 0;
+  /** @type {Try | undefined} */
+  #lastPop;
   #connection;
 
   /** @param {ioredis.Redis} connection */
@@ -97,6 +122,8 @@ class Watchdog {
   add(attempt) {
     if (!this.#tries.first) this.#silentTicks = 0;
     this.#tries.add(attempt);
+    attempt.isBehindPop = Boolean(this.#lastPop && !this.#lastPop.isSettled);
+    if (attempt.call.blocksForMs) this.#lastPop = attempt;
     const remove = () => this.#tries.delete(attempt);
     attempt.promise.then(remove, remove);
     this.#timer ??= setInterval(() => this.#tick(), TICK_MS).unref();
@@ -158,4 +185,4 @@ function startTries(connection, commands, call) {
   return tries;
 }
 
-module.exports = { startTries, Try };
+module.exports = { forgetScripts, startTries, Try };

@@ -48,6 +48,16 @@ def a_pop_with_no_timeout_outlasts_a_silent_node_and_two_moves(table: Table) -> 
     expect(table.servers.keys["jobs"], [])
 
 
+@scene(at="gateway", only=["ioredis", "lettuce"])
+def a_write_behind_a_pop_waits_as_long_as_the_pop(table: Table) -> None:
+    """The pop is sent again after a wait that is longer than a package's patience."""
+    table.warm_up()
+    table.servers.keys["jobs"] = ["job"]
+    table.servers.plan("BLPOP", lose_request, lambda servers, request: threading.Event().wait())
+    table.servers.plan("INCR", lambda servers, request: len(servers.keys["jobs"]))
+    expect(table.send("BLPOP jobs 0; INCR taken"), ["*", "0"])
+
+
 @scene()
 def a_pop_with_a_timeout_leaves_a_silent_connection(table: Table) -> None:
     table.servers.keys["jobs"] = ["job"]
@@ -182,6 +192,39 @@ def scripts_that_name_no_key_keep_their_place_and_spoil_no_other(table: Table) -
     table.warm_up()
     table.servers.plan("EVAL one", TRY_AGAIN)
     expect(table.send("EVAL one 0 ada; EVAL other 0 bob; GET ada"), ["*", "*", "1"])
+
+
+@scene(at="nodes", only=["valkey-go", "redis-py", "asyncio", "ioredis"], PIPELINE="1", SPREAD="1")
+def a_pipelines_scripts_that_name_no_key_begin_at_one_node(table: Table) -> None:
+    """One that began at the key's owner would pass those that are redirected."""
+    scripts = [f"script{index}" for index in range(30)]
+    table.send("; ".join(f"EVAL {script} 0 ada" for script in scripts))
+    first_nodes = {request.words[1]: request.connection.node for request in reversed(table.servers.arrived("EVAL"))}
+    expect(len(set(first_nodes.values())), 1)
+    owner = table.servers.owner_of("ada")
+    expect([request.words[1] for request in table.servers.arrived("EVAL") if request.connection.node == owner], scripts)
+
+
+@scene(at="nodes", only=["valkey-go", "ioredis"], PIPELINE="1")
+def a_command_with_no_key_goes_to_the_node_of_its_pipeline(table: Table) -> None:
+    """So a SCRIPT LOAD serves the EVALSHA behind it. The other libraries load a script at every node."""
+    for _ in range(20):
+        table.send(f"DBSIZE; INCR {FAR}gold")
+    expect({request.connection.node for request in table.servers.arrived("DBSIZE")}, {1})
+
+
+@scene(only=["ioredis"])
+def a_defined_script_that_its_node_has_lost_is_sent_whole_again(table: Table) -> None:
+    expect(table.play("buy-and-count", "gold"), "ok  2")
+    table.servers.scripts.clear()
+    table.play("buy-and-count", "gold")
+    table.servers.keys.clear()
+    expect(table.play("buy-and-count", "gold"), "ok  2")
+
+
+@scene(at="gateway", only=["redis-py", "asyncio"], LOGIN="1")
+def any_number_of_clients_can_share_a_pool(table: Table) -> None:
+    expect(table.play("share-pool", "gold"), "ok 1")
 
 
 @scene(only=["redis-py", "asyncio"])

@@ -104,8 +104,10 @@ Fate = Callable[["Servers", Request], Any]
 class Servers:
     """Three nodes, or one gateway."""
 
-    def __init__(self, is_cluster: bool) -> None:
+    def __init__(self, is_cluster: bool, is_spread: bool = False) -> None:
         self.is_cluster = is_cluster
+        # If so, the slots of the `owner` are spread over the nodes.
+        self._is_spread = is_spread
         self.owner = 0
         self.keys: dict[str, Any] = {}
         self.messages: list[str] = []
@@ -116,7 +118,7 @@ class Servers:
         self.bytes_per_second = 0
         self.changed = threading.Condition()
         self._plans: dict[str, list[Fate]] = {}
-        self._scripts: dict[str, str] = {}
+        self.scripts: dict[str, str] = {}
         self._receipts: dict[tuple[str, int, int], Any] = {}
         self._floors: dict[tuple[str, int], int] = {}
         self.ports = [self._listen(node) for node in range(3 if is_cluster else 1)]
@@ -139,8 +141,8 @@ class Servers:
     def run(self, request: Request) -> Any:
         """Answers a request as a sound server does. A scene calls this to have a late request arrive."""
         with self.changed:
-            if request.key and self.is_cluster and self._owner_of(request.key) != request.connection.node:
-                return Error(f"MOVED {slot_of(request.key)} 127.0.0.1:{self.ports[self._owner_of(request.key)]}")
+            if request.key and self.is_cluster and self.owner_of(request.key) != request.connection.node:
+                return Error(f"MOVED {slot_of(request.key)} 127.0.0.1:{self.ports[self.owner_of(request.key)]}")
             if not (request.ticket and request.key) or request.name in ("GET", "EXISTS", "WATCH"):
                 return self._execute(request)
             client, number, oldest, fence = request.ticket[:4]
@@ -149,14 +151,17 @@ class Servers:
                 return self._receipts[user, client, number]
             if self.is_shut_out(request):
                 return Error(SUPERSEDED)
-            if request.name == "EVALSHA" and request.words[1] not in self._scripts:
+            if request.name == "EVALSHA" and request.words[1] not in self.scripts:
                 return Error("NOSCRIPT No matching script. Please use EVAL.")
             self._floors[user, client] = max(self._floors.get((user, client), 0), oldest, fence + 1)
             self._receipts[user, client, number] = self._execute(request)
             return self._receipts[user, client, number]
 
-    def _owner_of(self, key: str) -> int:
-        return KEPT_SLOTS.get(slot_of(key), self.owner)
+    def owner_of(self, key: str) -> int:
+        slot = slot_of(key)
+        if not self._is_spread:
+            return KEPT_SLOTS.get(slot, self.owner)
+        return next(node for node, (first, last) in self._runs() if first <= slot <= last)
 
     def _listen(self, node: int) -> int:
         listener = socket.create_server(("127.0.0.1", 0))
@@ -251,7 +256,7 @@ class Servers:
             case ["XREADGROUP", *_]:
                 return None
             case ["EVAL" | "EVALSHA", script, count, key, *rest]:
-                return self._run_script(self._scripts.get(script, script), key, rest[max(int(count) - 1, 0) :])
+                return self._run_script(self.scripts.get(script, script), key, rest[max(int(count) - 1, 0) :])
             case ["FLUSHALL", *_]:
                 keys.clear()
             case ["DBSIZE"]:
@@ -278,7 +283,7 @@ class Servers:
         """Any script but the stand-in adds one to its key. It then fails with its arguments, or returns null."""
         if len(script) == SHA_DIGITS:
             return Error("NOSCRIPT No matching script. Please use EVAL.")
-        self._scripts[hashlib.sha1(script.encode()).hexdigest()] = script
+        self.scripts[hashlib.sha1(script.encode()).hexdigest()] = script
         if "NOTRUN" in script:
             return Error(script.split("'")[1])
         self.keys[key] = self.keys.get(key, 0) + 1
@@ -322,7 +327,8 @@ class Servers:
 
     def _runs(self) -> list[tuple[int, tuple[int, int]]]:
         edges = itertools.pairwise([-1, *sorted(KEPT_SLOTS), 16384])
-        common = [(self.owner, (low + 1, high - 1)) for low, high in edges]
+        owners = itertools.cycle(range(3) if self._is_spread else [self.owner])
+        common = [(next(owners), (low + 1, high - 1)) for low, high in edges]
         return common + [(node, (slot, slot)) for slot, node in KEPT_SLOTS.items()]
 
     def _line_of(self, node: int, connection: Connection) -> str:

@@ -12,7 +12,8 @@ A player reads lines of `CALLER MOVE ONE OTHER`, plays them concurrently, and an
 - `aside KEY -` adds one to a key, by the library's less usual way to a client.
 - `rotate - -` makes the user green, who was blue.
 
-The variables of a scene's `settings` choose the options of its client: LOGIN, POOL_SIZE and TIMEOUT_SECONDS.
+The variables of a scene's `settings` choose the options of its client: LOGIN, POOL_SIZE and TIMEOUT_SECONDS. With
+PIPELINE, ioredis sends a pipeline too. With SPREAD, each node has many slots.
 """
 
 import itertools
@@ -73,7 +74,7 @@ def command_of(installed: Path, library: str) -> list[str | Path]:
 
 class Table:
     def __init__(self, installed: Path, library: str, mode: str, settings: dict[str, str]) -> None:
-        self.servers = Servers(is_cluster=mode == "nodes")
+        self.servers = Servers(is_cluster=mode == "nodes", is_spread="SPREAD" in settings)
         paths = {"PYTHONPATH": f"{installed}/python", "NODE_PATH": f"{installed}/ioredis/node_modules"}
         self._complaints = tempfile.TemporaryFile("w+")  # noqa: SIM115, since __exit__ closes it
         # The only seed is node 0, which owns the keys at first.

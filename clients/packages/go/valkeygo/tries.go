@@ -35,6 +35,27 @@ func requestsOf(cmds []valkey.Completed) []*request {
 	return requests
 }
 
+// withSlots gives a pipeline's commands with no key the slot of its first key, or else slot 0. valkey-go does so too,
+// but it sees only one stage at a time.
+func withSlots(cmds []valkey.Completed) []valkey.Completed {
+	// Only a cluster's client gives a command this slot, and only one that has no key.
+	isKeyless := func(cmd valkey.Completed) bool { return cmd.Slot() == slotCount }
+	if len(cmds) < 2 || !slices.ContainsFunc(cmds, isKeyless) {
+		return cmds
+	}
+	key := keyOfSlot()[0]
+	if first := slices.IndexFunc(cmds, func(cmd valkey.Completed) bool { return cmd.Slot() < slotCount }); first >= 0 {
+		key = keyOfSlot()[cmds[first].Slot()]
+	}
+	cmds = slices.Clone(cmds)
+	for index, cmd := range cmds {
+		if isKeyless(cmd) {
+			cmds[index] = cmd.SetSlot(key)
+		}
+	}
+	return cmds
+}
+
 func transactionOf(cmds []valkey.Completed, watches []*tickets.Call) *request {
 	var queued []*tickets.Call
 	for _, part := range requestsOf(cmds) {

@@ -125,7 +125,7 @@ func (it *client) DoMulti(ctx context.Context, cmds ...valkey.Completed) []valke
 	if results := it.runAsOne(ctx, cmds); results != nil {
 		return results
 	}
-	return it.run(ctx, requestsOf(cmds), it.sendShared)
+	return it.run(ctx, requestsOf(withSlots(cmds)), it.sendShared)
 }
 
 func (it *client) DoCache(ctx context.Context, cmd valkey.Cacheable, ttl time.Duration) valkey.ValkeyResult {

@@ -48,6 +48,10 @@ function commandsOf(text) {
  */
 const SCENE_MOVES = {
   async send(text) {
+    if (process.env.PIPELINE) {
+      const pipeline = client.pipeline(commandsOf(text).map(([name, ...args]) => [name.toLowerCase(), ...args]));
+      return [(await pipeline.exec())?.map(([error, reply]) => shown(error ?? reply)).join("|")];
+    }
     const calls = [];
     for (const [name, ...args] of commandsOf(text)) {
       if (name === "AWAIT") await calls[0];
@@ -70,6 +74,10 @@ const SCENE_MOVES = {
   },
   async "buy-in-transaction"(key) {
     return valuesOf(await client.multi([["purchase", key, key]]).exec());
+  },
+  async "buy-and-count"(key) {
+    const commands = [["purchase", key, key]];
+    return valuesOf(await client.pipeline(commands).incr(key).exec());
   },
   rotate: async () => [await client.auth("green", "secret")],
   disconnect: async () => [client.disconnect()],

@@ -11,6 +11,7 @@ from typing import Any
 import redis
 from redis.commands.core import Script
 
+from ._logins import logins_of
 from ._pipelines import CLUSTER_DEFAULTS, DEFAULTS, PipelineCore, encoding_of
 from ._sender import Sender, is_for_library
 from ._servers import Gateway, Nodes, finish
@@ -58,7 +59,7 @@ class Redis(_Client, redis.Redis):
     def __init__(self, *args: Any, **options: Any) -> None:
         self._sender = Sender(Gateway(self))
         super().__init__(*args, **DEFAULTS | options)
-        self._sender.logins.watch(self.connection_pool.connection_kwargs)
+        self._sender.logins = logins_of(self.connection_pool.connection_kwargs)
 
     @classmethod
     def from_url(cls, url: str, **options: Any) -> Any:
@@ -73,7 +74,7 @@ class RedisCluster(_Client, redis.RedisCluster):
 
     def __init__(self, *args: Any, **options: Any) -> None:
         self._sender = Sender(Nodes(self))
-        self._sender.logins.watch(options)
+        self._sender.logins = logins_of(options)
         super().__init__(*args, **CLUSTER_DEFAULTS | options)
         self._encoding = redis.ConnectionPool(**encoding_of(self.nodes_manager.connection_kwargs))
 

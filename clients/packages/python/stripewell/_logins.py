@@ -45,20 +45,25 @@ class Logins:
             with self._lock:
                 self._repeating -= 1
 
-    def watch(self, options: dict[str, Any]) -> None:
-        """Makes the connections of these options ask here."""
-        provider = options.get("credential_provider")
-        if provider is not None and not isinstance(provider, redis.credentials.StreamingCredentialProvider):
-            options["credential_provider"] = _Watched(provider, self)
+
+def logins_of(options: dict[str, Any]) -> Logins:
+    """The logins of the connections that these options make. The clients of one pool share them."""
+    provider = options.get("credential_provider")
+    if isinstance(provider, _Watched):
+        return provider.logins
+    logins = Logins()
+    if provider is not None and not isinstance(provider, redis.credentials.StreamingCredentialProvider):
+        options["credential_provider"] = _Watched(provider, logins)
+    return logins
 
 
 class _Watched(redis.CredentialProvider):
     def __init__(self, provider: redis.CredentialProvider, logins: Logins) -> None:
         self._provider = provider
-        self._logins = logins
+        self.logins = logins
 
     def get_credentials(self) -> Credentials:
-        return self._logins.admit(self._provider.get_credentials())
+        return self.logins.admit(self._provider.get_credentials())
 
     async def get_credentials_async(self) -> Credentials:
-        return self._logins.admit(await self._provider.get_credentials_async())
+        return self.logins.admit(await self._provider.get_credentials_async())

@@ -84,6 +84,8 @@ class Sender:
         results: list[Any] = []
         commands = self._commands_of(queued)
         may_go_on = True
+        # The commands with no key all go to one node, since only there do they keep their order.
+        slot_for_keyless: int | None = None
         for needs_library, group in itertools.groupby(commands, self._needs_library):
             part = list(group)
             if needs_library:
@@ -95,7 +97,12 @@ class Sender:
             for command in part:
                 # A message goes to the owner of its channel's slot.
                 route = command.call.key if command.call.has_ticket else next(iter(command.words[1:]), None)
-                command.slot = self.servers.slot_of(route)
+                if route is not None:
+                    command.slot = self.servers.slot_of(route)
+                    continue
+                if slot_for_keyless is None:
+                    slot_for_keyless = self.servers.slot_of(None)
+                command.slot = slot_for_keyless
             may_go_on = may_go_on and await self._run(part, watches)
             results += [await command.result() for command in part]
         return results

@@ -5,6 +5,7 @@ from typing import Any
 import redis.asyncio
 from redis.commands.core import AsyncScript
 
+from ._logins import logins_of
 from ._pipelines import CLUSTER_DEFAULTS, DEFAULTS, PipelineCore, encoding_of
 from ._sender import Sender, is_for_library
 from ._servers import Gateway, Nodes
@@ -52,7 +53,7 @@ class Redis(_Client, redis.asyncio.Redis):  # type: ignore[misc]
     def __init__(self, **options: Any) -> None:
         self._sender = Sender(Gateway(self))
         super().__init__(**DEFAULTS | options)
-        self._sender.logins.watch(self.connection_pool.connection_kwargs)
+        self._sender.logins = logins_of(self.connection_pool.connection_kwargs)
 
     @classmethod
     def from_url(cls, url: str, *args: Any, **options: Any) -> Any:
@@ -68,7 +69,7 @@ class RedisCluster(_Client, redis.asyncio.RedisCluster):  # type: ignore[misc]
     def __init__(self, *args: Any, **options: Any) -> None:
         self._nodes = Nodes(self)
         self._sender = Sender(self._nodes)
-        self._sender.logins.watch(options)
+        self._sender.logins = logins_of(options)
         super().__init__(*args, **CLUSTER_DEFAULTS | options)
         self._encoding = redis.asyncio.ConnectionPool(**encoding_of(self.get_connection_kwargs()))
 

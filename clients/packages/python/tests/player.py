@@ -115,6 +115,9 @@ async def play(move: str, own: str, shared: str) -> list[Any]:
         case "aside":
             kind = package.RedisCluster if mode == "nodes" else package.Redis
             return [await outcome(kind.from_url(f"redis://{addresses[0]}").execute_command("INCR", own))]
+        case "share-pool":
+            sharers = [package.Redis(connection_pool=client.connection_pool) for _ in range(2000)]
+            return [await outcome(sharers[-1].execute_command("INCR", own))]
         case "rotate":
             Vault.user = "green"
             return []

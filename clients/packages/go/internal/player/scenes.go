@@ -140,7 +140,8 @@ func movesOfValkeyGo(client valkey.Client) moves {
 			}
 			cmds = append(cmds, built())
 			position := map[string]int{"EVAL": 2, "XREADGROUP": 4}[words[0]] + 1
-			if position < len(words) && client.Mode() == valkey.ClientModeCluster {
+			namesNoKey := words[0] == "EVAL" && words[2] == "0"
+			if position < len(words) && !namesNoKey && client.Mode() == valkey.ClientModeCluster {
 				cmds[len(cmds)-1] = cmds[len(cmds)-1].SetSlot(words[position])
 			}
 		}

@@ -268,12 +268,15 @@ final class Call {
     return state == State.NEEDS_TRY || state == State.NEEDS_NEW_NUMBER;
   }
 
-  /** Returns the pause before the next try, in milliseconds, or -1 if there is to be none. */
-  long nextPause(long tryBeganAt) {
+  /**
+   * Returns the pause before the next try, in milliseconds, or -1 if there is to be none. A try that was behind a pop
+   * has had to wait as long as that.
+   */
+  long nextPause(long tryBeganAt, boolean wasBehindPop) {
     var now = System.nanoTime();
     // A wait in good order is no failure, so the time begins anew.
     var tookMillis = (now - tryBeganAt) / 1e6;
-    if (HAS_BLOCKED.toMillis() < tookMillis && tookMillis < blocksForMillis) {
+    if (HAS_BLOCKED.toMillis() < tookMillis && (wasBehindPop || tookMillis < blocksForMillis)) {
       round = 0;
     }
     if (round == 0) {

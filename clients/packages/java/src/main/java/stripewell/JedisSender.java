@@ -113,7 +113,7 @@ final class JedisSender implements CommandExecutor {
           }
         }
         due = JedisOrder.nextTries(stage);
-        if (!sleep(due.stream().mapToLong(request -> request.call.nextPause(beganAt)).max().orElse(-1))) {
+        if (!sleep(due.stream().mapToLong(request -> request.call.nextPause(beganAt, false)).max().orElse(-1))) {
           return;
         }
         servers.refresh(failed);

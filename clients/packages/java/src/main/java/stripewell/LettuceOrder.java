@@ -34,6 +34,8 @@ final class LettuceOrder {
     final TreeMap<Long, LettuceRequest> unsent = new TreeMap<>();
     /** Those of them that block, which no later request may pass. */
     final TreeMap<Long, LettuceRequest> unsentPops = new TreeMap<>();
+    /** All that block, whether sent or not. */
+    final TreeMap<Long, LettuceRequest> pops = new TreeMap<>();
     Call.Phase phase;
     long phaseStart;
     int unfinished;
@@ -58,6 +60,9 @@ final class LettuceOrder {
     request.phaseStart = caller.phaseStart;
     caller.unsent.put(request.sequence, request);
     (request.call.mayBlock ? caller.unsentPops : caller.open).put(request.sequence, request);
+    if (request.call.mayBlock) {
+      caller.pops.put(request.sequence, request);
+    }
     for (var tag : request.call.tags()) {
       caller.queues.computeIfAbsent(tag, it -> new Queue()).open.put(request.sequence, request);
     }
@@ -166,7 +171,7 @@ final class LettuceOrder {
     if (request.call.isFlush && request.call.mayHaveRun) {
       caller.unsent.tailMap(request.sequence, false).values().forEach(it -> it.call.state = Call.State.GIVEN_UP);
     }
-    List.of(caller.open, caller.unsent, caller.unsentPops).forEach(it -> it.remove(request.sequence));
+    List.of(caller.open, caller.unsent, caller.unsentPops, caller.pops).forEach(it -> it.remove(request.sequence));
     if (--caller.unfinished == 0) {
       callers.remove(request.caller);
     }
@@ -188,6 +193,11 @@ final class LettuceOrder {
     }
     if (obstacle != null) {
       return obstacle;
+    }
+    // A request that has failed behind a pop is sent again behind that pop.
+    var pop = wire == null && request.attempt != null ? lastAwaited(caller.pops, request.sequence) : null;
+    if (pop != null && (!pop.isFlying || pop.attempt.isDone() || pop.call.isSettling)) {
+      return pop;
     }
     for (var queue : queuesOf(request)) {
       var earlier = lastAwaited(queue.open, request.sequence);

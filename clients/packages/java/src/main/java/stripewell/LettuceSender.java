@@ -287,7 +287,7 @@ final class LettuceSender {
   }
 
   private void afterFailure(LettuceRequest request) {
-    var pause = request.call.nextPause(request.attempt.beganAt);
+    var pause = request.call.nextPause(request.attempt.beganAt, request.attempt.isBehindPop);
     if (pause < 0) {
       finish(request, null);
     } else if (request.last().getType() == CommandType.WATCH) {

@@ -82,6 +82,9 @@ final class LettuceTry extends AsyncCommand<byte[], byte[], Void> {
   /** How long its connection may be silent while this is the oldest try there. */
   final double allowanceMillis;
 
+  /** Whether it follows a call that blocks on its connection, and so waits as long as that. */
+  volatile boolean isBehindPop;
+
   private final LettuceRequest request;
   private final LettuceOrder order;
   private final Reply reply;
@@ -108,6 +111,10 @@ final class LettuceTry extends AsyncCommand<byte[], byte[], Void> {
 
   LettuceReply reply() {
     return reply;
+  }
+
+  boolean mayBlock() {
+    return request.call.mayBlock;
   }
 
   boolean isOnWire() {

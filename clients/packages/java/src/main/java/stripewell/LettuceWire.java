@@ -22,6 +22,7 @@ final class LettuceWire extends ChannelOutboundHandlerAdapter {
   private final ArrayDeque<LettuceTry> unanswered = new ArrayDeque<>();
   // The messages of a cluster's connection for messages, which no sender sees.
   private final ArrayDeque<RedisCommand<?, ?, ?>> messages = new ArrayDeque<>();
+  private LettuceTry lastPop;
   private long silentSince;
   private long unwrittenBytes;
   private boolean isTicking;
@@ -62,6 +63,8 @@ final class LettuceWire extends ChannelOutboundHandlerAdapter {
         silentSince = System.nanoTime();
       }
       unanswered.add(attempt);
+      attempt.isBehindPop = lastPop != null && lastPop != attempt && lastPop.awaits(this);
+      lastPop = attempt.mayBlock() ? attempt : lastPop;
       keepTicking();
       start.forEach(context::write);
       context.write(message, promise);
