@@ -75,6 +75,19 @@ func watch(ctx context.Context, cluster *redis.ClusterClient, key string) ([]int
 	}
 }
 
+// It raises nothing, and reads a key that the test has set.
+func read(ctx context.Context, cluster *redis.ClusterClient, _ string) ([]int64, error) {
+	key, batch := os.Getenv("KEY_PREFIX"), cluster.Pipeline()
+	replies := []*redis.StringCmd{cluster.Get(ctx, key), batch.Get(ctx, key), batch.Get(ctx, key)}
+	_, err := batch.Exec(ctx)
+	for _, reply := range replies {
+		if reply.Val() != "fixed" {
+			return nil, fmt.Errorf("a wrong read: %v", reply)
+		}
+	}
+	return nil, err
+}
+
 type worker struct {
 	name     string
 	cluster  *redis.ClusterClient
@@ -100,6 +113,9 @@ func (w *worker) run() error {
 
 func runWorkload(addresses []string) {
 	works := map[string]work{"command": command, "script": script, "pipeline": pipeline, "transaction": transaction, "watch": watch}
+	if os.Getenv("WORKS") == "read" {
+		works["read"] = read
+	}
 	var all []*worker
 	for name, work := range works {
 		if chosen := os.Getenv("WORKS"); chosen != "" && !strings.Contains(chosen, name) {

@@ -35,7 +35,16 @@ public class Workload {
     return Map.of(
         "command", key -> List.of(commands.incr(key)),
         "script", key -> List.of((Long) scripts.eval(SCRIPT, 1, key)),
+        "read", key -> checkRead(commands.get(KEY_PREFIX)),
         "pipeline", key -> pipeline(pipelines, key));
+  }
+
+  /** Checks a read of a key that the test has set. It raises no counter. */
+  static List<Long> checkRead(String value) {
+    if (!"fixed".equals(value)) {
+      throw new IllegalStateException("a wrong read: " + value);
+    }
+    return List.of();
   }
 
   static RedisClusterClient jedis(String address) {
@@ -70,6 +79,7 @@ public class Workload {
     return Map.of(
         "command", key -> List.of(commands.incr(key)),
         "script", key -> List.of(scripts.<Long>eval(SCRIPT, ScriptOutputType.INTEGER, key)),
+        "read", key -> checkRead(commands.get(KEY_PREFIX)),
         "pipeline", key -> awaitAll(Stream.generate(() -> pipelines.incr(key)).limit(3).toList()));
   }
 
@@ -98,7 +108,7 @@ public class Workload {
       var isCalm = lines.nextLine().equals("calm");
       var runs = new ArrayList<CompletableFuture<Void>>();
       for (var work : works.entrySet()) {
-        if (!WORKS.isEmpty() && !WORKS.contains(work.getKey())) {
+        if (WORKS.isEmpty() ? work.getKey().equals("read") : !WORKS.contains(work.getKey())) {
           continue;
         }
         for (int worker = 0; worker < WORKERS; worker++) {

@@ -15,6 +15,15 @@ const [library, address] = process.argv.slice(2);
 /** @param {[Error | null, unknown][] | null} replies */
 const valuesOf = (replies) => (replies ?? []).map(([error, value]) => error ?? value);
 
+/**
+ * Checks reads of a key that the test has set. They raise no counter.
+ * @param {unknown[]} values
+ */
+function checkReads(values) {
+  if (values.some((it) => it !== "fixed")) throw new Error(`wrong reads: ${values}`);
+  return [];
+}
+
 /** @returns {Promise<Record<string, Work>>} */
 async function withIoredis() {
   const connect = () => new Cluster([address], { slotsRefreshInterval: 1000 });
@@ -26,6 +35,10 @@ async function withIoredis() {
     script: async (key) => [await scripts.eval(SCRIPT, 1, key)],
     pipeline: async (key) => valuesOf(await pipelines.pipeline().incr(key).incr(key).incr(key).exec()),
     transaction: async (key) => valuesOf(await transactions.multi().incr(key).incr(key).exec()),
+    read: async () => {
+      const batch = pipelines.pipeline().get(KEY_PREFIX).get(KEY_PREFIX);
+      return checkReads([await commands.get(KEY_PREFIX), ...valuesOf(await batch.exec())]);
+    },
     watch: async (key) => {
       const watcher = watchers[Number(key.split(":")[2])];
       /** @type {number[]} */
@@ -51,6 +64,7 @@ async function withNodeRedis() {
     script: async (key) => [await scripts.eval(SCRIPT, { keys: [key] })],
     pipeline: (key) => Promise.all([pipelines.incr(key), pipelines.incr(key), pipelines.incr(key)]),
     transaction: (key) => transactions.multi().incr(key).incr(key).exec(),
+    read: async () => checkReads(await Promise.all([commands, pipelines, pipelines].map((it) => it.get(KEY_PREFIX)))),
   };
 }
 
@@ -77,7 +91,7 @@ async function run(prefix, work, maySwap) {
 
 async function main() {
   const known = Object.entries(await (library === "ioredis" ? withIoredis() : withNodeRedis()));
-  const works = known.filter(([name]) => !WORKS || WORKS.includes(name));
+  const works = known.filter(([name]) => (WORKS ? WORKS.includes(name) : name !== "read"));
   for await (const line of readline.createInterface({ input: process.stdin })) {
     /** @param {string} name */
     const maySwap = (name) => library === "node-redis" && name === "pipeline" && line !== "calm";

@@ -69,6 +69,15 @@ def watch(cluster: Any, key: str) -> list[int]:
                 continue
 
 
+def read(cluster: Any, _key: str) -> list[int]:
+    """Raises no counter, and reads a key that the test has set."""
+    routing.batches = []
+    values = [cluster.get(KEY_PREFIX), *cluster.pipeline().get(KEY_PREFIX).get(KEY_PREFIX).execute()]
+    if values != [b"fixed"] * 3:
+        raise ValueError(f"wrong reads: {values}")
+    return []
+
+
 def run(cluster: Any, work: Work, worker: int) -> None:
     for key in (f"{KEY_PREFIX}redis-py:{work.__name__}:{worker}:{number}" for number in range(KEYS)):
         values = work(cluster, key)
@@ -87,7 +96,8 @@ def connect() -> RedisCluster:
 routing = threading.local()
 trace_routing()
 counters: Counter[str] = Counter()
-clusters = {work: connect() for work in (command, script, pipeline, transaction, watch) if work.__name__ in WORKS}
+known = (command, script, pipeline, transaction, watch, read)
+clusters = {work: connect() for work in known if work.__name__ in WORKS}
 with ThreadPoolExecutor(WORKERS * len(clusters)) as pool:
     for _ in sys.stdin:
         runs = [

@@ -90,25 +90,59 @@ fn no_number_in_a_name_a_manifest_or_a_segment_is_trusted() {
     assert!(restored > 30, "only {restored} forgeries were good enough to be read through");
 }
 
-/// A lane of 64 MiB of zeros takes no memory. It is read to its end, and only then found to be no lane.
-#[test]
-fn a_lane_is_not_called_damaged_for_being_longer_than_its_reader_can_spare() {
+/// A store with the manifest of a checkpoint, which needs one part and one segment.
+fn store_with_manifest() -> (MemoryStore, CheckpointName) {
     let (store, log) = (MemoryStore::default(), LogName { node: NodeId(1), began: MapVersion(1) });
-    let put = |it: NewObject| store.put(it.name(), it.encode()).unwrap();
     let rank = CheckpointRank { generation: 1, version: MapVersion(1), number: 0 };
     let name = CheckpointName { slots: SlotSpan::ALL, rank, log, first_segment: 0 };
     let manifest = Manifest { chain: 0, place: 0, parts: 1, last_segment: 0 };
-    put(NewObject::manifest(name.manifest(CLUSTER, 1), manifest));
+    let object = NewObject::manifest(name.manifest(CLUSTER, 1), manifest);
+    store.put(object.name(), object.encode()).unwrap();
+    (store, name)
+}
+
+fn plain_entry() -> ChainEntry {
+    let (chain, complete_at_us, keys, has_writes, stored, pending) = Default::default();
+    ChainEntry { chain, slots: SlotSpan::ALL, complete_at_us, keys, has_writes, stored, pending }
+}
+
+/// Such a source skips only a lane that it has called damaged before putting it together.
+fn read_skipping(store: &MemoryStore, spare_bytes: u32) -> Result<Vec<SlotsError>, SlotsError> {
+    let source = RestoreSource::backup(String::new(), CLUSTER, None);
+    let keys = BackupKeys::new(RestoreSource { skips_damage: true, ..source }, Geometry::REAL);
+    keys.read_within(store, SlotSpan::ALL, spare_bytes, &mut |_| Ok(()))
+}
+
+/// A lane of 64 MiB of zeros takes no memory. It is read to its end, and only then found to be no lane.
+#[test]
+fn a_lane_is_not_called_damaged_for_being_longer_than_its_reader_can_spare() {
+    let (store, name) = store_with_manifest();
+    let put = |it: NewObject| store.put(it.name(), it.encode()).unwrap();
     let span = [0, 0, 64 << 20, 0, 0].map(u32::to_le_bytes).concat();
     put(NewObject::part(CLUSTER, name, 0, span.into()));
-    put(NewObject::segment(CLUSTER, SegmentName { log, number: 0, closed_at_us: 1 }, []));
+    put(NewObject::segment(CLUSTER, SegmentName { log: name.log, number: 0, closed_at_us: 1 }, []));
+    let refusal = read_skipping(&store, 1 << 20).unwrap_err().error;
+    assert!(matches!(refusal, BackupError::Object(_, ObjectFlaw::InvalidLane)));
+}
 
-    let source = RestoreSource::backup(String::new(), CLUSTER, None);
-    let source = RestoreSource { skips_damage: true, ..source };
-    let keys = BackupKeys::new(source, Geometry::REAL);
-    // A source skips only a lane that it has refused before putting it together.
-    let outcome = keys.read_within(&store, SlotSpan::ALL, 1 << 20, &mut |_| Ok(()));
-    assert!(matches!(outcome.unwrap_err().error, BackupError::Object(_, ObjectFlaw::InvalidLane)));
+/// The log writes one byte to each of 1,000 pages. With room for them it is read, and skipped for its wrong checksum.
+#[test]
+fn a_log_that_is_too_wide_for_its_reader_is_refused_and_not_skipped_as_damage() {
+    const PAGES: u32 = 1000;
+    let page_bytes = 1u32 << Geometry::REAL.page_shift;
+    let extents = (0..PAGES).map(|page| u64::from(page * page_bytes) | 1 << 33);
+    let delta = Vec::from_iter(extents.flat_map(|it| it.to_le_bytes().into_iter().chain([7])));
+    let size = delta.len() as u32;
+    let headers = [0, 0, 1, 0, size + 8, PAGES * page_bytes, size].map(u32::to_le_bytes).concat();
+    let (store, name) = store_with_manifest();
+    let put = |it: NewObject| store.put(it.name(), it.encode()).unwrap();
+    put(NewObject::part(CLUSTER, name, 0, vec![0; 20].into()));
+    let segment = SegmentName { log: name.log, number: 0, closed_at_us: 1 }.object(CLUSTER);
+    put(NewObject::new(segment, &vec![plain_entry()], vec![[headers, delta].concat()]));
+
+    let refusal = read_skipping(&store, PAGES * page_bytes / 2).unwrap_err().error;
+    assert_eq!(refusal, BackupError::LogTooWide);
+    assert_eq!(read_skipping(&store, PAGES * page_bytes).unwrap().len(), 1);
 }
 
 /// A store that notes its longest answer.
@@ -165,10 +199,8 @@ fn assert_not_read_whole(swollen: Swollen) {
     let manifest = Manifest { chain: 0, place: 0, parts: 1, last_segment: 0 };
     put(NewObject::new(name.manifest(CLUSTER, 1), &manifest, vec![filler(Swollen::Manifest)]));
     put(NewObject::part(CLUSTER, name, 0, [vec![0; 20], filler(Swollen::Part)].concat().into()));
-    let (chain, complete_at_us, keys, has_writes, stored, pending) = Default::default();
-    let entry = ChainEntry { chain, slots, complete_at_us, keys, has_writes, stored, pending };
     let segment = SegmentName { log, number: 0, closed_at_us: 1 }.object(CLUSTER);
-    let header = (vec![entry], filler(Swollen::Header));
+    let header = (vec![plain_entry()], filler(Swollen::Header));
     put(match swollen {
         Swollen::Header => NewObject::new(segment, &header, Vec::<Bytes>::new()),
         _ => NewObject::new(segment, &header.0, vec![filler(Swollen::Log)]),

@@ -262,7 +262,7 @@ fn unread_replies_stay_within_the_bound_at_a_front_and_at_its_owner() -> Result<
     })
 }
 
-/// The program's own requests keep the slot warm.
+/// The program writes, so its machine soon leaves the front. Its own requests keep the slot warm.
 fn sees_no_planned_operation(mut program: Command) -> Result<()> {
     let mut cluster = start_cluster()?;
     let owner = shown_node(&cluster, SLOT)?;
@@ -289,4 +289,92 @@ fn go_redis_sees_no_error_when_an_owner_and_a_front_stop() -> Result<()> {
 #[test]
 fn ioredis_sees_no_error_when_an_owner_and_a_front_stop() -> Result<()> {
     sees_no_planned_operation(with_argument(node("clients/node/workload.js")?, "ioredis")?)
+}
+
+/// Sets the key that the work `read` requires, and has `program` do only that work. So its machine is never made direct.
+fn prepare_reader(owner: &str, program: &mut Command) -> Result<()> {
+    let key = SLOT.key("read");
+    program.env("KEY_PREFIX", &key).env("WORKS", "read");
+    RawClient::connect(owner)?.require(&["SET", &key, "fixed"]).map(drop)
+}
+
+/// One reader is under load as the slot gets its fronts. The other starts then, so its first map names the front.
+fn reads_at_a_front(mut program: Command) -> Result<()> {
+    let mut cluster = start_cluster()?;
+    let owner = shown_node(&cluster, SLOT)?;
+    prepare_reader(&owner, program.arg(cluster.address(0)))?;
+    let await_front = || await_shown(&cluster, SLOT, "a front", |it| it != owner);
+    let mut early = StockClient::start(&mut program)?;
+    run_round(&mut early, "calm")?;
+    beside_crowd(SLOT, &owner, || {
+        under_load(&mut early, || {
+            await_front()?;
+            under_load(&mut StockClient::start(&mut program)?, || await_front().map(drop))
+        })?;
+        ensure!(shown_node(&cluster, SLOT)? != owner, "reads need no direct way");
+        Ok(())
+    })?;
+    cluster.check_alive()
+}
+
+#[test]
+fn go_redis_keeps_reading_at_a_front() -> Result<()> {
+    reads_at_a_front(with_argument(go_redis()?, "--workload")?)
+}
+
+#[test]
+fn redis_py_keeps_reading_at_a_front() -> Result<()> {
+    reads_at_a_front(python("clients/python/workload.py")?)
+}
+
+#[test]
+fn ioredis_keeps_reading_at_a_front() -> Result<()> {
+    reads_at_a_front(with_argument(node("clients/node/workload.js")?, "ioredis")?)
+}
+
+#[test]
+fn node_redis_keeps_reading_at_a_front() -> Result<()> {
+    reads_at_a_front(with_argument(node("clients/node/workload.js")?, "node-redis")?)
+}
+
+#[test]
+fn jedis_keeps_reading_at_a_front() -> Result<()> {
+    reads_at_a_front(with_argument(java("java", "clients/java/Workload.java")?, "jedis")?)
+}
+
+#[test]
+fn lettuce_keeps_reading_at_a_front() -> Result<()> {
+    reads_at_a_front(with_argument(java("java", "clients/java/Workload.java")?, "lettuce")?)
+}
+
+/// Before each stop, the reader is shown a front.
+fn reads_through_stops(mut program: Command) -> Result<()> {
+    let mut cluster = start_cluster()?;
+    let owner = shown_node(&cluster, SLOT)?;
+    prepare_reader(&owner, program.arg(&owner))?;
+    let stop = |cluster: &mut TestCluster, address: &str| {
+        cluster.terminate(ProcessId::Node(cluster.node_at(address).context("it is no node")?))
+    };
+    let mut reader = beside_crowd(SLOT, &owner, || {
+        await_shown(&cluster, SLOT, "a front", |it| it != owner)?;
+        let mut reader = StockClient::start(&mut program)?;
+        run_round(&mut reader, "calm")?;
+        let front = shown_node(&cluster, SLOT)?;
+        ensure!(front != owner, "reads need no direct way");
+        under_load(&mut reader, || stop(&mut cluster, &front))?;
+        await_shown(&cluster, SLOT, "another front", |it| it != owner && it != front)?;
+        Ok(reader)
+    })?;
+    under_load(&mut reader, || stop(&mut cluster, &owner))?;
+    cluster.check_alive()
+}
+
+#[test]
+fn go_redis_keeps_reading_when_its_front_and_the_owner_stop() -> Result<()> {
+    reads_through_stops(with_argument(go_redis()?, "--workload")?)
+}
+
+#[test]
+fn ioredis_keeps_reading_when_its_front_and_the_owner_stop() -> Result<()> {
+    reads_through_stops(with_argument(node("clients/node/workload.js")?, "ioredis")?)
 }

@@ -5,6 +5,7 @@
 //! each meets old connections. Every counter has one writer, which checks each value that it is given. The
 //! program prints `OK`, or `ERROR` and what went wrong.
 //! Its keys begin with any `KEY_PREFIX` in its environment, and `WORKS` can name the kinds of work to do.
+//! The work `read` is done only if it alone is named. It requires the key `KEY_PREFIX` to hold `fixed`.
 //!
 //! The order within a pipeline is checked too. But node-redis and Lettuce route and redirect each command by itself, so
 //! theirs is checked only if the line is `calm`, which says that the client's map is up to date. A refresh can also

@@ -351,6 +351,19 @@ fn a_dead_front_s_clients_are_shown_the_owner_though_no_controller_runs() {
 }
 
 #[test]
+#[should_panic(expected = "the writes have not all run")]
+fn known_bug_the_writes_of_a_client_that_closes_unread_at_a_front_do_not_run() {
+    let (mut world, key, front) = cluster_with_fronts();
+    let client = DirectClient::connect_to(&mut world, front);
+    let pipeline = format!("CLIENT REPLY OFF\r\n{}", format!("INCR {key}\r\nPING\r\n").repeat(20));
+    client.send_bytes(&mut world, pipeline.as_bytes());
+    client.hang_up(&mut world);
+    world.wait(1000);
+    let reply = DirectClient::connect(&mut world, &key).ask(&mut world, &["INCR", &key]);
+    assert_eq!(reply, ":22\r\n", "the writes have not all run");
+}
+
+#[test]
 #[should_panic(expected = "the key is found more than once")]
 fn known_bug_a_round_over_all_masters_finds_a_hot_key_twice() {
     let (mut world, key, _) = cluster_with_fronts();
