@@ -186,6 +186,7 @@ class Sender {
     const { call } = request;
     const beganAt = performance.now();
     this.#issuer.prepare(call);
+    call.mayRepeat = !this.hasOtherUser;
     const tries = connection ? this.#startTries(request, connection) : [];
     request.connection = connection;
     request.attempt = tries.at(-1);

@@ -47,6 +47,8 @@ class Call {
   deadline = Number.POSITIVE_INFINITY;
   silentTries = 0;
   hasFailed = false;
+  /** If it could not be sent again after a try that may have run, then that try must last. */
+  mayRepeat = true;
   /** The user of the latest try that was sent. A receipt belongs to its user. @type {string | undefined} */
   user;
   /** Whether the stand-in is sent in its place. */
@@ -111,7 +113,8 @@ class Call {
     if (this.isBarrier && !this.hasTicket) return ONLY_TRY_TIMEOUT_MS;
     if (this.isSettling || !this.blocksForMs) return TRY_TIMEOUT_MS << Math.min(this.silentTries, 3);
     // A repeat of XREAD could miss entries.
-    return TRY_TIMEOUT_MS + (Number.isFinite(this.blocksForMs) || this.isRead ? this.blocksForMs : LONGEST_WAIT_MS);
+    const waitsInFull = Number.isFinite(this.blocksForMs) || this.isRead || !this.mayRepeat;
+    return TRY_TIMEOUT_MS + (waitsInFull ? this.blocksForMs : LONGEST_WAIT_MS);
   }
 
   /** The words that go before the command. */

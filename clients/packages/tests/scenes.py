@@ -58,6 +58,46 @@ def a_write_behind_a_pop_waits_as_long_as_the_pop(table: Table) -> None:
     expect(table.send("BLPOP jobs 0; INCR taken"), ["*", "0"])
 
 
+@scene(
+    only=["valkey-go", "redis-py", "asyncio", "ioredis", "jedis", "lettuce"],
+    at="gateway",
+    open_in=["valkey-go", "ioredis", "jedis", "lettuce"],
+)
+def a_write_behind_a_pop_outlasts_its_ticket(table: Table) -> None:
+    """The lane forgets the write's first number while the pop waits. No pop of a go-redis pipeline waits so long."""
+    forgotten = 0
+
+    def keep_waiting(servers: Servers, request: Request) -> Any:
+        nonlocal forgotten
+        forgotten = time.time_ns() // 1000 + 10_000_000
+        threading.Event().wait()
+
+    def refuse_if_old(servers: Servers, request: Request) -> Any:
+        is_old = request.ticket[1] < forgotten
+        return Error(f"UNCERTAIN forgotten {forgotten:x}") if is_old else servers.run(request)
+
+    table.warm_up()
+    table.servers.keys["jobs"] = ["job"]
+    table.servers.plan("BLPOP", keep_waiting)
+    table.servers.plan("INCR", until(threading.Event(), refuse_if_old))
+    expect(table.send("BLPOP jobs 0; INCR taken"), ["*", "1"])
+
+
+@scene(at="gateway", only=["redis-py", "asyncio", "ioredis"])
+def a_pop_that_could_not_be_sent_again_keeps_waiting(table: Table) -> None:
+    """After the application's own AUTH, a new connection would have another user."""
+
+    def take_long(servers: Servers, request: Request) -> Any:
+        time.sleep(35)
+        return servers.run(request)
+
+    table.warm_up()
+    table.send("AUTH green secret")
+    table.servers.keys["jobs"] = ["job"]
+    table.servers.plan("BLPOP", take_long)
+    expect(table.send("BLPOP jobs 0"), ["*"])
+
+
 @scene()
 def a_pop_with_a_timeout_leaves_a_silent_connection(table: Table) -> None:
     table.servers.keys["jobs"] = ["job"]

@@ -34,6 +34,10 @@ class Logins:
         if len(args) == 3 and args[0] == "AUTH":
             self._has_changed = True
 
+    @property
+    def has_changed(self) -> bool:
+        return self._has_changed
+
     @contextlib.contextmanager
     def repeating(self) -> Iterator[bool]:
         """Tells whether a write that may have run can be sent again."""

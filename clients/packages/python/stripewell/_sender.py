@@ -178,6 +178,9 @@ class Sender:
     async def _run_stage(self, requests: Sequence[Request], watches: Watches | None) -> None:
         calls = [request.call for request in requests]
         self.issuer.begin(calls)
+        if self.logins.has_changed:
+            for call in calls:
+                call.may_repeat = False
         with contextlib.ExitStack() as at_end:
             at_end.callback(self.issuer.end, calls)
             due = requests
@@ -192,8 +195,11 @@ class Sender:
                 for call in calls:
                     if call.is_pending and call.may_have_run and not (may_repeat or call.is_read):
                         call.state = State.GIVEN_UP
+                if any(request.call.has_blocked(began_at) for request in due):
+                    for call in calls:
+                        call.note_wait()
                 due = [requests[position] for position in next_tries(calls)]
-                if not any([request.call.is_patient(began_at) for request in due]):  # noqa: C419, since each is told
+                if not any([request.call.is_patient() for request in due]):  # noqa: C419, since each is told
                     return
                 await self.servers.sleep(pause_after(round_number))
                 if failed or round_number:

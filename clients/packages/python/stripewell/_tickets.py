@@ -160,6 +160,8 @@ class Call:
         self.cause: Exception | None = None
         self.deadline = math.inf
         self.slow_tries = 0
+        # If it could not be sent again after a try that may have run, then that try must last.
+        self.may_repeat = True
         self.may_settle = len(self.keys) == 1 and not (self.is_read or self.is_barrier)
         # Whether the stand-in is sent in its place, and the NOSCRIPT that it is sent for, if that is why.
         self.is_settling = False
@@ -207,7 +209,7 @@ class Call:
         if self.is_settling or not self.blocks_for:
             return TRY_TIMEOUT * ((1 << min(self.slow_tries, 3)) - 1)
         # A repeat of XREAD could miss entries.
-        return LONGEST_WAIT if math.isinf(self.blocks_for) and not self.is_read else self.blocks_for
+        return LONGEST_WAIT if math.isinf(self.blocks_for) and self.may_repeat and not self.is_read else self.blocks_for
 
     @property
     def needs_settling(self) -> bool:
@@ -277,10 +279,21 @@ class Call:
         self.state = State.GIVEN_UP
         self.cause = redis.ResponseError("TRYAGAIN: nothing was changed, and a later command has run")
 
-    def is_patient(self, try_began_at: float) -> bool:
-        """Whether it has time for another try. A wait in good order is no failure, so the time begins anew."""
+    def has_blocked(self, try_began_at: float) -> bool:
+        return HAS_BLOCKED < time.monotonic() - try_began_at < self.blocks_for
+
+    def note_wait(self) -> None:
+        """Its stage has blocked in good order. That is no failure, so the time begins anew.
+
+        A write in doubt is settled, since its lane may forget its number before the pop ahead of it ends.
+        """
+        self.deadline = math.inf
+        self.is_settling |= self.needs_settling and not self.blocks_for
+
+    def is_patient(self) -> bool:
+        """Whether it has time for another try."""
         now = time.monotonic()
-        if math.isinf(self.deadline) or HAS_BLOCKED < now - try_began_at < self.blocks_for:
+        if math.isinf(self.deadline):
             self.deadline = now + PATIENCE
         return now <= self.deadline
 
