@@ -328,3 +328,29 @@ fn a_cache_with_no_spare_host_left_keeps_its_pages() {
     world.wait(40_000);
     assert_eq!(count(&mut world), before);
 }
+
+#[test]
+#[should_panic(expected = "every page has gone")]
+fn known_bug_a_cache_is_emptied_for_room_that_the_other_keys_take_anyway() {
+    let mut world = cluster("3+2", 8, |it| {
+        it.network.latency = millis(1);
+        it.layout.stripes = 16;
+        it.memory_bytes = Some(128 << 10);
+    });
+    world.stop_clients().unwrap();
+    let mut rng = SimRng::new(1);
+    let mut is_stored = |number: &usize| {
+        let words = ["SET", &format!("session:{number}"), &letters(&mut rng, 100)];
+        request(&mut world, &words) == "+OK"
+    };
+    let sessions = (0..).take_while(&mut is_stored).count();
+    for number in 0..sessions / 10 {
+        assert_eq!(request(&mut world, &["DEL", &format!("session:{number}")]), ":1");
+    }
+    set_policy(&mut world, "volatile-lru", "page:");
+    write_pages(&mut world, 0..50, "");
+    world.kill(&[0, 1]);
+    world.wait(40_000);
+    let is_kept = |number| request(&mut world, &["EXISTS", &format!("page:{number}")]) == ":1";
+    assert!((0..50).any(is_kept), "every page has gone");
+}
