@@ -759,7 +759,7 @@ impl Caller {
                 Some(Lesson::Unavailable { .. }) => {}
                 Some(Lesson::LinkInDoubt) => link.retire(),
                 Some(Lesson::AcceptedNumber(number)) => {
-                    self.nodes.ticket_clock.handle_refusal(node, number, self.nodes.clock.now());
+                    self.nodes.handle_refused_number(node, &self.pool, number);
                 }
                 // A watched transaction cannot be sent again, so its client's next try must be declared.
                 Some(Lesson::Publishes) if matches!(part.kind, PartKind::Transaction { .. }) => {

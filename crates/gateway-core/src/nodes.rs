@@ -23,7 +23,7 @@ use crate::shared_reads::SharedReads;
 use crate::silent_nodes::{QUESTION_INTERVAL, SilentNodes, Verdict};
 use crate::socket::SocketTable;
 use crate::tasks::Spawner;
-use crate::tickets::TicketClock;
+use crate::tickets::{Corrections, TicketClock};
 
 pub const NO_NODE: &str = "CLUSTERDOWN the gateway cannot reach the cluster; nothing was changed";
 
@@ -101,6 +101,9 @@ pub struct LinkPool {
     /// When the identity was last tried on a new link, and with what outcome.
     last_check: RefCell<Option<(MonoTime, Result<(), LinkFailure>)>>,
     check: SharedQuestion,
+    /// Whether the login was refused when it was last used for the gateway's questions.
+    is_withdrawn: Cell<bool>,
+    corrections: Corrections,
 }
 
 impl LinkPool {
@@ -265,6 +268,8 @@ impl Nodes {
                 is_open_user: Cell::default(),
                 last_check: RefCell::default(),
                 check: SharedQuestion::default(),
+                is_withdrawn: Cell::default(),
+                corrections: Corrections::default(),
             })
         });
         pool.clone()
@@ -394,7 +399,12 @@ impl Nodes {
     /// What to add to the time for a ticket at `node`. There is none until a node has told the time.
     pub fn ticket_offset_at(self: &Rc<Self>, node: &Address, pool: &Rc<LinkPool>) -> Option<u64> {
         self.check_in_background(pool, CLOCK_INTERVAL);
-        self.ticket_clock.offset_at(node)
+        self.ticket_clock.offset_at(node, &pool.corrections)
+    }
+
+    /// `node` has refused the number in a ticket of the `pool`'s user, and named one that it would take.
+    pub fn handle_refused_number(&self, node: &Address, pool: &LinkPool, accepted: u64) {
+        self.ticket_clock.handle_refusal(node, &pool.corrections, accepted, self.clock.now());
     }
 
     /// Reads the map, unless that is being done, or has been within `interval`.
@@ -426,7 +436,7 @@ impl Nodes {
     async fn has_current_map(self: &Rc<Self>, pool: &Rc<LinkPool>) -> bool {
         let Some(known) = self.map_version.get() else { return false };
         let questions = [ASK_VERSION, ASK_TIME];
-        let replies = self.ask_any(&questions, |address| self.question_link(address, pool)).await;
+        let replies = self.ask_for_all(&questions, pool).await;
         let Ok([version, time]) = replies.as_deref() else { return false };
         let is_current = frames::parse(version).as_integer() == Some(known);
         if is_current {
@@ -438,7 +448,9 @@ impl Nodes {
     fn handle_time(&self, reply: &[u8]) {
         let unix_us = frames::parse(reply).as_integer().and_then(|it| u64::try_from(it).ok());
         if let Some(unix_us) = unix_us {
-            self.ticket_clock.handle_answer(unix_us, self.clock.now());
+            let now = self.clock.now();
+            self.ticket_clock.handle_answer(unix_us, now);
+            self.pools.borrow().values().for_each(|pool| pool.corrections.forget_old(now));
         }
     }
 
@@ -467,7 +479,7 @@ impl Nodes {
         let began = self.clock.now();
         // The version comes first, so that the slots are no older.
         let questions = [ASK_VERSION, &["CLUSTER", "SLOTS"], ASK_TIME];
-        let replies = self.ask_any(&questions, |address| self.question_link(address, pool)).await;
+        let replies = self.ask_for_all(&questions, pool).await;
         self.refreshed_at.set(Some(began));
         let Ok([version, slots, time]) = replies.as_deref() else { return };
         let Some(owners) = parse_owners(slots) else { return };
@@ -479,6 +491,29 @@ impl Nodes {
         if self.owners.replace(owners) != *self.owners.borrow() {
             self.moves.update(|moves| moves + 1);
         }
+    }
+
+    /// Asks what holds for all clients. A client outlives its password, so if the `asker`'s is refused, the other logins
+    /// are tried. A refusal is slow, so those that have had one come last (journal/4141).
+    async fn ask_for_all(
+        self: &Rc<Self>,
+        questions: &[&[&str]],
+        asker: &Rc<LinkPool>,
+    ) -> Result<Vec<Bytes>, LinkFailure> {
+        let is_candidate = |pool: &&Rc<LinkPool>| {
+            Rc::ptr_eq(pool, asker) || matches!(*pool.last_check.borrow(), Some((_, Ok(()))))
+        };
+        let mut pools = Vec::from_iter(self.pools.borrow().values().filter(is_candidate).cloned());
+        pools.sort_by_key(|pool| (pool.is_withdrawn.get(), !Rc::ptr_eq(pool, asker)));
+        for pool in pools {
+            let outcome =
+                self.ask_any(questions, |address| self.question_link(address, &pool)).await;
+            pool.is_withdrawn.set(matches!(outcome, Err(LinkFailure::LoginRefused(_))));
+            if !pool.is_withdrawn.get() {
+                return outcome;
+            }
+        }
+        Err(LinkFailure::NotSent)
     }
 
     /// Asks one node after another, until one answers or refuses the login. Nodes that are silent come last.
@@ -539,3 +574,6 @@ fn parse_owners(reply: &[u8]) -> Option<Vec<Option<Address>>> {
     }
     Some(owners)
 }
+
+#[cfg(test)]
+mod tests;

@@ -143,8 +143,17 @@ pub struct TicketClock {
     offset_us: Cell<Option<u64>>,
     /// By the last three answers. Their median counts, so that one wrong clock misleads nobody.
     samples: Cell<Option<[u64; 3]>>,
-    /// The offset that a node has asked for in a refusal, and when.
-    corrections: RefCell<FxHashMap<Address, (u64, MonoTime)>>,
+}
+
+/// The offset that each node has asked of one login in a refusal, and when. Each user has a floor of its own, so that
+/// holds for no other (journal/4140).
+#[derive(Default)]
+pub struct Corrections(RefCell<FxHashMap<Address, (u64, MonoTime)>>);
+
+impl Corrections {
+    pub fn forget_old(&self, now: MonoTime) {
+        self.0.borrow_mut().retain(|_, (_, at)| now - *at < CORRECTION_LIFETIME);
+    }
 }
 
 impl TicketClock {
@@ -155,7 +164,6 @@ impl TicketClock {
 
     /// A node has told its time.
     pub fn handle_answer(&self, unix_us: u64, now: MonoTime) {
-        self.corrections.borrow_mut().retain(|_, (_, at)| now - *at < CORRECTION_LIFETIME);
         let sample = unix_us.wrapping_sub(now.0);
         let [_, older, old] = self.samples.get().unwrap_or([sample; 3]);
         let mut samples = [older, old, sample];
@@ -166,18 +174,24 @@ impl TicketClock {
     }
 
     /// `node` has refused a number, and named one that it would take.
-    pub fn handle_refusal(&self, node: &Address, accepted: u64, now: MonoTime) {
-        let Some(offset_us) = self.offset_at(node) else { return };
+    pub fn handle_refusal(
+        &self,
+        node: &Address,
+        login: &Corrections,
+        accepted: u64,
+        now: MonoTime,
+    ) {
+        let Some(offset_us) = self.offset_at(node, login) else { return };
         // The other refusals of the same round must not each begin a new client.
         let lead_us = now.0.wrapping_add(offset_us).checked_sub(accepted);
         if lead_us.is_none_or(|lead_us| lead_us > ROUND_US) {
-            self.corrections.borrow_mut().insert(node.clone(), (accepted.wrapping_sub(now.0), now));
+            login.0.borrow_mut().insert(node.clone(), (accepted.wrapping_sub(now.0), now));
         }
     }
 
-    pub fn offset_at(&self, node: &Address) -> Option<u64> {
+    pub fn offset_at(&self, node: &Address, login: &Corrections) -> Option<u64> {
         let offset_us = self.offset_us.get()?;
-        Some(self.corrections.borrow().get(node).map_or(offset_us, |(corrected, _)| *corrected))
+        Some(login.0.borrow().get(node).map_or(offset_us, |(corrected, _)| *corrected))
     }
 }
 
@@ -202,8 +216,9 @@ mod tests {
         for unix_us in [TIME_US, TIME_US / 2, TIME_US + 5] {
             clock.handle_answer(unix_us, now);
         }
-        clock.handle_refusal(&wrong, TIME_US / 2, now);
-        assert_eq!(clock.offset_at(&right), Some(TIME_US - 1000));
-        assert_eq!(clock.offset_at(&wrong), Some(TIME_US / 2 - 1000));
+        let login = Corrections::default();
+        clock.handle_refusal(&wrong, &login, TIME_US / 2, now);
+        assert_eq!(clock.offset_at(&right, &login), Some(TIME_US - 1000));
+        assert_eq!(clock.offset_at(&wrong, &login), Some(TIME_US / 2 - 1000));
     }
 }
