@@ -67,7 +67,10 @@ impl RetrySchedule {
                 || (self.is_blocking && part.next == NextTry::ReceiptOptional)
         });
         let has_advanced = open_count < std::mem::replace(&mut self.open_count, open_count);
-        let has_waited = self.is_blocking && report.ended - report.began > SURE_WAIT_TIME;
+        // A try that began after the timeout has waited only for its node.
+        let mut limits = parts.iter().filter_map(|part| part.wait_limit.as_ref());
+        let may_wait = self.is_blocking && !limits.any(|limit| limit.has_passed(report.began));
+        let has_waited = may_wait && report.ended - report.began > SURE_WAIT_TIME;
         self.fruitless_tries =
             if has_advanced || has_waited { 0 } else { self.fruitless_tries + 1 };
         let is_prompt = !is_refused && self.fruitless_tries < PROMPT_TRIES;
@@ -99,6 +102,8 @@ mod tests {
     use bytes::Bytes;
 
     use super::*;
+    use crate::frames;
+    use crate::wait_limit::WaitLimit;
 
     #[test]
     fn a_blocked_command_gets_its_whole_time_again_at_each_failover() {
@@ -119,5 +124,26 @@ mod tests {
         assert_eq!(after_try(1, 60), Retry::AfterRefresh);
         assert_eq!(after_try(61, 62), Retry::AfterRefresh);
         assert_eq!(after_try(63, 64), Retry::Never);
+    }
+
+    #[test]
+    fn long_tries_do_not_keep_a_blocked_command_going_after_its_timeout() {
+        let (mut schedule, start) = (RetrySchedule::new(1, true), MonoTime(0));
+        let request = frames::request(&["BLPOP", "jobs", "1"]);
+        let wait_limit =
+            frames::with_args(&request, |args| WaitLimit::of("blpop", args, start)).map(Box::new);
+        let lost = [Part { next: NextTry::Later, wait_limit, ..Part::new(None, request, true) }];
+        let retries = [0, 10, 20].map(|began_s| {
+            let began = start + Duration::from_secs(began_s);
+            let report = TryReport {
+                began,
+                ended: began + Duration::from_secs(10),
+                has_skipped: false,
+                has_hung_up: false,
+                is_stopping: false,
+            };
+            schedule.next(&lost, &report)
+        });
+        assert_eq!(retries, [Retry::AfterRefresh, Retry::AfterRefresh, Retry::Never]);
     }
 }

@@ -48,6 +48,10 @@ impl WaitLimit {
         })
     }
 
+    pub fn has_passed(&self, now: MonoTime) -> bool {
+        now >= self.deadline
+    }
+
     /// The same request, with the time that is left.
     pub fn shorten(&self, request: &[u8], now: MonoTime) -> Bytes {
         let left = (self.deadline - now).max(SHORTEST_WAIT);
