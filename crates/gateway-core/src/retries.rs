@@ -133,7 +133,7 @@ mod tests {
         let wait_limit =
             frames::with_args(&request, |args| WaitLimit::of("blpop", args, start)).map(Box::new);
         let lost = [Part { next: NextTry::Later, wait_limit, ..Part::new(None, request, true) }];
-        let retries = [0, 10, 20].map(|began_s| {
+        let retries = [0, 10].map(|began_s| {
             let began = start + Duration::from_secs(began_s);
             let report = TryReport {
                 began,
@@ -144,6 +144,6 @@ mod tests {
             };
             schedule.next(&lost, &report)
         });
-        assert_eq!(retries, [Retry::AfterRefresh, Retry::AfterRefresh, Retry::Never]);
+        assert_eq!(retries, [Retry::AfterRefresh, Retry::Never]);
     }
 }

@@ -26,11 +26,11 @@ fn start() -> (Rc<Nodes>, [Rc<LinkPool>; 2]) {
 
 /// Plays a node that refuses `shop`, and has given every slot to `heir`. Returns how many logins it has refused.
 fn read_map_as(pool: &Rc<LinkPool>, heir: &str, nodes: &Rc<Nodes>, tasks: &mut Executor) -> usize {
-    nodes.clock.advance_to(nodes.clock.now() + Duration::from_secs(1));
     nodes.refresh_in_background(pool, Duration::ZERO);
     let mut refusals = 0;
-    tasks.run();
-    for _ in 0..20 {
+    for _ in 0..100 {
+        nodes.clock.advance_to(nodes.clock.now() + Duration::from_millis(1));
+        tasks.run();
         let sockets = BTreeMap::from_iter(nodes.sockets.by_id.borrow().clone());
         for socket in sockets.values() {
             socket.handle_open(None);
@@ -53,7 +53,6 @@ fn read_map_as(pool: &Rc<LinkPool>, heir: &str, nodes: &Rc<Nodes>, tasks: &mut E
             };
             socket.handle_bytes(reply.as_bytes(), nodes.clock.now());
         }
-        tasks.run();
     }
     refusals
 }
