@@ -98,3 +98,13 @@
 - [1993 A flush trusted an old look at the store](../1993-a-flush-trusted-an-old-look-at-the-store.md). `flush` makes a round of the backup before it deletes.
 - [1994 A restart lifted the refusal beside a flush](../1994-a-restart-lifted-the-refusal-beside-a-flush.md). `restore --lost` is also refused if a flush has opened the lost lanes without emptying them.
 - [1995 Staged keys outlasted their job](../1995-staged-keys-outlasted-their-job.md). `restore` removes the staged keys of any job that has left the map while it ran.
+- [4500 A lost object stayed confirmed](../4500-a-lost-object-stayed-confirmed.md). Each survey now looks for every object that the latest moment of its lanes needs.
+- [4501 A sparse lane was called damaged](../4501-a-sparse-lane-was-called-damaged.md). A restore bounds the pages that a log writes to, and no longer the lane's length.
+- [4502 A stalled restore never ended](../4502-a-stalled-restore-never-ended.md). Only a restore's own reads count as its progress.
+- [4503 A slow bucket slowed no write](../4503-a-slow-bucket-slowed-no-write.md). The wait for a segment follows the store's recent times, and the log's room is given out by degrees.
+- [4504 Throttling failed a restore of files](../4504-throttling-failed-a-restore-of-files.md). An operator's command waits out throttling for every kind of request.
+- [4505 An export was pruned away](../4505-an-export-was-pruned-away.md). A reader whose checkpoint fails lists the store again, and takes a later one if there is one.
+- [4506 RDB files with other endings](../4506-rdb-files-with-other-endings.md). A restore from a directory refuses if it would leave out a file that begins as an RDB file does.
+- [4509 A restore fell short of its moment in silence](../4509-a-restore-fell-short-in-silence.md). `restore --until` and `export --until` warn first if the backup of some slots ends sooner.
+- [4516 One large value held every write](../4516-one-large-value-held-every-write.md). No write waits for the backup's store for over a second at a time, whatever has filled the log.
+- [4517 An object that was cut short](../4517-an-object-that-was-cut-short.md). A survey compares sizes too, and reads each manifest.

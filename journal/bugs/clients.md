@@ -150,3 +150,122 @@
 - [3505 A lost probe passed for an answer](../3505-a-lost-probe-passed-for-an-answer.md). A client that has hung up on a held write counts as still there only once its kernel has acknowledged the probe.
 - [3550 A former owner asks for the cut](../3550-a-former-owner-asks-for-the-cut.md). A planned move no longer calls a write uncertain that the next owner has saved. The former owner asks where the cut fell.
 - [3920 A held watch is answered within a second](../3920-a-held-watch-is-answered-within-a-second.md). An owner holds new watches for 0.7 s after the open ones have ended, and a lane that holds them keeps its turn to be given back. Two narrower cases stay open. *Open.*
+- [4001 A write that was left at a front undid a later one](../4001-a-write-left-at-a-front.md). A write that a front had forwarded ran after its client had left and written again.
+- [4002 A request passed one that a front had redirected](../4002-a-request-passed-one-that-a-front-had-redirected.md). Once a front has redirected a request, that connection's reads of the lane follow it.
+- [4003 A forwarded read lost its session](../4003-a-forwarded-read-lost-its-session.md). A front forwards no read of a client that is in `OPTOUT`, or has asked for `NO-TOUCH`.
+- [4004 A closed client's writes trickled through a front](../4004-a-closed-client-s-writes-trickled-through-a-front.md). A pipeline went through a front at one write in each round trip, and undid later writes for seconds.
+- [4005 A front reused an old reply](../4005-a-front-reused-an-old-reply.md). A reply now answers only the equal reads that directly follow its request.
+- [4006 A search at another front found nothing](../4006-a-search-at-another-front-found-nothing.md). Every front forwards a search for the hot slot's tag.
+- [4007 Replies to fronts had no bound](../4007-replies-to-fronts-had-no-bound.md). An owner queues a long reply for a front only while under 4 MiB is on its way to all of them.
+- [4008 A full owner cut off its fronts' clients](../4008-a-full-owner-cut-off-its-fronts-clients.md). Batches no longer count towards `--max-clients`.
+- [4009 A long value's readers went back and forth](../4009-a-long-value-s-readers-went-back-and-forth.md). A read whose reply no front could carry does not count towards a crowd.
+- [4010 A paused gateway ran the writes that had been given up](../4010-a-paused-gateway-ran-abandoned-writes.md). Before a gateway runs a connection's first input, or its first after a pause, it asks the kernel whether the client has gone.
+- [4011 A node with no map dropped writes in silence](../4011-a-node-with-no-map-dropped-writes-in-silence.md). A connection whose replies are off is closed at any refusal of a write, whoever has made it.
+- [4021 A left pipeline had no claims](../4021-a-left-pipeline-had-no-claims.md). A pipeline that was given up early, or that was merely slow, undid later writes.
+- [4022 Claims knew only the keys that were named](../4022-claims-knew-only-named-keys.md). A left flush or script undid later writes, and a later long script passed a left write.
+- [4023 A closed client's pipeline was cut off](../4023-a-closed-client-s-pipeline-was-cut-off.md). A pipeline with a write now runs to its end, however long ago its client has closed.
+- [4024 A lost handshake passed for a working path](../4024-a-lost-handshake-passed-for-a-working-path.md). No close ends a doubt before the first look at a connection's counts of packets.
+- [4025 A lost acknowledgement passed for a live client](../4025-a-lost-acknowledgement-passed-for-a-live-client.md). This bug is open. Its fix was built, harmed live clients, and was undone.
+- [4026 A gateway's last try outlived its client](../4026-a-gateway-s-last-try-outlived-its-client.md). A write whose client has given up is stopped 0.1 s after its first try, and a node runs nothing of a link that has been reset.
+- [4027 A killed client's write ran late](../4027-a-killed-client-s-write-ran-late.md). A gateway stops the writes of a client that it closes.
+- [4028 A returning node redirected by an old map](../4028-a-returning-node-redirected-by-an-old-map.md). A node that may be taking a lane back asks the heir for any later map, before it sends a request there.
+- [4029 A ticket hid a gateway's write from the guards](../4029-a-ticket-hid-a-gateway-s-write-from-the-guards.md). The guards now judge the command behind a ticket.
+- [4030 Two late writes that leave no trace](../4030-two-late-writes-that-leave-no-trace.md). k4 and k5 have no fix that leaves healthy clients alone. A ticket cures both.
+- [4031 A dead front was shown for ever](../4031-a-dead-front-was-shown-for-ever.md). A node shows a client the owner of a hot slot, if it cannot reach that client's front.
+- [4032 A cut did not count as an absence](../4032-a-cut-did-not-count-as-an-absence.md). A node that has been cut off redirects no `WATCH` of go-redis for 2 s, as after a start or a pause.
+- [4033 A write that changed nothing got no `ASK`](../4033-a-write-that-changed-nothing-got-no-ask.md). A command that may write is refused on a connection that is older than its lane's return, whatever it would change.
+- [4034 An answer to `ASK` had a digest for its script](../4034-an-answer-to-ask-had-a-digest.md). A transaction's fingerprint has a script's digest, whether the script came as text or not.
+- [4035 A lone left write was in no line](../4035-a-lone-left-write-was-in-no-line.md). A gateway claims the key of a lone write too, if its client hangs up on it behind a claim or a long request.
+- [4036 A closed client's write was dropped in a move](../4036-a-closed-client-s-write-was-dropped-in-a-move.md). A gateway tries a closed client's write again for 0.2 s, unless it has had claims or has waited for a long request.
+- [4102 A receipt gave a link several replies](../4102-a-receipt-gave-a-link-several-replies.md). A limited user could forge the replies of a gateway's other clients, and its map.
+- [4103 A receipt passed for a refusal](../4103-a-receipt-passed-for-a-refusal.md). A script's error differed between a node and a gateway, and one that began with `NOSCRIPT` ended the gateway.
+- [4104 Any user closed every subscriber](../4104-any-user-closed-every-subscriber.md). `GATEWAY GAP` asked for the right to `PUBLISH`, but not for a channel.
+- [4105 One user spoiled the receipts of all](../4105-one-user-spoiled-the-receipts-of-all.md). A flood of numbers from the future filled a table for good, and then pushed the floor ahead of the clock.
+- [4106 A reused ticket corrupted a lane](../4106-a-reused-ticket-corrupted-a-lane.md). A merge gave one ticket a note and a receipt, and compaction then repointed the wrong one.
+- [4107 A late reply was old at once](../4107-a-late-reply-was-old-at-once.md). A long reply was dated by its number, so that of a pop which had waited 10 s was dropped as it was saved.
+- [4108 A note came back](../4108-a-note-came-back.md). The note of a blocked pop outlived its fence and its receipt, so that the pop ran late, or twice.
+- [4109 A split multiplied receipts](../4109-a-split-multiplied-receipts.md). Every target got every receipt, so a split by six overfilled tables that had been a third full.
+- [4110 A repeat lacked its script](../4110-a-repeat-lacked-its-script.md). The repeat of a transaction got `[NOSCRIPT]` or null, though it had run.
+- [4111 A gateway gave tickets to the wrong parts](../4111-a-gateway-gave-tickets-to-the-wrong-parts.md). A blocked read kept its ticket, while a share that only read and a transaction with `PUBSUB` had none.
+- [4112 A ticket had no bound](../4112-a-ticket-had-no-bound.md). A ticket could name millions of watches, and a gateway copied them for each slot.
+- [4113 A refused settlement skipped a share](../4113-a-refused-settlement-skipped-a-share.md). After a refused `SETTLE` or `EXEC`, a batch skipped every request with no key, `SHARE` and `STAMP` among them.
+- [4114 A successor walked all sessions](../4114-a-successor-walked-all-sessions.md). `GATEWAY SUCCEED` looked through every client, and was timed as a cheap request.
+- [4115 `MEMORY STATS` showed names](../4115-memory-stats-showed-names.md). Its prefixes showed a limited user the beginnings of other users' keys.
+- [4116 The slow log kept passwords](../4116-the-slow-log-kept-passwords.md). `ACL SETUSER`, `CONFIG SET requirepass` and a nested `ONCE` were logged whole.
+- [4117 A repeat left its connection unchanged](../4117-a-repeat-left-its-connection-unchanged.md). A repeated transaction said that it had subscribed, and a repeated read was not tracked.
+- [4118 A floor named a number that it refused](../4118-a-floor-named-a-number-that-it-refused.md). After a clock had been a day fast, a flush left a lane that took no ticket at all.
+- [4119 A full table forgot a waiter](../4119-a-full-table-forgot-a-waiter.md). Beside thousands of clients, the floor passed a blocked pop before its first note.
+- [4121 Tickets went by the controller's clock](../4121-tickets-went-by-the-controllers-clock.md). With no backup no node reported its clock, so an accepted loss shut tickets out by the controller's own.
+- [4122 A refusal read as a conflict](../4122-a-refusal-read-as-a-conflict.md). Through a gateway, a watched transaction got null for `NOREPLICAS`, so its program spun.
+- [4123 A try with no ticket could not be settled](../4123-a-try-with-no-ticket-could-not-be-settled.md). After `NOREPLICAS` a gateway tried each write with no ticket, and a crash then made it `UNCERTAIN`.
+- [4124 A shortened pop never passed `ASK`](../4124-a-shortened-pop-never-passed-ask.md). A gateway shortened a pop's timeout in each try, and a node lets only the same bytes through after its `ASK`.
+- [4127 Each user has a floor](../4127-each-user-has-a-floor.md). Forgetting a user's receipt raised the floor of all, so one user could hold that at the present, or send it ahead through a reshape.
+- [4128 A sample missed the hog](../4128-a-sample-missed-the-hog.md). Users' shares of the long replies were judged by 64 buckets, which seldom held the eight huge replies that filled the budget.
+- [4129 A new refusal ended an old gateway](../4129-a-new-refusal-ended-an-old-gateway.md). The `NOSCRIPT` that [4110](../4110-a-repeat-lacked-its-script.md) gave a whole transaction met the crash of [4103](../4103-a-receipt-passed-for-a-refusal.md) in a gateway of 0.4.0.
+- [4130 A gap closed unrelated patterns](../4130-a-gap-closed-unrelated-patterns.md). A user with the one channel `lobby` could have the subscribers to `*:alerts` and `lobby-admin:*` closed.
+- [4131 A table with room forgot young receipts](../4131-a-table-with-room-forgot-young-receipts.md). A bucket reused slots that were under the floor before it tried to grow, and a reshape gives every target its source's floor.
+- [4140 A gateway lent one user's floor to all](../4140-a-gateway-lent-one-users-floor-to-all.md). One write of a user whose floor was 140 s ahead gave that lead to every user's tickets at its node.
+- [4141 A withdrawn password blinded a gateway](../4141-a-withdrawn-password-blinded-a-gateway.md). After a change of password, one open client of the old one kept a gateway from the map in a failover.
+- [4142 A pop outlived its timeout at a frozen node](../4142-a-pop-outlived-its-timeout-at-a-frozen-node.md). With no controller and a frozen node, a gateway gave no reply in a minute to a blocking command with a timeout of a second.
+- [4200 A fork deleted keys of other slots](../4200-a-fork-deleted-other-slots-keys.md). **Found by** scripts8-1. A long script added keys while another client wrote keys of the next slot that had just expired. Over 4,400 of 5,000 confirmed keys were gone.
+- [4201 Lua freed the object of a method](../4201-lua-freed-the-object-of-a-method.md). **Found by** scripts8-2. 300,000 items of worth 1 added up to 299,958, and that was saved.
+- [4202 One gate to a key](../4202-one-gate-to-a-key.md). **Found by** scripts8-7. Between `cut-over` and `import --finish`, the source never got some writes of a long script. A set that a script had prolonged was left with one member, and with a list the slot was closed for good.
+- [4204 A key's `expired` came after its `set`](../4204-expired-after-set.md). **Found by** scripts8-4. A long script wrote keys that had expired and were not yet reclaimed. A subscriber got `set` and then `expired` for living keys.
+- [4205 A commit panicked if a tracking client had left](../4205-a-tracker-left-during-a-script.md). **Found by** scripts8-12. The only client with `CLIENT TRACKING BCAST` left while a long script read 50,000 keys. The script got `UNCERTAIN`, and its message was never published.
+- [4207 Two long scripts of one lane blocked each other](../4207-two-scripts-in-one-lane.md). **Found by** scripts8-3. After the first script's answer, a `GET` in its slot waited 22 s, and a `SET` in a third slot 10 s.
+- [4208 A frozen client kept its snapshot](../4208-a-frozen-client-kept-its-snapshot.md). **Found by** scripts8-9. A client stopped reading while its long script ran. Some megabytes later, the lane's writes and scans got no answer, and its keys no longer expired.
+- [4209 With no controller, a journal kept its slot unreadable](../4209-a-journal-with-no-controller.md). **Found by** scripts8-8. A parity died under a journal while no controller ran. A `GET` in the slot got no answer in 30 s.
+- [4210 A journal waited for the rebuild](../4210-a-journal-waited-for-the-rebuild.md). **Found by** k78. An owner died just after a long script, with no spare host and slow repairs. The slot was refused for over 40 s. [3403](../3403-reading-through-a-journal.md#limits) had left the cause open.
+- [4211 A request that met many absent pages never ended](../4211-many-absent-pages.md). **Found by** core8-4. After a death, a script that read 10,000 keys got only `TRYAGAIN`. So did a `ZADD` of 1,000 members.
+- [4212 The messages of a long script held its node](../4212-the-messages-of-a-long-script.md). **Found by** scripts8-5. A script with 1.4 million events made a `PING` wait 450 ms, and one with 500,000 messages had its node declared cut off.
+- [4213 A step of a journal rewrote hundreds of megabytes](../4213-short-items-beside-long-ones.md). **Found by** scripts8-10 and core9-3. A script that added 200 short fields to a hash of values of 1 MB was refused. With 500 fields it was confirmed, and its journal could never be applied.
+- [4221 Three leads on long scripts](../4221-three-leads-on-long-scripts.md). **Found by** the leads of scripts8.
+- [4222 A neighbour starved a script](../4222-a-neighbour-starved-a-script.md). **Found by** scripts9-1 and scripts9-2, as new with [4206](../4206-nothing-waits-for-a-snapshot.md). Beside 80 writes of 200 KB a second in another slot, a script of 0.5 s never ended. An endless one was never stopped for time, since no try lasted long enough.
+- [4223 Two more bugs of these fixes](../4223-two-more-bugs-of-these-fixes.md). **Found by** scripts9-3 and scripts9-4.
+- [4410 Workers that uWSGI had forked shared one id](../4410-forked-workers-shared-an-id.md). Under uWSGI, 0.1% to 0.5% of confirmed increments were missing, with no fault. Found by packages8-1.
+- [4411 A write passed an earlier `FLUSHALL`](../4411-a-write-passed-a-flush.md). `GET`, `INCR`, `FLUSHALL`, `SET ada` all succeeded, and `ada` was gone. Found by packages8-2.
+- [4412 A pop that was given up took a later job](../4412-a-given-up-pop-took-a-later-job.md). `BLPOP` ended as uncertain, and the same client's later `RPUSH` vanished. Found by packages8-3.
+- [4413 go-redis's full duplex sent writes with no ticket](../4413-full-duplex-had-no-tickets.md). After lost replies, a counter was 20 too high. Found by packages8-4.
+- [4414 A repeat ran again as another user](../4414-a-repeat-ran-as-another-user.md). After credentials had passed to another user, one `INCR` left 2. Found by packages8-5.
+- [4415 go-redis reported a transaction that had run as a conflict](../4415-a-transaction-that-ran-was-a-conflict.md). The usual loop added the gold three times. Found by packages8-6.
+- [4416 go-redis published twice](../4416-go-redis-published-twice.md). After a lost reply, a subscriber heard one `Publish` twice. Found by packages8-7.
+- [4417 ioredis swapped writes to one key in a drain](../4417-ioredis-swapped-writes-in-a-drain.md). Lists of 35,000 pushes were out of order in three to nine places. Found by packages8-8.
+- [4418 ioredis ran a transaction without its watch in another slot](../4418-ioredis-dropped-a-watch-of-another-slot.md). The watched key changed, and `EXEC` ran. Found by packages8-9.
+- [4419 Two ways to a client gave no tickets](../4419-two-ways-to-a-client-gave-no-tickets.md). One `INCR` left 2, through `new Redis.Cluster` and through Lettuce's `connectPubSub()`. Found by packages8-10.
+- [4420 valkey-go's `MSetNX` set some of its keys](../4420-msetnx-set-some-keys.md). At a gateway, one key existed, and the other was set all the same. Found by packages8-11.
+- [4421 A drain deadlocked go-redis's automatic pipeline](../4421-a-drain-deadlocked-an-automatic-pipeline.md). Most of 50 callers never returned after one `MOVED`. Found by packages8-12.
+- [4422 A try could wait for ever](../4422-a-try-waited-for-ever.md). Jedis's `SET` of 200 KB to a silent host, and valkey-go's `BLPOP` at a frozen node, never returned. Nor did a pop with no timeout, in any package. Found by packages8-13.
+- [4423 Deep pipelines took quadratic time](../4423-deep-pipelines-took-quadratic-time.md). Pipelines that the libraries finish in seconds took minutes, in Go, ioredis and Lettuce. Found by packages8-14.
+- [4424 Cancelled calls never read the map](../4424-cancelled-calls-never-read-the-map.md). With asyncio and a timeout of 0.5 s, a silent host's keys never came back. Found by packages8-15.
+- [4425 Lettuce asked only its seeds for the map](../4425-lettuce-asked-only-its-seeds.md). Once the seeds were dead or replaced, the next failover was never learnt. Found by packages8-16.
+- [4426 redis-py's script before a later command always failed](../4426-a-script-before-a-later-command-always-failed.md). The script got `TRYAGAIN:` in 20 of 20 pipelines. Found by packages8-17.
+- [4427 ioredis and Lettuce could not send what took over 2 s](../4427-a-slow-upload-never-ended.md). 8 MB at 20 Mbit/s ended as uncertain. Found by packages8-18.
+- [4428 Another caller's deadline tore an `MSET`](../4428-a-fence-tore-a-divided-write.md). At a gateway, an `MSET` ended as uncertain after 30 s, with some of its keys written. Found by packages8-19.
+- [4429 A waiting worker got `MOVED` in its second drain](../4429-a-worker-got-moved-in-its-second-drain.md). `BLPOP jobs 0` raised an error if two drains were over 30 s apart. Found by packages8-20.
+- [4430 A full pool ended a write as uncertain](../4430-a-full-pool-ended-a-write-in-doubt.md). In a cut of 3 s, go-redis gave `ErrUncertain` after 2.1 s. Found by packages8-21.
+- [4431 The packages took a script's own error for a refusal](../4431-a-scripts-error-was-taken-for-a-refusal.md). A script whose error began with `SUPERSEDED` ran about 130 times. Found by packages8-22.
+- [4432 redis-py's `XREADGROUP` failed with an unrelated node](../4432-xreadgroup-failed-with-another-node.md). It raised a connection error, though its owner lived. Found by packages8-23.
+- [4433 Two writes to one key swapped places after lost replies](../4433-two-writes-swapped-after-lost-replies.md). It was suspected, and 10,000 pipelines had not shown it. Scripted servers show it each time. Found by k36.
+- [4434 The next `npm install` broke the package for ioredis](../4434-npm-install-broke-the-package.md). The application could no longer find ioredis. Found by studio8-7.
+- [4435 Closing an idle BullMQ worker reported `UNCERTAIN`](../4435-closing-a-worker-was-uncertain.md). Each `close()` emitted an error. Found by studio8-8.
+- [4436 A pop passed the write that it waited for](../4436-a-pop-passed-the-write-that-it-awaited.md). `LLEN jobs`, `RPUSH jobs`, `BLPOP result` timed out, and two scripts' messages swapped. Found by clients9-3.
+- [4437 A read of another node's key dropped the watch](../4437-a-read-elsewhere-dropped-the-watch.md). redis-py's `transaction()` met conflicts for ever, with no other writer. Found by clients9-4.
+- [4438 A read of over 2 s never ended](../4438-a-slow-read-never-ended.md). An `EVAL_RO` of 3.5 s was sent again every 2 s, and ended as uncertain. Found by clients9-5.
+- [4439 A transaction of ioredis lacked its defined script](../4439-a-transaction-lacked-its-defined-script.md). After a restart, thousands of purchases took the gold and got `NOSCRIPT` for the item. Found by clients9-6.
+- [4440 The packages tried an import's `LOADING` for 30 s](../4440-the-packages-sat-out-an-import.md). The guide's loop for two clusters stalled every call at `go-back`. Found by operator9-1.
+- [4441 A bad argument tore a pipeline of redis-py](../4441-a-bad-argument-tore-a-pipeline.md). The pipeline raised `DataError`, which means that nothing was sent, after its first stage had run. Found by packages8's leads.
+- [4450 redis-py's clients of one pool overflowed the stack](../4450-clients-of-one-pool-overflowed-the-stack.md). After 1,000 clients on one pool with a provider of credentials, each new connection raised `RecursionError`. Found by packages9-4.
+- [4451 ioredis never sent a lost script again](../4451-ioredis-never-sent-a-lost-script-again.md). After `SCRIPT FLUSH`, a defined script with a later command of its key got `TRYAGAIN:` in 20 of 20 pipelines. Found by packages9-1.
+- [4452 A write behind a pop gave up](../4452-a-write-behind-a-pop-gave-up.md). With ioredis and Lettuce, a write behind `BLPOP 0` ended as uncertain, and never ran, if the job took over 64 s. Found by packages9-2.
+- [4453 A pipeline's commands with no key went to random nodes](../4453-commands-with-no-key-went-to-random-nodes.md). Five scripts that named no key ran out of order in 19 of 20 pipelines of ioredis, and in 11 of 20 of redis-py. `SCRIPT LOAD` and `EVALSHA` gave `NOSCRIPT` with ioredis and valkey-go. Found by packages9-3.
+- [4454 A write behind a pop outlived its ticket](../4454-a-write-behind-a-pop-outlived-its-ticket.md). A redis-py pipeline of `BLPOP 0` and `INCR` got `UNCERTAIN forgotten` for the write, when the job took 165 s. Found by packages9-2.
+- [4455 A pop after the application's own AUTH gave up](../4455-a-pop-after-auth-gave-up.md). After an `AUTH` as another user, ioredis's `BLPOP 0` ended as uncertain within 40 s, with no fault. Found by packages9-2. redis-py's did the same.
+- [4510 A crowd of patterns](../4510-a-crowd-of-patterns.md). The homes are worked out once for each map, and subscriptions that wait together share their questions.
+- [4511 Subscribers of a node that was cut off](../4511-subscribers-of-a-node-that-was-cut-off.md). A node closes its subscribers once it has been cut off for 3 s.
+- [4512 A zone died with its messages](../4512-a-zone-died-with-its-messages.md). A member whose link has been silent for 3 s counts as ended, whatever the map says.
+- [4513 ioredis heard shard channels twice](../4513-ioredis-heard-shard-channels-twice.md). A node ends the shard subscriptions of ioredis's own subscriber connections when their slot leaves.
+- [4514 SPUBLISH counted nobody](../4514-spublish-counted-nobody.md). `SPUBLISH` also counts each other node that has subscribers to the channel.
+- [4515 PUBSUB at a gateway](../4515-pubsub-at-a-gateway.md). A gateway asks every master for `PUBSUB`, and adds the answers up.
+- [4519 Events of fields that expire](../4519-events-of-fields-that-expire.md). The commands that give fields an expiry name their own events.
+- [4521 An older ioredis went deaf when its slot moved](../4521-an-older-ioredis-went-deaf-when-its-slot-moved.md). A shard subscriber of ioredis before 6.2 is closed when its slot leaves.
+- [4603 Fresh pages for a crowd of subscribers](../4603-fresh-pages-for-a-crowd-of-subscribers.md). A turn's budget for delivering messages now counts the buffers that it allocates, and not only the bytes that it copies.

@@ -40,3 +40,9 @@
 - [3600 The seeds beside sick hosts](../3600-the-seeds-beside-sick-hosts.md). Seeds that failed beside a sick host had seven causes. Four were bugs and are mended, and three remain as known issues, of which the check now excuses two.
 - [3601 A roll call as the network fills](../3601-a-roll-call-as-the-network-fills.md). A pod whose hosts are all stalling no longer gives a host's keys away after a roll call.
 - [3602 A link that had only timed a stall](../3602-a-link-that-had-only-timed-a-stall.md). A link searches for a relay before it is reported as stalled, whatever it has lately taken for its usual wait.
+- [4125 A gateway waited for ever on a frozen node](../4125-a-gateway-waited-for-ever-on-a-frozen-node.md). A gateway gave a silent link up only once the map had dropped its node, and with no controller the map stands still.
+- [4301 Any n hosts take at most n places](../4301-n-hosts-take-n-places.md). No version of the map may add an heir or a recorder if some n hosts would then take more than n places of the stripe with them.
+- [4302 A bad plan ends no controller](../4302-a-bad-plan-ends-no-controller.md). A controller drops a plan that breaks a rule of the map, and plans again without the stripes at fault.
+- [4304 A slow recorder is better than none](../4304-a-slow-recorder-is-better-than-none.md). Slow and draining nodes record as a last resort, by the same search that finds heirs.
+- [4305 A damaged recorder costs one place](../4305-one-source-for-each-host.md). A return takes at most one place's pages from each host.
+- [4306 Recorders go on after a hiccup](../4306-recorders-go-on.md). Two recorders that are back go on with their last recording, so a pause or a restart adds no layer.

@@ -23,3 +23,6 @@
 - [1602 A lane waits for its files](../1602-a-lane-waits-for-its-files.md). A new lane whose files cannot be made for a shortage takes no message until they can, so a full tmpfs never makes a restart a failure.
 - [1606 A takeover asked for room that it never used](../1606-a-takeover-asked-for-room-it-never-used.md). A restarted owner no longer waits for room to align with tails that it cannot choose, though a cut that nobody has room to keep or retract still waits. *Open.*
 - [1819 A flip in one log cost another lane](../1819-a-flip-in-one-log-cost-another-lane.md). One flipped bit in a lane's log could make a restarted node drop a different, sound lane.
+- [4300 A checksum that stood for a page](../4300-a-checksum-that-stood-for-a-page.md). A restarted layer finds its changed pages by their bytes, since two versions of a page can have one checksum.
+- [4303 A state directory with no descriptor](../4303-a-state-directory-with-no-descriptor.md). A node acts on a vote or a map only once it has recorded that, and its state directory has descriptors of its own.
+- [4312 A flip beyond the last checksum](../4312-a-flip-beyond-the-last-checksum.md). The room at the end of a file of checksums no longer decides whether a restart keeps the lane.

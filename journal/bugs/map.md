@@ -40,3 +40,5 @@
 - [1603 `XDEL` made a stream's copy begin again](../1603-xdel-made-a-copy-begin-again.md). A change of a long stream's state is now logged as that alone, so deleting finished jobs no longer keeps slots closed in a reshape.
 - [3050 A controller that fell behind](../3050-a-controller-that-fell-behind.md). With 4,000 nodes, a controller that was short of CPU time fell minutes behind its sockets, took every node for well, and replaced nobody. Each cost that grew with its own lateness is now gone.
 - [3604 A closed batch that lacked room](../3604-a-closed-batch-that-lacked-room.md). A reshape's target now waits only half a second for memory once its source is closed.
+- [4313 A finished restore barred successors](../4313-a-finished-restore-barred-successors.md). Only a restore or a flush that has closed lanes keeps the nodes from admitting a restarted one.
+- [4508 An emptied etcd had no users](../4508-an-emptied-etcd-had-no-users.md). A controller with a login goes on with none if etcd says that authentication is off.

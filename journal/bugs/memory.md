@@ -44,3 +44,12 @@
 - [2025 What is left for a few large keys](../2025-what-is-left-for-a-few-large-keys.md). Merging stripes does not bring hashes of a megabyte under 1.7x in a small cluster, and the two cures that would both need a new kind of move. *Open.*
 - [2050 A node was filled before it gave its program back](../2050-a-node-was-filled-before-it-gave-its-program-back.md). A node now gives back the pages that only its start needed in the turn in which it gets its first map.
 - [3551 Logs near a node's memory](../3551-logs-near-a-nodes-memory.md). Logs now give their spare room up near `--memory`, and a large log after one quiet tick. Open: bursts on a starved machine can still take a full node past it. *Open.*
+- [4120 Receipts passed twice their budget](../4120-receipts-passed-twice-their-budget.md). Lanes that filled one after another took a whole, a half, a third and so on.
+- [4126 Receipts took a small node past its ratio](../4126-receipts-took-a-small-node-past-its-ratio.md). Every node could keep 12 MiB of receipts, and the least size from which 1.7x is assured had no room for that.
+- [4214 A long script could not delete fields in a full cluster](../4214-deleting-fields-in-a-full-cluster.md). **Found by** scripts8-11. One `HDEL` in each of 3,000 hashes of 2 KB got `OOM`.
+- [4215 A lane counted its raw bytes in 32 bits](../4215-raw-bytes-beyond-four-gib.md). **Found by** core9-2. Sets of similar members take far less than their bytes, so a lane of 280 MiB had over 4 GiB of them. Requests for its other keys then panicked for good.
+- [4216 Any program could start the eviction of sessions](../4216-no-policy-without-prefixes.md). **Found by** the review of seams. `CONFIG SET maxmemory-policy volatile-lru`, which libraries send unasked, covered every key that has an expiry.
+- [4217 LRU evicted the newest keys of a hash tag](../4217-lru-evicted-the-newest-keys.md). **Found by** studio8-3. A burst of 20,000 keys under one tag lost 6,300 to 9,400 of them, while 210,000 idle keys stayed.
+- [4218 A full cache left no room for a rebuild](../4218-a-full-cache-left-no-room-to-rebuild.md). **Found by** studio8-5. Two of ten hosts died and were rebuilt, and then two more. The cluster stayed degraded, though nearly all its keys could have been evicted.
+- [4219 A restore evicted keys that fitted](../4219-a-restore-evicted-keys-that-fitted.md). **Found by** operator8-9. `restore --lost` into a full cache evicted a seventh of all keys, with no client writing.
+- [4220 A journal with no room](../4220-a-journal-with-no-room.md). **Found by** k79, in one seed of 1,700. A full cluster refused every write to a long script's slot. That seed no longer replays, so the simulator's script below stands for it.

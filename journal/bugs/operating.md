@@ -70,3 +70,5 @@
 - [2002 A second cut-over skipped the last step](../2002-a-second-cut-over-skipped-the-last-step.md). A second `cut-over --unsaved-fence` has the append-only files written anew.
 - [3300 Updates beside pods that are not ready](../3300-updates-beside-unready-pods.md). The chart refuses an upgrade that restarts the servers while any of them is not ready.
 - [3552 A cut-over waits for the hangup](../3552-a-cut-over-waits-for-the-hangup.md). `cut-over` returns only once the import has stopped following the source's masters.
+- [4307 The status took recordings for a catch-up](../4307-status-took-recordings-for-a-catch-up.md). Only a living node with the lowest layer of a place counts as catching up.
+- [4518 Settings that were taken in silence](../4518-settings-that-were-taken-in-silence.md). A command refuses its own setting under another command's table, and `true` or `false` for a setting that is no switch.

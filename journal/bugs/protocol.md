@@ -20,3 +20,5 @@
 - [1608 An old lease and a new clock](../1608-an-old-lease-and-a-new-clock.md). A write that stores nothing because its expiry has passed now needs a lease from after that expiry.
 - [1965 Reads of slots that are switching](../1965-reads-of-slots-that-are-switching.md). A closed source that asks its targets whether they have switched could serve most reads in a disaster, but it brought expired keys back, and was not kept. *Open.*
 - [2023 A damaged page fails no request](../2023-a-damaged-page-fails-no-request.md). A large request whose page changes under it is rolled back and runs again, where it got an error or hung its node.
+- [4308 Four waits that needed no controller](../4308-waits-that-needed-no-controller.md). A restarted owner, a returning parity, a closed stand-in and a restarted copy no longer wait for a version of the map that only a controller makes.
+- [4314 A layer sends its pages ahead](../4314-a-layer-sends-ahead.md). On a long path a layer keeps up to eight replies on their way, which shortens a return and does not bound it. *Open.*

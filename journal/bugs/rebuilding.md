@@ -15,3 +15,4 @@
 - [1413 A busy source says so](../1413-a-busy-source-says-so.md). A node tells its peers how long its clients hold its thread, so that they do not take that wait for a full link.
 - [1414 A floor behind the clients' queue](../1414-a-floor-behind-the-clients-queue.md). A repair keeps its floor however long others make the network's queues, and limits only what it adds to them.
 - [3153 Descriptors for the links](../3153-descriptors-for-the-links.md). A node holds up to 96 descriptors back for its links, and gives up its bulk connections when it runs out.
+- [4309 A slow host's room serves repairs](../4309-a-slow-hosts-room.md). Lanes may be moved onto a slow or draining host to make room for an heir, and no lane leaves a slow host while an heir lacks room.

@@ -34,3 +34,9 @@
 - [1967 Torture asked the nodes that it had cut off](../1967-torture-asked-the-nodes-that-it-had-cut-off.md). Torture's check of lost slots now takes its routes only from nodes that can hear of the new map.
 - [2022 Writes that outlasted a slow rebuild](../2022-writes-that-outlasted-a-slow-rebuild.md). The tests of a nearly full cluster beside a returning parity node raced their own writes against a rebuild, and now hold that rebuild once it is half done.
 - [2051 A damaged change added a stripe with no slots](../2051-a-damaged-change-added-a-stripe-with-no-slots.md). A change of the map that adds a serving stripe, and moves no slot, is now rejected as malformed.
+- [4311 Five failing seeds of 0.4.0](../4311-five-seeds-of-0-4-0.md). Of five seeds that fail at b1045864, two showed new bugs, two a bug that has since been mended, and one a known issue.
+- [4507 A test of timeouts failed by chance](../4507-a-test-of-timeouts-failed-by-chance.md). The test pushed over a connection that was older than its node's lanes, and ignored the `ASK` that it could get.
+- [4520 A recorder was blamed for its damage](../4520-a-recorder-was-blamed-for-its-damage.md). The simulator's oracle no longer requires a node to keep a recording that the simulator itself has destroyed.
+- [4601 A process for each real test](../4601-a-process-for-each-real-test.md). CI runs each test of real processes in a process of its own, so a close by one test is never delayed by another.
+- [4602 A test of memory that judged speed](../4602-a-test-of-memory-that-judged-speed.md). `unread_replies_under_tls_stay_within_the_bound` no longer needs a node to answer 900 pipelines within 1.5 s.
+- [4610 Tests that had lost their strictness](../4610-tests-that-had-lost-their-strictness.md). A review of every test changed since 0.4.0 found four that no longer showed all that they had.

@@ -74,3 +74,10 @@
 - [3350: GLIDE scans by the epoch, and two libraries check addresses](../3350-glide-scans-by-the-epoch.md). ## GLIDE's scan
 - [3400 A hub in each pod](../3400-a-hub-in-each-pod.md). In a cluster of over 128 nodes, links that carry messages to another pod begin on a detour through one node of that pod. A message for every node then costs its publisher a third as much, and the cluster has a fifth of the sockets.
 - [3403 Reading through a journal](../3403-reading-through-a-journal.md). A journal that cannot be applied to its lane is applied to a private view, and its slot is read from that.
+- [4020 One rule at every hangup](../4020-one-rule-at-every-hangup.md). Input that has not run when its client hangs up either is dropped from there on, or claims at once all that it could touch.
+- [4100 A receipt knows its origin](../4100-a-receipt-knows-its-origin.md). A receipt keeps its hash slot and a hash of its user in bytes that its reply leaves free, so it follows its keys and costs only its own user.
+- [4101 One table of errors](../4101-one-table-of-errors.md). Nodes and gateways classify errors by one table, and a script whose error begins like one of them has it marked for any client with a ticket.
+- [4206 Nothing waits for a snapshot](../4206-nothing-waits-for-a-snapshot.md). A full snapshot used to hold up every write of its lane until its script had ended. That wait had no deadline, and bred [4207](../4207-two-scripts-in-one-lane.md) and [4208](../4208-a-frozen-client-kept-its-snapshot.md).
+- [4400 One suite of scenes for six packages](../4400-one-suite-of-scenes-for-six-packages.md). The packages' rules are scenes against scripted servers, and every package plays all of them.
+- [4401 A stand-in settles a write that a fence or a repeat cannot](../4401-a-stand-in-settles-a-write.md). A package can learn whether a write has run, and shut it out if it has not, by sending a failing script under the write's ticket.
+- [4402 ioredis and Lettuce keep a queue for each tag, and wake only what waits](../4402-ioredis-and-lettuce-keep-a-queue-for-each-tag.md). Both senders had one backlog, which they sorted and visited whenever anything ended. That was quadratic, and ioredis's knew nothing of tries in flight.

@@ -21,3 +21,4 @@
 - [3003 Direct clients wear off](../3003-direct-clients-wear-off.md). A client becomes direct only if it does not follow a redirection or needs many, and only for as long as it has the need.
 - [3004 The bystanders of a hot key](../3004-the-bystanders-of-a-hot-key.md). The line for a hot key now forms before any bystander has come, and fronts take a crowd of readers off the node.
 - [3404 A gateway judges its own queues](../3404-a-gateway-judges-its-own-queues.md). A gateway runs a node's code over its clients' waiting input, and refuses what is overdue once several clients outrun the cluster.
+- [4000 A front forwards only reads](../4000-a-front-forwards-only-reads.md). Any write, with a ticket or not, sends its client from a front to the owner.

@@ -47,3 +47,5 @@
 - [3405 What the whole suite found](../3405-what-the-whole-suite-found.md). The cache of large blocks is gone again, since two tests of the promises on memory failed with it. A controller's start had a race, and two tests met fronts.
 - [3450 A check of fronts, journals and eviction](../3450-a-check-of-fronts-journals-and-eviction.md). No read at a front was stale, and no saved write was lost or doubled. But a forwarded write could undo a later one, and a front said that its slot had no keys.
 - [3960 The last checks](../3960-the-last-checks.md). An hour of torture failed on a bound that the test had worked out wrongly, and 15 of about 14,000 fresh seeds failed, none with a loss or a wrong answer to a client. The manual is shorter, but not as short as its goals. *Replaced in part by [3970](../3970-fixes-without-their-features.md).*
+- [4203 Seeds that share a lane](../4203-seeds-that-share-a-lane.md). No seed had caught [4200](../4200-a-fork-deleted-other-slots-keys.md) or [4202](../4202-one-gate-to-a-key.md). Their long scripts deleted each key that they added, so no index grew. A lane had a few keys, of which hardly one expired during a script. And no seed had eviction or a live move.
+- [4600 A dropped reply does not compile](../4600-a-dropped-reply-does-not-compile.md). A test can no longer drop a reply by accident. It looks at the reply, requires that it is no error, or names the errors that it allows.
