@@ -126,6 +126,6 @@ What was decided.
 |Backups, and moving in|[23](subjects/backups.md)|[106](bugs/backups.md)|
 |Stored formats and upgrades|[4](subjects/formats.md)|[10](bugs/formats.md)|
 |Operating|[12](subjects/operating.md)|[70](bugs/operating.md)|
-|Testing and measuring|[47](subjects/testing.md)|[38](bugs/testing.md)|
+|Testing and measuring|[48](subjects/testing.md)|[38](bugs/testing.md)|
 |Runs on separate machines|[17](subjects/machines.md)||
 |The code and its documents|[10](subjects/code.md)|[1](bugs/code.md)|

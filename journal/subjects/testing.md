@@ -49,3 +49,4 @@
 - [3960 The last checks](../3960-the-last-checks.md). An hour of torture failed on a bound that the test had worked out wrongly, and 15 of about 14,000 fresh seeds failed, none with a loss or a wrong answer to a client. The manual is shorter, but not as short as its goals. *Replaced in part by [3970](../3970-fixes-without-their-features.md).*
 - [4203 Seeds that share a lane](../4203-seeds-that-share-a-lane.md). No seed had caught [4200](../4200-a-fork-deleted-other-slots-keys.md) or [4202](../4202-one-gate-to-a-key.md). Their long scripts deleted each key that they added, so no index grew. A lane had a few keys, of which hardly one expired during a script. And no seed had eviction or a live move.
 - [4600 A dropped reply does not compile](../4600-a-dropped-reply-does-not-compile.md). A test can no longer drop a reply by accident. It looks at the reply, requires that it is no error, or names the errors that it allows.
+- [4700 What the fixes of 0.4.0 leave open](../4700-what-the-fixes-of-0-4-0-leave-open.md). The recorded check after entries 3970 to 4610, and the leads that have no test yet. [The known issues](../../docs/known-issues.md) have the bugs that were shown. *Open.*
