@@ -12,6 +12,8 @@ One episode had a breach. A subscriber got two scripts' messages for one key in 
 
 One of eight earlier episodes had three needless `UNCERTAIN`s at a gateway, for lost watches. That is not traced either.
 
+The case of stress8-6 took 1.712x on that build, with tickets and 186 MB a node at 6+2. It had passed on an earlier one, so its margin is too small.
+
 ## Seeds
 
 Of 5,000 seeds on a build from midway, four failed, none with a loss. One was a mistake of the check ([4520](4520-a-recorder-was-blamed-for-its-damage.md)). Two are sick hosts and one a partial cut, all untraced.

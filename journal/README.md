@@ -121,7 +121,7 @@ What was decided.
 |Memory|[28](subjects/memory.md)|[51](bugs/memory.md)|
 |Speed|[56](subjects/speed.md)|[2](bugs/speed.md)|
 |Overload|[20](subjects/overload.md)|[15](bugs/overload.md)|
-|Commands and clients|[79](subjects/clients.md)|[267](bugs/clients.md)|
+|Commands and clients|[79](subjects/clients.md)|[268](bugs/clients.md)|
 |Credentials and hostile input|[8](subjects/security.md)|[23](bugs/security.md)|
 |Backups, and moving in|[23](subjects/backups.md)|[106](bugs/backups.md)|
 |Stored formats and upgrades|[4](subjects/formats.md)|[10](bugs/formats.md)|

@@ -269,3 +269,4 @@
 - [4519 Events of fields that expire](../4519-events-of-fields-that-expire.md). The commands that give fields an expiry name their own events.
 - [4521 An older ioredis went deaf when its slot moved](../4521-an-older-ioredis-went-deaf-when-its-slot-moved.md). A shard subscriber of ioredis before 6.2 is closed when its slot leaves.
 - [4603 Fresh pages for a crowd of subscribers](../4603-fresh-pages-for-a-crowd-of-subscribers.md). A turn's budget for delivering messages now counts the buffers that it allocates, and not only the bytes that it copies.
+- [4701 Crowds that write and close at a gateway](../4701-crowds-that-write-and-close-at-a-gateway.md). Since [4020](../4020-one-rule-at-every-hangup.md), a gateway drops unconfirmed writes of such crowds with no fault. Release 0.4.0 passes both loads. *Open.*
