@@ -22,4 +22,4 @@ Any write, with a ticket or not, sends its client from a front to the owner.
 - A machine that writes the hot slot pays one redirection, and one that keeps writing becomes direct: all its reads go to the owner, until 20 s after its last write. Machines are named in 1,024 groups, so it takes its group along.
 - A key that every reader also writes therefore gets nothing from fronts, and is held to one node's rate. In [the event](3201-the-event-on-separate-machines.md) every machine both read and wrote, and fronts served 2 million reads a second. That load now needs gateways, which held it too. This follows from the design, and was not measured again.
 - Pipelines of Jedis and `execAsPipeline` of node-redis hand that redirection to the application, as in any move of a slot.
-- A client that writes at a front and never reads the reply follows no redirection, so its writes do not run. That is [a known issue](../docs/known-issues.md#writes-that-a-client-leaves-unread-at-a-front-do-not-run).
+- A client that writes at a front and never reads the reply follows no redirection, so its writes do not run. So fronts are now [off by default](5100-fronts-are-off-by-default.md).

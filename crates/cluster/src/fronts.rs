@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, HashSlot, LaneRoute, MemberState, NodeId, stable_hash};
+use crate::{ClusterMap, HashSlot, LaneRoute, MemberState, NodeId, ProtocolVersion, stable_hash};
 
 /// Every node ranks all masters for each of these slots, at each version of the map.
 const MAX_FRONTED_SLOTS: usize = 64;
@@ -115,6 +115,12 @@ impl SlotFronts {
 }
 
 impl ClusterMap {
+    /// A node of release 0.4.0 asks for fronts by default, and steers writes to them, which a later front sends back.
+    /// So no slot has fronts while such a node may be a member (journal/5104).
+    pub fn may_have_fronts(&self) -> bool {
+        self.settings.cluster_version >= ProtocolVersion(5)
+    }
+
     /// The fronts of each slot that has any.
     ///
     /// They are masters, and the owner must keep some slot. So every client sees the same masters as without fronts, and

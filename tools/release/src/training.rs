@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use rustix::process::Signal;
 use testkit::certificates::write_tls_files;
-use testkit::command_load::{CommandLoad, KeySet, UNREACHED_READ_RATE, keys};
+use testkit::command_load::{CommandLoad, KeySet, keys};
 use testkit::program::CapturedRun;
 use testkit::{
     ClusterPlan, ProcessId, ReservedPort, TEST_TIMEOUT, TestCluster, raw_client, wait_for,
@@ -78,8 +78,7 @@ const CORES_PER_CLUSTER: usize = 8;
 type Training = fn(ClusterPlan) -> anyhow::Result<()>;
 
 pub fn train(stripewell: &Path) -> anyhow::Result<()> {
-    let node_flags = vec!["--hot-key-reads".to_owned(), UNREACHED_READ_RATE.to_string()];
-    let plan = ClusterPlan { node_flags, ..ClusterPlan::with_default_stripes(stripewell) };
+    let plan = ClusterPlan::with_default_stripes(stripewell);
     let small = ClusterPlan { nodes: 7, ..plan.clone() };
     let kept = ClusterPlan { keeps_lanes: true, ..small.clone() };
     // So many nodes form groups, in which some hold only data and some only parity.

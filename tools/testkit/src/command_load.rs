@@ -20,9 +20,6 @@ use fastrand::Rng;
 use crate::raw_client::{self, RawClient};
 use crate::{ClusterClient, ClusterTarget, Slot, TEST_TIMEOUT};
 
-/// A value for the nodes' `--hot-key-reads`. The load follows no redirection, so none of its keys may get fronts.
-/// With 0 the nodes would not even look for crowds, as they do in a deployment.
-pub const UNREACHED_READ_RATE: u64 = 100_000_000;
 /// A fill sends so many members in a request.
 const MEMBERS_PER_REQUEST: usize = 200;
 /// A fill reads its replies once it has sent this much.

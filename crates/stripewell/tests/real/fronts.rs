@@ -16,13 +16,16 @@ use crate::planned_operations::{run_round, under_load};
 use crate::program::BINARY;
 use crate::stock_clients::{StockClient, go_redis, java, node, python, valkey_go};
 
-const SLOT: Slot = Slot(1234);
+pub const SLOT: Slot = Slot(1234);
 const OTHER_SLOT: Slot = Slot(9876);
 const CROWD_CONNECTIONS: usize = 16;
 
+pub fn with_fronts(plan: ClusterPlan) -> ClusterPlan {
+    ClusterPlan { node_flags: vec!["--hot-key-reads".into(), "200".into()], ..plan }
+}
+
 fn start_cluster() -> Result<TestCluster> {
-    let node_flags = vec!["--hot-key-reads".into(), "200".into()];
-    TestCluster::start(ClusterPlan { node_flags, ..ClusterPlan::new(BINARY) })
+    TestCluster::start(with_fronts(ClusterPlan::new(BINARY)))
 }
 
 fn hot_key(slot: Slot) -> String {
@@ -30,7 +33,7 @@ fn hot_key(slot: Slot) -> String {
 }
 
 /// Where the nodes say that the slot is, once they agree.
-fn shown_node(cluster: &TestCluster, slot: Slot) -> Result<String> {
+pub fn shown_node(cluster: &TestCluster, slot: Slot) -> Result<String> {
     let mut client = ClusterClient::new(&cluster.target(), TEST_TIMEOUT);
     let mut shown = Vec::new();
     for node in cluster.running_nodes() {
@@ -42,7 +45,7 @@ fn shown_node(cluster: &TestCluster, slot: Slot) -> Result<String> {
     Ok(shown.remove(0))
 }
 
-fn await_shown(
+pub fn await_shown(
     cluster: &TestCluster,
     slot: Slot,
     what: &str,
@@ -56,7 +59,7 @@ fn await_shown(
 }
 
 /// Runs `work` while many connections read the hot key at its `owner`. They follow no redirection.
-fn beside_crowd<T>(slot: Slot, owner: &str, work: impl FnOnce() -> Result<T>) -> Result<T> {
+pub fn beside_crowd<T>(slot: Slot, owner: &str, work: impl FnOnce() -> Result<T>) -> Result<T> {
     let is_over = AtomicBool::new(false);
     let read = || -> Result<()> {
         let conns = (0..CROWD_CONNECTIONS).map(|_| RawClient::connect(owner));
@@ -79,13 +82,49 @@ fn beside_crowd<T>(slot: Slot, owner: &str, work: impl FnOnce() -> Result<T>) ->
     })
 }
 
-fn await_fronts_in_status(cluster: &TestCluster) -> Result<()> {
-    wait_for("status to name the fronts", TEST_TIMEOUT, || {
+/// Waits for the line of `status` that names the hot key to be as `wanted`.
+pub fn await_hot_key_in_status(cluster: &TestCluster, wanted: impl Fn(&str) -> bool) -> Result<()> {
+    wait_for("status to name the hot key", TEST_TIMEOUT, || {
         let report = cluster.run(&["status"])?;
         let line = report.lines().find(|it| it.contains(&hot_key(SLOT)));
-        ensure!(line.is_some_and(|it| it.contains("fronts")), "{report}");
+        ensure!(line.is_some_and(&wanted), "{report}");
         Ok(())
     })
+}
+
+fn await_fronts_in_status(cluster: &TestCluster) -> Result<()> {
+    await_hot_key_in_status(cluster, |line| line.contains("fronts"))
+}
+
+/// The value is long, so that the crowd passes the 80 MB/s at which release 0.4.0 gave a key fronts. Those would outlast it.
+#[test]
+fn by_default_a_crowd_changes_nothing_that_another_client_sees() -> Result<()> {
+    let cluster = TestCluster::start(ClusterPlan::new(BINARY))?;
+    let (owner, counter) = (shown_node(&cluster, SLOT)?, SLOT.key("counter"));
+    let mut writer = RawClient::connect(&owner)?;
+    writer.require(&["SET", &hot_key(SLOT), &"x".repeat(12_000)])?;
+    writer.require(&["CONFIG", "SET", "notify-keyspace-events", "KA"])?;
+    beside_crowd(SLOT, &owner, || await_hot_key_in_status(&cluster, |_| true))?;
+
+    let shown = shown_node(&cluster, SLOT)?;
+    let mut subscriber = RawClient::connect(&shown)?;
+    subscriber.require(&["SUBSCRIBE", &format!("__keyspace@0__:{counter}")])?;
+    RawClient::connect(&shown)?.send(&["INCR", &counter], 1)?;
+    wait_for("the unread write to run", TEST_TIMEOUT, || {
+        let reply = RawClient::connect(&shown)?.call(&["GET", &counter])?;
+        ensure!(reply == "1", "the counter is {reply}");
+        Ok(())
+    })?;
+    ensure!(subscriber.exchange(b"")?.ends_with(b"incrby\r\n"));
+
+    let (search, mut finders) = (format!("KEYS {counter}*\r\n"), Vec::new());
+    for address in cluster.addresses() {
+        if RawClient::connect(&address)?.exchange(search.as_bytes())?.starts_with(b"*1") {
+            finders.push(address);
+        }
+    }
+    ensure!(finders == [shown], "the key is found at {finders:?}");
+    Ok(())
 }
 
 /// Runs a program of `planned_operations.rs` with all its keys in a hot slot. One slot gets its fronts under the program's

@@ -12,8 +12,6 @@ use crate::fixture::await_status;
 use crate::program::{BINARY, small_plan, stripewell};
 
 const MIB: u64 = 1 << 20;
-/// Keeps a crowd that reads one key at its owner, which would otherwise redirect most of it.
-pub const NO_FRONTS: [&str; 2] = ["--hot-key-reads", "0"];
 
 /// The bound of a node with little data, by docs/promises.md.
 pub fn promised_bytes(lane_bytes: u64, clients: u64) -> u64 {
@@ -76,8 +74,7 @@ pub fn deaf_clients_at(
 
 #[test]
 fn unread_replies_stay_within_the_bound_and_none_is_lost() -> Result<()> {
-    let node_flags = NO_FRONTS.map(String::from).into();
-    let cluster = TestCluster::start(ClusterPlan { node_flags, ..small_plan() })?;
+    let cluster = TestCluster::start(small_plan())?;
     let value = "x".repeat(4000);
     let mut clients = deaf_clients(&cluster, 200, &value, ("GET", 1), 2000)?;
     let status = await_status(&cluster, "the clients to be counted", |it| {

@@ -15,7 +15,7 @@ use testkit::{ClusterPlan, ProcessId, ReservedPort, TEST_TIMEOUT, TestCluster, w
 
 use crate::credentials::rewrite;
 use crate::flood::during_flood;
-use crate::memory_bound::{NO_FRONTS, check_peak, promised_bytes};
+use crate::memory_bound::{check_peak, promised_bytes};
 use crate::program::{small_plan, stripewell};
 
 /// An authority, and a certificate that it has signed.
@@ -351,7 +351,7 @@ fn unread_replies_under_tls_stay_within_the_bound_when_all_clients_ask_at_once()
 /// Each client sends a pipeline, and reads only its first reply. So many do that `at_once`, and then the next.
 fn leave_replies_unread(at_once: usize, allowed_refusal: Option<&str>) -> Result<()> {
     let certificates = TestCertificates::naming("127.0.0.1")?;
-    let cluster = certificates.cluster_with(&NO_FRONTS)?;
+    let cluster = certificates.cluster()?;
     let (address, value) = (cluster.address(0), "x".repeat(2000));
     let mut writer = certificates.client(&address)?;
     let key = writer.own_key()?;

@@ -2,6 +2,7 @@
 //! A copy of the sources with no git history runs only the tests of `saved_files`.
 
 mod backups;
+mod fronts;
 mod live_move;
 mod refusals;
 mod restarts;
