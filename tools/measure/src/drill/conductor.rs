@@ -14,7 +14,7 @@ use testkit::{ChildProcess, TEST_TIMEOUT, wait_for};
 use super::cluster_status::DrillStatus;
 use super::cues::{CueGiver, CueTaker};
 use super::plan::{
-    ABSENCE, CLIENT_PORT, CONTROLLER_PORT, DrillPlan, Fault, FaultKind, INTERVAL_MS, ONSET,
+    ABSENCE, CALM, CLIENT_PORT, CONTROLLER_PORT, DrillPlan, Fault, FaultKind, INTERVAL_MS, ONSET,
 };
 use super::record::{Act, DrillSetting, LOG_NAME, MachineRecord};
 use super::{loader, valkey};
@@ -22,8 +22,6 @@ use crate::machine::ProcessGroup;
 
 /// Time for a cue to reach every machine.
 const CUE_LEAD: Duration = Duration::from_millis(100);
-/// The calm before each fault.
-const CALM: Duration = Duration::from_secs(3);
 /// `status` may be this far behind, so a fault is watched for at least this long after it has ended.
 const STATUS_LAG: Duration = Duration::from_secs(3);
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
@@ -113,6 +111,8 @@ impl Conductor<'_> {
         self.follow_steps(traffic.unix_ms)?;
         if self.plan.faults_in.is_none() {
             self.inflict_all()?;
+            // The report looks here for the end of what the last fault cost.
+            thread::sleep(if self.plan.faults.is_empty() { Duration::ZERO } else { CALM });
         }
 
         let _end_of_traffic = self.cues.give(CUE_LEAD, &[])?;

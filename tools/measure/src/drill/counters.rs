@@ -126,7 +126,7 @@ pub struct Sample {
     pub levels: NodeLevels,
 }
 
-fn kernel_counts() -> anyhow::Result<Counts> {
+pub fn kernel_counts() -> anyhow::Result<Counts> {
     let cpu = KernelStats::current()?.total;
     let snmp = std::fs::read_to_string("/proc/net/snmp")?;
     let devices = procfs::net::dev_status()?.into_values().filter(|it| it.name != "lo");

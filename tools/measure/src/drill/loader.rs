@@ -111,7 +111,7 @@ impl Loader<'_> {
                     step_start += step.length.as_millis() as u64;
                 }
                 borders.push(step_start);
-                let messages = MessageCheck::start(plan, *index);
+                let messages = (plan.channels > 0).then(|| MessageCheck::start(plan, *index));
                 for _ in plan.strikes() {
                     borders.push(cues.take()?.unix_ms);
                 }
@@ -124,7 +124,7 @@ impl Loader<'_> {
             benchmark.end_run();
             // Wrong answers belong in the record, which is judged later.
             record.phases.push(traffic.join().expect("the benchmark does not panic")?);
-            record.messages = messages?.finish();
+            record.messages = messages?.map(MessageCheck::finish).unwrap_or_default();
             Ok(())
         })
     }

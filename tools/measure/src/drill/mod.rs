@@ -10,6 +10,7 @@ mod cues;
 mod digest;
 mod echoes;
 mod event;
+mod limits;
 mod link_test;
 mod loader;
 mod messages;
@@ -24,6 +25,7 @@ mod sickness;
 mod summary;
 mod threads;
 mod time_table;
+mod toll;
 mod valkey;
 
 use std::path::PathBuf;
@@ -73,7 +75,8 @@ impl DrillCommand {
                 return Ok(());
             }
         };
-        print!("{}\n{}", time_table::text(&outcome), event::table(&outcome));
+        println!("{}", time_table::text(&outcome));
+        print!("{}{}", toll::table(&outcome), event::table(&outcome));
         print!("{}", summary::text(&outcome));
         ensure!(outcome.wrong_answers() == 0, "some answers were wrong");
         Ok(())

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use bench::{LatencyRecorder, RequestStats};
 
 use super::counters::{Counter, Counts};
+use super::link_test::LinkCapacity;
 use super::outcome::{DrillOutcome, stats_of_act};
 use super::plan::Role;
 use super::record::{Act, HostCounts, MachineRecord};
@@ -76,6 +77,10 @@ impl MachinePart<'_> {
     /// The bytes that the server decoded or filled in the whole act.
     pub fn repaired_bytes(&self, act: &Act) -> u64 {
         self.record.growth(act.from_unix_ms, act.to_unix_ms).get(Counter::RepairedBytes) as u64
+    }
+
+    pub fn link(&self) -> LinkCapacity {
+        self.record.link.unwrap_or_default()
     }
 
     pub fn stolen_share(&self) -> f64 {
@@ -179,11 +184,7 @@ impl<'a> Phase<'a> {
         quantile(self.servers.iter().map(|it| it.finished_seconds), share)
     }
 
-    pub fn median_link_bytes_per_s(&self) -> f64 {
-        self.median(|it| it.record.link_bytes_per_s.unwrap_or(0.0))
-    }
-
-    fn median(&self, value: impl Fn(&MachinePart) -> f64) -> f64 {
+    pub fn median(&self, value: impl Fn(&MachinePart) -> f64) -> f64 {
         quantile(self.servers.iter().map(value), 0.5)
     }
 
@@ -223,10 +224,10 @@ impl<'a> Phase<'a> {
         };
         let stolen = part.stolen_share();
         let is_robbed = stolen > MUCH_STOLEN && stolen > 2.0 * self.median(|it| it.stolen_share());
-        let link = part.record.link_bytes_per_s.unwrap_or(0.0);
+        let link = |it: &MachinePart| it.link().bytes_per_s;
         if work(part) > UNUSUAL_FACTOR * self.median(work) {
             Some(Delay::MoreWork)
-        } else if is_robbed || link * UNUSUAL_FACTOR < self.median_link_bytes_per_s() {
+        } else if is_robbed || link(part) * UNUSUAL_FACTOR < self.median(link) {
             Some(Delay::SlowerMachine)
         } else {
             part.is_judged.then_some(Delay::Fault)

@@ -17,6 +17,8 @@ pub const CONTROLLER_PORT: u16 = 6999;
 pub const INTERVAL_MS: u64 = 1000;
 /// How long a pause lasts, and how long a crashed server stays down.
 pub const ABSENCE: Duration = Duration::from_secs(5);
+/// The calm before each fault.
+pub const CALM: Duration = Duration::from_secs(3);
 /// The first part of a sickness, which is reported apart.
 pub const ONSET: Duration = Duration::from_secs(5);
 
@@ -90,8 +92,8 @@ pub struct DrillPlan {
     /// Give all loaders one Zipf law, and not one each
     #[arg(long)]
     pub one_law: bool,
-    /// Each loader publishes 50 messages a second to this many channels. Every node that has one of their slots links to all other nodes
-    #[arg(long, default_value_t = 512, value_parser = clap::value_parser!(u64).range(1..))]
+    /// Each loader publishes 50 messages a second to this many channels, and subscribes to them by a pattern. With 0 it does neither. Every node that has one of their slots links to all other nodes
+    #[arg(long, default_value_t = 512)]
     pub channels: u64,
     /// Multiples of --rate to offer before the faults, such as 0.5x10s,2x15s. With @EXPONENT, a step has a --zipf of its own
     #[arg(long, value_delimiter = ',', value_name = "FACTORxTIME[@EXPONENT]")]

@@ -9,6 +9,7 @@ use bench::{HostTally, LatencyRecorder, PhaseReport};
 use serde::{Deserialize, Serialize};
 
 use super::counters::{Counts, Sample};
+use super::link_test::LinkCapacity;
 use super::messages::MessageCounts;
 use super::plan::Role;
 
@@ -21,8 +22,8 @@ pub struct MachineRecord {
     pub name: String,
     pub role: Role,
     pub samples: Vec<Sample>,
-    /// What plain TCP brought a server, while every server sent to a few others.
-    pub link_bytes_per_s: Option<f64>,
+    /// Only a server has this.
+    pub link: Option<LinkCapacity>,
     /// A loader's loading, its traffic, and its reading back, as far as it got.
     pub phases: Vec<PhaseReport>,
     pub windows: Vec<LoaderWindow>,
@@ -118,7 +119,7 @@ impl MachineRecord {
             name: name.to_owned(),
             role,
             samples: Vec::new(),
-            link_bytes_per_s: None,
+            link: None,
             phases: Vec::new(),
             windows: Vec::new(),
             messages: MessageCounts::default(),

@@ -24,7 +24,7 @@ pub fn play(plan: &DrillPlan, index: usize, record: &mut MachineRecord) -> anyho
     let mut cues = CueTaker::join(plan)?;
 
     cues.take()?.sleep_until_due();
-    record.link_bytes_per_s = Some(link_test.run(&plan.servers, index)?);
+    record.link = Some(link_test.run(&plan.servers, index)?);
 
     cues.take()?.sleep_until_due();
     let state_dir = new_state_dir()?;

@@ -4,8 +4,10 @@ use bench::PROMPT_WITHIN;
 
 use super::counters::Counter;
 use super::digest;
+use super::link_test::LinkCapacity;
 use super::messages::MessageCounts;
 use super::outcome::{DrillOutcome, Span};
+use super::phases::quantile;
 use super::plan::{INTERVAL_MS, Role};
 use crate::figure::rounded;
 
@@ -15,19 +17,24 @@ const COLUMNS: &str = "|act|s|offered|good reads|good writes|good %|read p99 ms|
 
 pub fn text(outcome: &DrillOutcome) -> String {
     let DrillOutcome { conductor, loading, traffic, read_back, .. } = outcome;
-    let mut links = Vec::from_iter(outcome.machines.iter().filter_map(|it| it.link_bytes_per_s));
-    links.sort_by(f64::total_cmp);
-    let mib = |bytes: Option<&f64>| rounded(bytes.unwrap_or(&0.0) / f64::from(1 << 20));
+    let of_links = |figure: fn(LinkCapacity) -> f64| {
+        let figures = || outcome.machines.iter().filter_map(|it| it.link).map(figure);
+        let [median, least, most] =
+            [0.5, 0.0, 1.0].map(|share| rounded(quantile(figures(), share)));
+        format!("{median} ({least} to {most})")
+    };
     let messages = |count: fn(MessageCounts) -> usize| {
         outcome.machines.iter().map(|it| count(it.messages)).sum::<usize>()
     };
 
     let mut lines = vec![
         format!(
-            "Plain TCP: {} MiB/s ({} to {}). Formed in {:.1} s, loaded in {:.1} s.",
-            mib(links.get(links.len() / 2)),
-            mib(links.first()),
-            mib(links.last()),
+            "Plain TCP: {} MiB/s, for {} CPU seconds a GB. Small packets: {} a second, for {} µs each. \
+             Formed in {:.1} s, loaded in {:.1} s.",
+            of_links(|it| it.bytes_per_s / f64::from(1 << 20)),
+            of_links(|it| it.cpu_seconds_per_byte * 1e9),
+            of_links(|it| it.packets_per_s),
+            of_links(|it| it.cpu_seconds_per_packet * 1e6),
             conductor.forming.seconds(),
             conductor.loading.seconds(),
         ),

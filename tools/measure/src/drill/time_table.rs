@@ -5,16 +5,12 @@ use std::collections::BTreeMap;
 use bench::LatencyRecorder;
 
 use super::counters::{Counter, Counts};
+use super::limits::{ClientLoad, Hardware, PARITY_LANES};
 use super::outcome::{DrillOutcome, stats_of_act};
 use super::phases::{self, Delay, MachinePart, Phase, PhaseKind, pending_at_end, quantile};
 use super::record::HostCounts;
 use crate::figure::rounded;
 use crate::load::MEAN_PAIR_BYTES;
-
-/// A drill runs at the default code, 6+2, and at the benchmark's default share of reads.
-const DATA_LANES: f64 = 6.0;
-const PARITY_LANES: f64 = 2.0;
-const READ_SHARE: f64 = 0.77;
 
 const COLUMNS: [&str; 11] = [
     "phase",
@@ -69,13 +65,9 @@ fn row(outcome: &DrillOutcome, phase: &Phase) -> [String; COLUMNS.len()] {
     ]
 }
 
-/// Every limit is that of links as fast as the median server's was under plain TCP.
 fn result_and_limit(outcome: &DrillOutcome, phase: &Phase) -> (String, String) {
     let Phase { act, stats, servers, .. } = phase;
-    let all_links = phase.median_link_bytes_per_s() * servers.len() as f64;
-    let pair_bytes = MEAN_PAIR_BYTES as f64;
-    // A read's value leaves a server once, and a write's once for each parity.
-    let sent_per_request = pair_bytes * (READ_SHARE + (1.0 - READ_SHARE) * PARITY_LANES);
+    let hardware = Hardware::of(phase);
     let seconds = |seconds| format!("{} s", rounded(seconds));
     let gigabytes = |bytes: f64| format!("{} GB", rounded(bytes / 1e9));
     match phase.kind {
@@ -83,7 +75,7 @@ fn result_and_limit(outcome: &DrillOutcome, phase: &Phase) -> (String, String) {
         PhaseKind::Loading | PhaseKind::ReadingBack => {
             let is_loading = phase.kind == PhaseKind::Loading;
             let bytes = if is_loading {
-                pair_bytes * stats.answered() as f64
+                MEAN_PAIR_BYTES as f64 * stats.answered() as f64
             } else {
                 stats.found_bytes as f64
             };
@@ -95,7 +87,7 @@ fn result_and_limit(outcome: &DrillOutcome, phase: &Phase) -> (String, String) {
                 seconds(last_unix_ms.saturating_sub(act.from_unix_ms) as f64 / 1e3),
                 rounded(100.0 * stats.answered() as f64 / outcome.conductor.setting.keys as f64),
             );
-            (result, seconds(copies * bytes / all_links))
+            (result, seconds(hardware.seconds_to_send(copies * bytes)))
         }
         PhaseKind::Step => {
             let answered = rounded(stats.answered() as f64 / act.seconds());
@@ -105,7 +97,7 @@ fn result_and_limit(outcome: &DrillOutcome, phase: &Phase) -> (String, String) {
                 let [reads, writes] = [&cooler.reads, &cooler.writes].map(percentiles_ms);
                 result += &format!("; the cooler keys' reads took {reads}, and writes {writes}");
             }
-            (result, format!("{} a second", rounded(all_links / sent_per_request)))
+            (result, hardware.serving().describe(rounded))
         }
         PhaseKind::Fault => {
             let done = servers.iter().map(|it| it.repaired_bytes(act)).sum::<u64>() as f64;
@@ -117,10 +109,10 @@ fn result_and_limit(outcome: &DrillOutcome, phase: &Phase) -> (String, String) {
             }
             let result =
                 format!("{} of {} rebuilt in {took}", rounded(done / 1e9), gigabytes(done + left));
-            let pod_share =
-                (servers.len() + act.victims.len()) as f64 / outcome.servers().count() as f64;
-            let spare = all_links - pod_share * act.rate * sent_per_request;
-            (result, seconds(DATA_LANES * (done + left) / spare.max(1.0)) + " for all")
+            let limits = hardware.rebuilding(done + left, &ClientLoad::before(phase));
+            let time =
+                |limit: f64| if limit.is_finite() { seconds(limit) } else { "never".to_owned() };
+            (result, limits.describe(time))
         }
     }
 }
@@ -253,7 +245,7 @@ pub fn machines(outcome: &DrillOutcome) -> String {
         LinkRefusals,
     ];
     let mut text =
-        "phase,machine,pod,judged,finished_s,link_bytes_per_s,reads,late_reads,writes,late_writes,\
+        "phase,machine,pod,judged,finished_s,link_bytes_per_s,link_packets_per_s,reads,late_reads,writes,late_writes,\
                     failed,left_out,echoes,late_echoes,node_write_p50_us,node_write_p99_us"
             .to_owned();
     text.extend(TIMES.iter().chain(&RATES).map(|counter| format!(",{counter:?}")));
@@ -277,7 +269,8 @@ pub fn machines(outcome: &DrillOutcome) -> String {
             let cells = [
                 f64::from(part.is_judged),
                 part.finished_seconds,
-                record.link_bytes_per_s.unwrap_or(0.0),
+                part.link().bytes_per_s,
+                part.link().packets_per_s,
             ]
             .into_iter()
             .chain(counts.map(|count| count as f64))
