@@ -33,7 +33,7 @@ Twelve callers then sent random pipelines through each package, while the same s
 - Lettuce followed a redirection although a later write had run with its reply lost. It now follows one only while nothing flies behind it (`nor_does_it_if_the_later_reply_is_lost`).
 - Jedis chose a node for each request of a try, so one slot's writes could go to two nodes. By reading, redis-py could too, if another thread changed the map meanwhile (`one_try_sends_a_slots_writes_to_one_node`).
 - The stand-in for a pop of valkey-go had no deadline (`a_pop_that_is_settled_has_a_deadline_too`).
-- valkey-go's one redirection still swaps two writes if the lane goes back before it is followed. That is open. The library takes a limit of 0 for no limit, and a dedicated connection serves one slot. What is left is to send to each node's own client, by a second map of slots in the package.
+- valkey-go's one redirection still swaps two writes if the lane goes back before it is followed. [5110](5110-valkey-go-swapped-two-writes.md) has the fix.
 
 ## Wrong guesses
 

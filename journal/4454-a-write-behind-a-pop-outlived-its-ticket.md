@@ -12,7 +12,7 @@ The pop's resending (journal 4422) leaves the write in doubt, so it could take n
 
 In Python, each such wait is followed by the write's stand-in, ahead of the pop. The write then takes a new number. Holding the write until the pop ends would be simpler, but at the nodes the pop may be waiting for that write.
 
-The packages for valkey-go, ioredis, Jedis and Lettuce still have the bug. In ioredis and Lettuce the stand-in would wait behind the pop, unless the pop's next try waited for it.
+The other packages followed in [5112](5112-the-calls-behind-a-pop-are-settled.md).
 
 ## What it costs
 
@@ -20,4 +20,4 @@ One script for each such write, in every second wait.
 
 ## The test
 
-`a_write_behind_a_pop_outlasts_its_ticket`, in `clients/packages/tests/scenes.py`.
+`the_calls_behind_a_pop_outlast_their_tickets`, in `clients/packages/tests/scenes.py`.

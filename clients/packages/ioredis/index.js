@@ -9,6 +9,7 @@ const ioredis = require("ioredis");
 const { isForLibrary, Sender } = require("./sender.js");
 const { CONNECT_TIMEOUT_MS, UncertainError } = require("./tickets.js");
 const { Try } = require("./tries.js");
+const { userOf } = require("./words.js");
 
 /** @typedef {import("./tries.js").Command} Command */
 
@@ -60,8 +61,8 @@ function noteDisconnection(client, reconnect) {
 
 /** @type {(client: Redis | Cluster, command: Command, usualUser: string | undefined) => void} */
 function noteLogin(client, { name, args }, usualUser) {
-  const isLogin = args.length === 2 && name.toLowerCase() === "auth";
-  if (isLogin && String(args[0]) !== (usualUser || "default")) senderOf(client).hasOtherUser = true;
+  const user = userOf(name.toLowerCase(), args);
+  if (user !== undefined && user !== (usualUser || "default")) senderOf(client).hasOtherUser = true;
 }
 
 class Gateway {

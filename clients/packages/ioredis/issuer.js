@@ -52,7 +52,9 @@ class Issuer {
    */
   standInsBefore(call) {
     if (this.#left.size === 0 || call.isRead || call.left) return [];
-    return [...call.keys.keys()].flatMap((tag) =>
+    // A script that names no key may write any.
+    const tags = call.hasTicket && call.keys.size === 0 ? this.#left.keys() : call.keys.keys();
+    return [...tags].flatMap((tag) =>
       (this.#left.get(tag) ?? [])
         .filter((left) => call.blocksForMs || left.series !== this.#series || left.number > this.#series.fence)
         .map((left) =>

@@ -85,8 +85,8 @@ class Phase {
 
 class Turn {
   phase = new Phase("");
-  /** Its requests that have had no try. @type {Entries} */
-  unsent = new Line();
+  /** Its requests that have not ended. @type {Entries} */
+  entries = new Line();
   /** Its last request that blocks. @type {Entry | undefined} */
   lastPop;
   /** A flush of this turn may yet arrive, and would delete its later writes. */
@@ -106,6 +106,10 @@ class Order {
   #flushPhase = new Phase("");
   /** @type {Entries} */
   #unsentMessages = new Line();
+  /** A stand-in for one of these would wait behind any pop that was sent before it. @type {Set<Entry>} */
+  #overdue = new Set();
+  /** The pops that wait for that. @type {Entry[]} */
+  #heldPops = [];
   #sequence = 0;
   /** The entries to look at, which are kept here so that a long chain needs no deep stack. @type {Entry[]} */
   #offered = [];
@@ -136,7 +140,7 @@ class Order {
     entry.obstacles = obstacles;
     this.#turn.phase = this.#turn.phase.take(entry, call.phase);
     this.#flushPhase = this.#flushPhase.take(entry, call.isFlush ? "flush" : "");
-    this.#turn.unsent.add(entry);
+    this.#turn.entries.add(entry);
     entry.pop = this.#turn.lastPop;
     if (call.blocksForMs) this.#turn.lastPop = entry;
     if (call.name.endsWith("publish")) this.#unsentMessages.add(entry);
@@ -170,6 +174,7 @@ class Order {
   tried(request) {
     const entry = /** @type {Entry} */ (this.#entries.get(request));
     entry.state = "held";
+    if (request.call.isOverdue) this.#overdue.add(entry);
     for (const queue of entry.queues) {
       queue.flying--;
       queue.isTroubled ||= request.call.isPending;
@@ -181,6 +186,7 @@ class Order {
     }
     if (!request.call.isPending) this.#end(entry);
     for (const queue of entry.queues) if (queue.isTroubled && queue.flying === 0) this.#recover(queue);
+    if (!request.call.isOverdue) this.#leaveOverdue(entry);
   }
 
   #endTurn() {
@@ -230,15 +236,14 @@ class Order {
     if (entry.state !== "held" || entry.obstacles > 0) return;
     if (entry.turn.isCutShort && call.isPending) call.giveUp("since an earlier command has failed");
     if (!call.isPending) return this.#end(entry);
-    const { pop } = entry;
-    if (pop && (pop.state === "held" || (pop.state === "flying" && pop.request.call.isSettling))) {
-      pop.followers.push(entry);
+    const passed = this.#mustNotPass(entry);
+    const waiters = call.blocksForMs && this.#overdue.size > 0 ? this.#heldPops : passed?.followers;
+    if (waiters) {
+      waiters.push(entry);
       entry.obstacles++;
       return;
     }
-    // Such a call passes no earlier one of any tag, since it may publish news of that call, or wait for its effects.
-    const followsAll = !call.hasTicket || call.blocksForMs || (call.mayPublish && this.#isOneServer);
-    if (followsAll && (entry.turn.unsent.before(entry) || this.#unsentMessages.before(entry))) return;
+    if (this.#unsentMessages.before(entry)) return;
     const behind = [];
     for (const queue of entry.queues) {
       const earlier = queue.entries.before(entry);
@@ -248,6 +253,36 @@ class Order {
     if (!this.#send(entry, behind)) return;
     for (const queue of entry.queues) this.#offer(queue.entries.after(entry));
     this.#leaveUnsent(entry);
+  }
+
+  /**
+   * An earlier entry of its turn, of any tag, that has no try on its way and that this one must follow.
+   * @param {Entry} entry
+   */
+  #mustNotPass(entry) {
+    if (entry.pop && isUnsent(entry.pop)) return entry.pop;
+    if (!this.#followsAll(entry)) return undefined;
+    const { entries } = entry.turn;
+    for (let earlier = entries.before(entry); earlier; earlier = entries.before(earlier)) {
+      if (isUnsent(earlier)) return earlier;
+      // That one has been sent behind all the others.
+      if (this.#followsAll(earlier)) break;
+    }
+    return undefined;
+  }
+
+  /**
+   * Such a call passes no earlier one of any tag, since it may publish news of that call, or wait for its effects.
+   * @param {Entry} entry
+   */
+  #followsAll({ request: { call } }) {
+    return !call.hasTicket || call.blocksForMs > 0 || (call.mayPublish && this.#isOneServer);
+  }
+
+  /** @param {Entry} entry */
+  #leaveOverdue(entry) {
+    if (!this.#overdue.delete(entry) || this.#overdue.size > 0) return;
+    for (const pop of this.#heldPops.splice(0)) this.#release(pop);
   }
 
   /** @type {(entry: Entry, behind: Request[]) => boolean} */
@@ -261,11 +296,9 @@ class Order {
   /** @param {Entry} entry */
   #leaveUnsent(entry) {
     for (const follower of entry.followers.splice(0)) this.#release(follower);
-    for (const line of [entry.turn.unsent, this.#unsentMessages]) {
-      const wasFirst = line.first === entry;
-      line.delete(entry);
-      if (wasFirst) this.#offer(line.first);
-    }
+    const wasFirst = this.#unsentMessages.first === entry;
+    this.#unsentMessages.delete(entry);
+    if (wasFirst) this.#offer(this.#unsentMessages.first);
   }
 
   /** @param {Entry} entry */
@@ -274,6 +307,7 @@ class Order {
     entry.state = "ended";
     entry.turn.isCutShort ||= call.isFlush && call.mayHaveRun;
     this.#entries.delete(entry.request);
+    entry.turn.entries.delete(entry);
     const followers = entry.queues.map((queue) => queue.entries.after(entry));
     for (const queue of entry.queues) {
       queue.entries.delete(entry);
@@ -282,6 +316,7 @@ class Order {
     this.#actions.finish(entry.request);
     for (const follower of followers) this.#offer(follower);
     this.#leaveUnsent(entry);
+    this.#leaveOverdue(entry);
     for (let phase of entry.phases) {
       for (phase.unfinished--; phase.hasEnded && phase.next?.waiters; phase = phase.next) {
         const { waiters } = phase.next;
@@ -327,6 +362,14 @@ class Order {
       this.#send(entry, []);
     }
   }
+}
+
+/**
+ * Whether it has yet to be sent, or sent again. A stand-in does not count.
+ * @param {Entry} entry
+ */
+function isUnsent({ state, request }) {
+  return state === "held" || (state === "flying" && request.call.isSettling);
 }
 
 /**

@@ -174,7 +174,7 @@ class Sender {
     for (const call of standIns) {
       const command = new ioredis.Command("eval", call.standInArgs(), {}, () => {});
       this.#order.hold(request);
-      this.#order.addAside({ call, commands: [command], slot: request.slot, follower: request });
+      this.#order.addAside({ call, commands: [command], slot: this.#servers.slotOf(command), follower: request });
     }
     if (standIns.length > 0) return false;
     this.#try(request, connection);
@@ -231,7 +231,7 @@ class Sender {
   #afterFailure(request, tookMs) {
     const { call } = request;
     call.hasFailed = true;
-    call.isPatient(tookMs, request.attempt?.isBehindPop);
+    call.noteWait(tookMs, Boolean(request.attempt?.isBehindPop));
     if (call.name === "watch") {
       // A WATCH that was sent again could land after a read that it should guard. So it counts as made and then lost:
       // the EXEC names it, gets null, and the application begins again.

@@ -31,6 +31,8 @@ const NOT_RUN = "NOTRUN the script has not run";
 // This script settles a write when it is sent under that write's ticket. It gets the write's receipt, or leaves a
 // receipt of its own, after which the write cannot run.
 const STAND_IN = `return redis.error_reply('${NOT_RUN}')`;
+// A node of 0.4.0 that runs no scripts leaves the second of these as that receipt.
+const SHUT_OUT = /^(NOTRUN |ERR scripts are turned off)/;
 
 /** The request may or may not have run. */
 class UncertainError extends Error {
@@ -53,6 +55,8 @@ class Call {
   user;
   /** Whether the stand-in is sent in its place. */
   isSettling = false;
+  /** Whether that is because it has waited behind a pop, where its lane may forget its number. */
+  isOverdue = false;
   /** The NOSCRIPT that the stand-in is sent for, if that is why. @type {Error | undefined} */
   missingScript;
   /** The given-up write that this call is only a stand-in for. @type {Call | undefined} */
@@ -164,10 +168,10 @@ class Call {
       this.hint = Number.parseInt(number[2], 16);
       this.isAhead = number[1] === "ERR ticket ahead";
       this.state = this.mayHaveRun ? "given up" : "needs new number";
-    } else if (text.startsWith(NOT_RUN) && this.missingScript) {
+    } else if (SHUT_OUT.test(text) && this.missingScript) {
       this.cause = this.missingScript;
       this.#settle("given up");
-    } else if (isSuperseded || (text.startsWith(NOT_RUN) && this.mayHaveRun)) {
+    } else if (isSuperseded || (SHUT_OUT.test(text) && this.mayHaveRun)) {
       // The number is shut out, by a fence or by the stand-in. A try that had run would have left its receipt.
       this.hint = 0;
       this.isAhead = false;
@@ -175,7 +179,7 @@ class Call {
     } else if (LASTING_REFUSAL.test(text)) {
       // If the user may run no scripts, the write itself is sent again.
       this.#tryAgainIf(this.isSettling && !this.missingScript);
-      this.isSettling = false;
+      this.isOverdue = this.isSettling = false;
       this.maySettle = false;
     } else if (text.startsWith("NOSCRIPT") && this.name.startsWith("evalsha") && this.mayHaveRun) {
       this.missingScript = error;
@@ -198,13 +202,19 @@ class Call {
   }
 
   /**
-   * Whether it has time for another try. A wait in good order is no failure, so the time begins anew.
-   * @param {number} tryTookMs
+   * Hears how long a try that has failed took. A wait in good order is no failure, so the time begins anew.
+   * @param {number} tookMs
    * @param {boolean} wasBehindPop Whether the try had to wait for a call that blocks.
    */
-  isPatient(tryTookMs = 0, wasBehindPop = false) {
-    const hasBlocked = HAS_BLOCKED_MS < tryTookMs && (wasBehindPop || tryTookMs < this.blocksForMs);
+  noteWait(tookMs, wasBehindPop) {
+    const hasBlocked = HAS_BLOCKED_MS < tookMs && (wasBehindPop || tookMs < this.blocksForMs);
     if (hasBlocked || !Number.isFinite(this.deadline)) this.deadline = performance.now() + PATIENCE_MS;
+    if (hasBlocked && wasBehindPop && this.needsSettling) this.isOverdue = this.isSettling = true;
+  }
+
+  /** Whether it has time for another try. */
+  isPatient() {
+    this.noteWait(0, false);
     return performance.now() <= this.deadline;
   }
 
@@ -227,7 +237,7 @@ class Call {
   #settle(state) {
     this.state = state;
     this.mayHaveRun = false;
-    this.isSettling = false;
+    this.isOverdue = this.isSettling = false;
     this.missingScript = undefined;
   }
 

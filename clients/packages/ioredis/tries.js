@@ -99,6 +99,18 @@ function bytesSentOn(socket) {
   return (handle?.bytesWritten ?? 0) - (handle?.writeQueueSize ?? 0);
 }
 
+/**
+ * A reset discards what the network has yet to deliver, so that it cannot arrive late.
+ * @param {any} socket
+ */
+function closeWithReset(socket) {
+  if (!socket.encrypted) return socket.resetAndDestroy();
+  // Node.js offers no reset with TLS, but closes the handle beneath. One that is being shut down cannot be reset.
+  const tcp = socket._handle?._parent;
+  if (tcp?.reset && !socket.writableEnded) tcp.close = tcp.reset;
+  socket.destroy();
+}
+
 class Watchdog {
   /** @type {InstanceType<typeof Line<Try>>} */
   #tries = new Line();
@@ -147,10 +159,7 @@ class Watchdog {
     if (this.#silentTicks * TICK_MS <= (oldest.wasSent ? oldest.call.allowanceMs : TRY_TIMEOUT_MS)) return;
     oldest.call.silentTries += Number(oldest.wasSent);
     this.#fail(new Error("The server has not answered in time"));
-    if (!socket || socket.destroyed || socket.connecting) return;
-    // A reset discards what the network has yet to deliver, so that it cannot arrive late. TLS offers none.
-    if ("encrypted" in socket) socket.destroy();
-    else socket.resetAndDestroy();
+    if (socket && !socket.destroyed && !socket.connecting) closeWithReset(socket);
   }
 
   /** @param {Error} error */

@@ -70,4 +70,14 @@ function blockingTimeOf(name, args) {
   return timeout >= 0 ? timeout || Number.POSITIVE_INFINITY : 0;
 }
 
-module.exports = { blockingTimeOf, isKeyless, keysOf, PASSABLE, READS, SCRIPT, tagOf };
+/**
+ * The user that a command logs in as, if it is a login.
+ * @type {(name: string, args: Word[]) => string | undefined}
+ */
+function userOf(name, args) {
+  if (name === "auth") return args.length === 2 ? String(args[0]) : "default";
+  const option = name === "hello" ? args.findIndex((word) => String(word).toLowerCase() === "auth") : -1;
+  return option < 0 ? undefined : String(args[option + 1]);
+}
+
+module.exports = { blockingTimeOf, isKeyless, keysOf, PASSABLE, READS, SCRIPT, tagOf, userOf };

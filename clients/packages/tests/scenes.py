@@ -4,11 +4,26 @@ A scene waits for events, and judges only what was stored and what the applicati
 that sleeps makes its server slow, and holds just as well if the sleep is longer. The longest scenes come first.
 """
 
+import select
 import threading
 import time
+from concurrent.futures import Future
 from typing import Any
 
-from scripted import FAR, Error, Fate, Request, Servers, fall_silent, lose_reply, lose_request, move_to, refuse
+from scripted import (
+    FAR,
+    LIMIT,
+    Broken,
+    Error,
+    Fate,
+    Request,
+    Servers,
+    fall_silent,
+    lose_reply,
+    lose_request,
+    move_to,
+    refuse,
+)
 from table import Table, scene
 
 TRY_AGAIN = refuse("TRYAGAIN nothing was changed")
@@ -58,13 +73,17 @@ def a_write_behind_a_pop_waits_as_long_as_the_pop(table: Table) -> None:
     expect(table.send("BLPOP jobs 0; INCR taken"), ["*", "0"])
 
 
-@scene(
-    only=["valkey-go", "redis-py", "asyncio", "ioredis", "jedis", "lettuce"],
-    at="gateway",
-    open_in=["valkey-go", "ioredis", "jedis", "lettuce"],
-)
-def a_write_behind_a_pop_outlasts_its_ticket(table: Table) -> None:
-    """The lane forgets the write's first number while the pop waits. No pop of a go-redis pipeline waits so long."""
+def answer_if_asked(servers: Servers, request: Request) -> Any:
+    """A helper fills the list of this pop, once the list of the same number has been pushed to."""
+    answers = request.words[1]
+    if answers.replace("answers", "questions") in servers.keys:
+        servers.keys.setdefault(answers, ["yes"])
+    return servers.run(request)
+
+
+@scene(only=["valkey-go", "redis-py", "asyncio", "ioredis", "jedis", "lettuce"], at="gateway")
+def the_calls_behind_a_pop_outlast_their_tickets(table: Table) -> None:
+    """The lane forgets their first numbers while the pop waits. No pop of a go-redis pipeline waits so long."""
     forgotten = 0
 
     def keep_waiting(servers: Servers, request: Request) -> Any:
@@ -72,15 +91,20 @@ def a_write_behind_a_pop_outlasts_its_ticket(table: Table) -> None:
         forgotten = time.time_ns() // 1000 + 10_000_000
         threading.Event().wait()
 
-    def refuse_if_old(servers: Servers, request: Request) -> Any:
-        is_old = request.ticket[1] < forgotten
-        return Error(f"UNCERTAIN forgotten {forgotten:x}") if is_old else servers.run(request)
+    def refuse_if_old(fate: Fate) -> Fate:
+        def refuse_or_run(servers: Servers, request: Request) -> Any:
+            is_old = request.ticket[1] < forgotten
+            return Error(f"UNCERTAIN forgotten {forgotten:x}") if is_old else fate(servers, request)
+
+        return until(threading.Event(), refuse_or_run)
 
     table.warm_up()
     table.servers.keys["jobs"] = ["job"]
-    table.servers.plan("BLPOP", keep_waiting)
-    table.servers.plan("INCR", until(threading.Event(), refuse_if_old))
-    expect(table.send("BLPOP jobs 0; INCR taken"), ["*", "1"])
+    table.servers.plan("BLPOP jobs", keep_waiting)
+    table.servers.plan("RPUSH questions", refuse_if_old(Servers.run))
+    table.servers.plan("BLPOP answers", refuse_if_old(answer_if_asked))
+    expect(table.send("BLPOP jobs 0; RPUSH questions why; BLPOP answers 1"), ["*", "1", "*"])
+    expect(table.servers.keys, {"jobs": [], "questions": ["why"], "answers": []})
 
 
 @scene(at="gateway", only=["redis-py", "asyncio", "ioredis"])
@@ -339,14 +363,59 @@ def a_process_that_is_forked_in_c_has_its_own_id(table: Table) -> None:
     expect(len({request.ticket[0] for request in table.servers.arrived("INCR")}), 2)
 
 
-@scene(at="gateway", LOGIN="1")
-def a_repeat_does_not_run_as_another_user(table: Table) -> None:
-    table.warm_up()
-    table.play("rotate")
+def expect_one_count(table: Table) -> None:
     table.servers.plan("INCR", lose_reply)
     [reply] = table.send("INCR gold")
     assert reply == "1" or reply.startswith("!UNCERTAIN"), reply
     expect(table.servers.keys["gold"], 1)
+
+
+@scene(at="gateway", LOGIN="1")
+def a_repeat_does_not_run_as_another_user(table: Table) -> None:
+    table.warm_up()
+    table.play("rotate")
+    expect_one_count(table)
+
+
+def log_in_and_expect_one_count(table: Table, login: str) -> None:
+    table.warm_up()
+    table.send(login.format(protocol=table.servers.requests[-1].connection.protocol))
+    expect_one_count(table)
+
+
+@scene(at="gateway")
+def nor_does_it_after_the_first_login(table: Table) -> None:
+    log_in_and_expect_one_count(table, "AUTH green secret")
+
+
+@scene(at="gateway", LOGIN="1", PIPELINE="1")
+def nor_does_it_after_a_login_in_a_pipeline(table: Table) -> None:
+    log_in_and_expect_one_count(table, "GET gold; AUTH green secret")
+
+
+@scene(at="gateway", LOGIN="1")
+def nor_does_it_after_a_login_with_a_password_alone(table: Table) -> None:
+    log_in_and_expect_one_count(table, "AUTH secret")
+
+
+@scene(at="gateway", LOGIN="1")
+def nor_does_it_after_a_login_by_hello(table: Table) -> None:
+    log_in_and_expect_one_count(table, "HELLO {protocol} AUTH green secret")
+
+
+@scene(at="gateway", only=["redis-py", "asyncio"])
+def nor_does_it_after_a_login_by_another_client_of_the_pool(table: Table) -> None:
+    table.warm_up()
+    expect(table.play("log-in-beside"), "ok")
+    expect_one_count(table)
+
+
+@scene(at="gateway", LOGIN="1")
+def a_login_as_the_usual_user_costs_no_repeat(table: Table) -> None:
+    table.warm_up()
+    table.send("AUTH blue secret")
+    table.servers.plan("INCR", lose_reply)
+    expect(table.send("INCR gold"), ["1"])
 
 
 @scene()
@@ -428,6 +497,20 @@ def a_pop_and_a_script_keep_their_places_among_other_tags(table: Table) -> None:
         expect(list(dict.fromkeys(request.name for request in table.servers.requests if request.ticket)), expected)
 
 
+@scene(at="gateway")
+def a_pop_that_is_sent_again_stays_behind_the_write_that_it_awaits(table: Table) -> None:
+    """Each list's calls have pauses of their own, and two pushes in doubt must first be settled."""
+    numbers = range(8)
+    table.warm_up()
+    table.servers.plan("BLPOP jobs", lose_request, lose_request, lose_request)
+    for number in numbers:
+        table.servers.plan(f"BLPOP answers{number}", until(threading.Event(), answer_if_asked))
+    asks = (f"RPUSH questions{it} why; RPUSH questions{it} how; BLPOP answers{it} 1" for it in numbers)
+    replies = table.send(f"BLPOP jobs 1; {'; '.join(asks)}")
+    expect(replies, ["*"] + ["1", "2", "*"] * len(numbers))
+    expect([table.servers.keys.get(f"answers{number}") for number in numbers], [[]] * len(numbers))
+
+
 @scene()
 def a_read_that_is_sent_again_sees_no_later_write(table: Table) -> None:
     table.warm_up()
@@ -485,7 +568,7 @@ def nor_does_it_if_the_later_reply_is_lost(table: Table) -> None:
     expect_pushes_in_order(table)
 
 
-@scene(at="nodes", open_in=["valkey-go"])
+@scene(at="nodes")
 def nor_does_it_if_the_lane_goes_back_at_once(table: Table) -> None:
     def run_and_go_back(servers: Servers, request: Request) -> Any:
         reply = servers.run(request)
@@ -533,7 +616,17 @@ def writes_whose_replies_are_lost_all_run_in_order(table: Table) -> None:
 
 
 @scene()
+def they_do_so_at_a_node_that_runs_no_scripts(table: Table) -> None:
+    """A node of 0.4.0 gives a stand-in this error, and keeps it as the receipt."""
+    table.warm_up()
+    table.servers.stand_in_error = "ERR scripts are turned off on this node, by --no-scripts"
+    table.servers.plan("RPUSH", lose_reply)
+    expect(table.send("RPUSH log 1; RPUSH log 2; RPUSH log 3"), ["1", "2", "3"])
+
+
+@scene()
 def they_do_so_for_a_user_who_may_run_no_scripts(table: Table) -> None:
+    """A node of 0.4.0 refuses such a user's stand-in."""
     table.warm_up()
     table.servers.plan("RPUSH", lose_reply)
     table.servers.plan("EVAL", *[refuse("NOPERM this user may not run EVAL")] * 100)
@@ -570,12 +663,50 @@ def a_write_that_was_given_up_undoes_no_later_one(table: Table) -> None:
     expect(table.servers.keys["gold"], "new")
 
 
+def expect_reset_after_silence(table: Table) -> None:
+    """Only that keeps a request with no ticket from arriving late, such as a flush that was sent behind this one."""
+    ending: Future[int] = Future()
+
+    def await_the_end(servers: Servers, request: Request) -> Any:
+        poll = select.poll()
+        poll.register(request.connection.socket, select.POLLRDHUP)
+        ending.set_result(poll.poll()[0][1])
+        raise Broken
+
+    table.warm_up()
+    table.servers.plan("INCR", await_the_end)
+    expect(table.send("INCR gold"), ["1"])
+    assert ending.result(LIMIT) & select.POLLERR, "the connection was closed with no reset"
+
+
+@scene(at="gateway")
+def a_silent_connection_is_reset(table: Table) -> None:
+    expect_reset_after_silence(table)
+
+
+@scene(at="gateway", only=["ioredis"], TLS="1")
+def a_silent_connection_with_tls_is_reset(table: Table) -> None:
+    expect_reset_after_silence(table)
+
+
 @scene()
 def a_pop_that_was_given_up_takes_no_later_job(table: Table) -> None:
     table.warm_up()
     table.servers.plan("BLPOP", *GIVE_UP)
     expect_uncertain(table.send("BLPOP jobs 0"))
     expect(table.send("RPUSH jobs job"), ["1"])
+    table.servers.run(table.servers.arrived("BLPOP")[0])
+    expect(table.servers.keys["jobs"], ["job"])
+
+
+@scene()
+def nor_does_it_take_the_job_of_a_script_that_names_no_key(table: Table) -> None:
+    table.warm_up()
+    table.servers.plan("BLPOP", *GIVE_UP)
+    expect_uncertain(table.send("BLPOP jobs 0"))
+    table.send("EVAL push 0 pushes")
+    expect(table.servers.keys, {"pushes": 1})
+    table.servers.keys["jobs"] = ["job"]
     table.servers.run(table.servers.arrived("BLPOP")[0])
     expect(table.servers.keys["jobs"], ["job"])
 

@@ -9,6 +9,7 @@ import hashlib
 import io
 import itertools
 import socket
+import ssl
 import threading
 import time
 from collections.abc import Callable
@@ -64,6 +65,14 @@ def encode(reply: Any, protocol: int) -> str:
     return f"*{len(reply)}\r\n" + "".join(encode(part, protocol) for part in reply)
 
 
+def with_tls(plain: socket.socket) -> socket.socket:
+    """These ciphers need no certificate."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.maximum_version = ssl.TLSVersion.TLSv1_2
+    context.set_ciphers("aNULL:@SECLEVEL=0")
+    return context.wrap_socket(plain, server_side=True)
+
+
 @dataclass(eq=False)
 class Connection:
     node: int
@@ -104,10 +113,11 @@ Fate = Callable[["Servers", Request], Any]
 class Servers:
     """Three nodes, or one gateway."""
 
-    def __init__(self, is_cluster: bool, is_spread: bool = False) -> None:
+    def __init__(self, is_cluster: bool, is_spread: bool = False, has_tls: bool = False) -> None:
         self.is_cluster = is_cluster
         # If so, the slots of the `owner` are spread over the nodes.
         self._is_spread = is_spread
+        self._has_tls = has_tls
         self.owner = 0
         self.keys: dict[str, Any] = {}
         self.messages: list[str] = []
@@ -116,6 +126,7 @@ class Servers:
         self.frozen: set[int] = set()
         self.dead: set[int] = set()
         self.bytes_per_second = 0
+        self.stand_in_error = ""
         self.changed = threading.Condition()
         self._plans: dict[str, list[Fate]] = {}
         self.scripts: dict[str, str] = {}
@@ -178,6 +189,8 @@ class Servers:
 
     def _serve(self, connection: Connection) -> None:
         connection.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if self._has_tls:
+            connection.socket = with_tls(connection.socket)
         with connection.socket, connection.socket.makefile("rb") as stream, contextlib.suppress(Broken, OSError):
             while stream.peek(1):
                 with self.changed:
@@ -285,7 +298,7 @@ class Servers:
             return Error("NOSCRIPT No matching script. Please use EVAL.")
         self.scripts[hashlib.sha1(script.encode()).hexdigest()] = script
         if "NOTRUN" in script:
-            return Error(script.split("'")[1])
+            return Error(self.stand_in_error or script.split("'")[1])
         self.keys[key] = self.keys.get(key, 0) + 1
         return Error(" ".join(arguments)) if arguments else None
 
@@ -295,6 +308,8 @@ class Servers:
         match [word.lower() for word in request.words]:
             case ["auth", user, _]:
                 connection.user = user
+            case ["auth", _]:
+                connection.user = "default"
             case ["hello", protocol, *options]:
                 connection.protocol = int(protocol)
                 connection.user = options[1] if options[:1] == ["auth"] else connection.user

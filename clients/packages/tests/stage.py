@@ -33,7 +33,6 @@ def main(installed: Path, words: list[str]) -> int:
         (name, library, mode)
         for name, scene in SCENES.items()
         for library in scene.libraries
-        if library not in scene.open_in or {library, name} <= set(words)
         for mode in scene.modes
         if all(word in (library, mode) or ("_" in word and word in name) for word in words)
     ]

@@ -13,7 +13,7 @@ A player reads lines of `CALLER MOVE ONE OTHER`, plays them concurrently, and an
 - `rotate - -` makes the user green, who was blue.
 
 The variables of a scene's `settings` choose the options of its client: LOGIN, POOL_SIZE and TIMEOUT_SECONDS. With
-PIPELINE, ioredis sends a pipeline too. With SPREAD, each node has many slots.
+PIPELINE, ioredis sends a pipeline too. With SPREAD, each node has many slots. Only ioredis's player knows TLS.
 """
 
 import itertools
@@ -36,7 +36,6 @@ PACKAGES = Path(__file__).resolve().parent.parent
 @dataclass
 class Scene:
     libraries: Sequence[str]
-    open_in: Sequence[str]
     modes: Sequence[str]
     settings: dict[str, str]
 
@@ -45,16 +44,11 @@ SCENES: dict[str, Scene] = {}
 Play = Callable[["Table"], None]
 
 
-def scene(
-    only: Sequence[str] = LIBRARIES, at: str = "nodes gateway", open_in: Sequence[str] = (), **settings: str
-) -> Callable[[Play], Play]:
-    """`only` is for a scene about something that the other libraries do not have.
-
-    A library of `open_in` fails the scene, as docs/known-issues.md says. It plays it only if both are named.
-    """
+def scene(only: Sequence[str] = LIBRARIES, at: str = "nodes gateway", **settings: str) -> Callable[[Play], Play]:
+    """`only` is for a scene about something that the other libraries do not have."""
 
     def register(play: Play) -> Play:
-        SCENES[play.__name__] = Scene(only, open_in, at.split(), settings)
+        SCENES[play.__name__] = Scene(only, at.split(), settings)
         return play
 
     return register
@@ -74,7 +68,7 @@ def command_of(installed: Path, library: str) -> list[str | Path]:
 
 class Table:
     def __init__(self, installed: Path, library: str, mode: str, settings: dict[str, str]) -> None:
-        self.servers = Servers(is_cluster=mode == "nodes", is_spread="SPREAD" in settings)
+        self.servers = Servers(is_cluster=mode == "nodes", is_spread="SPREAD" in settings, has_tls="TLS" in settings)
         paths = {"PYTHONPATH": f"{installed}/python", "NODE_PATH": f"{installed}/ioredis/node_modules"}
         self._complaints = tempfile.TemporaryFile("w+")  # noqa: SIM115, since __exit__ closes it
         # The only seed is node 0, which owns the keys at first.

@@ -17,6 +17,11 @@ pub const INVALID_TICKET: &str = "ERR invalid ticket: write client.number.oldest
 /// The error of a ticket that cannot be its request's.
 pub const REUSED_TICKET: &str =
     "ERR invalid ticket: it has been sent with another request; nothing was changed";
+/// The script that the client packages send with a write's key and ticket, to learn whether that write has run and to
+/// shut it out. Their order of writes rests on it, so it needs neither Lua nor the right to run scripts (journal/5111).
+pub const SETTLING_SCRIPT: &str = "return redis.error_reply('NOTRUN the script has not run')";
+/// What that script fails with.
+pub const NOT_RUN: &str = "NOTRUN the script has not run";
 /// A connection may have no more watches, and so a ticket may name no more.
 pub const MAX_WATCHES: usize = 10_000;
 

@@ -33,7 +33,8 @@ func NewClusterClient(options *redis.ClusterOptions) *redis.ClusterClient {
 	own.MaxRetries = -1
 	own.ContextTimeoutEnabled = true
 	own.PipelinePoolSize = noPipelinePool
-	logins := watchLogins(own.Username, &own.CredentialsProvider, &own.CredentialsProviderContext)
+	isStreaming := own.StreamingCredentialsProvider != nil
+	logins := watchLogins(own.Username, isStreaming, &own.CredentialsProvider, &own.CredentialsProviderContext)
 	cluster := redis.NewClusterClient(&own)
 	sender := newSender(cluster, cluster.ReloadState, own.ReadTimeout, logins)
 	cluster.AddHook(hook{sender: sender})
@@ -49,15 +50,18 @@ func NewClient(options *redis.Options) *redis.Client {
 	own.MaxRetries = -1
 	own.ContextTimeoutEnabled = true
 	own.PipelinePoolSize = noPipelinePool
-	logins := watchLogins(own.Username, &own.CredentialsProvider, &own.CredentialsProviderContext)
+	isStreaming := own.StreamingCredentialsProvider != nil
+	logins := watchLogins(own.Username, isStreaming, &own.CredentialsProvider, &own.CredentialsProviderContext)
 	client := redis.NewClient(&own)
 	sender := newSender(client, func(context.Context) {}, own.ReadTimeout, logins)
 	client.AddHook(hook{sender: sender, server: client, isAtWire: true})
 	return client
 }
 
+// A streaming provider's users are seen in the commands that log in.
 func watchLogins(
-	user string, plain *func() (string, string), withContext *func(context.Context) (string, string, error),
+	user string, isStreaming bool,
+	plain *func() (string, string), withContext *func(context.Context) (string, string, error),
 ) *tickets.Logins {
 	logins := &tickets.Logins{}
 	if provide := *withContext; provide != nil {
@@ -69,8 +73,8 @@ func watchLogins(
 		}
 	} else if provide := *plain; provide != nil {
 		*plain = func() (string, string) { return logins.Admit(provide()) }
-	} else if user != "" {
-		logins.Note(user, "")
+	} else if !isStreaming {
+		return tickets.LoginsAs(user)
 	}
 	return logins
 }

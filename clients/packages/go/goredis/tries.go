@@ -100,7 +100,11 @@ func (it *entrance) process(ctx context.Context, cmds []redis.Cmder) error {
 		return it.forward(ctx, cmds, current)
 	}
 	calls := callsOf(cmds)
-	it.noteLogins(cmds)
+	for index, call := range calls {
+		if !call.HasTicket {
+			it.sender.issuer.Logins.NoteCommand(wordsOf(cmds[index]))
+		}
+	}
 	if !slices.ContainsFunc(calls, func(call *tickets.Call) bool { return call.HasTicket || call.IsMessage() }) {
 		return it.next(ctx, cmds)
 	}
@@ -117,18 +121,6 @@ func (it *entrance) process(ctx context.Context, cmds []redis.Cmder) error {
 		return errors.New("MULTI in a plain pipeline cannot have a ticket: use TxPipeline")
 	}
 	return it.runCommands(ctx, cmds, calls)
-}
-
-// noteLogins sees the logins that no provider makes, such as a later AUTH on one connection.
-func (it *entrance) noteLogins(cmds []redis.Cmder) {
-	for _, cmd := range cmds {
-		words := wordsOf(cmd)
-		if words.Count == 3 && cmd.Name() == "auth" {
-			it.sender.issuer.Logins.Note(words.At(1), words.At(2))
-		} else if words.Count >= 5 && cmd.Name() == "hello" && strings.EqualFold(words.At(2), "auth") {
-			it.sender.issuer.Logins.Note(words.At(3), words.At(4))
-		}
-	}
 }
 
 func (it *try) has(cmd redis.Cmder) bool {

@@ -77,6 +77,11 @@ func (it *client) run(ctx context.Context, requests []*request, send sendFunc) (
 		calls[index] = request.call
 		calls[index].Index = index
 		request.results = make([]valkey.ValkeyResult, len(request.cmds))
+		if !request.call.HasTicket || len(request.cmds) > 1 {
+			for _, cmd := range request.cmds {
+				it.issuer.Logins.NoteCommand(tickets.WordsOf(cmd.Commands()))
+			}
+		}
 	}
 	it.issuer.Run(ctx, calls, func(pending []*tickets.Call) {
 		var wire []valkey.Completed

@@ -42,13 +42,14 @@ func NewClient(option valkey.ClientOption) (valkey.Client, error) {
 	resubscribes := !option.DisableRetry
 	// valkey-go would try a read for ever, and a transaction's commands one by one.
 	option.DisableRetry = true
-	// If a lane arrives between two writes, valkey-go would follow the first away and back, and run it behind the second.
+	// valkey-go would follow redirections for ever, with no pause. It takes a limit of 0 for none.
 	option.ClusterOption.MaxMovedRedirections = 1
 	if option.DialCtxFn == nil && option.DialFn == nil {
 		option.DialCtxFn = dial
 	}
-	logins := &tickets.Logins{}
+	logins := tickets.LoginsAs(option.Username)
 	if provide := option.AuthCredentialsFn; provide != nil {
+		logins = &tickets.Logins{}
 		option.AuthCredentialsFn = func(node valkey.AuthCredentialsContext) (login valkey.AuthCredentials, err error) {
 			if login, err = provide(node); err == nil {
 				login.Username, login.Password = logins.Admit(login.Username, login.Password)
@@ -80,6 +81,7 @@ type client struct {
 	resubscribes    bool
 	isClosed        atomic.Bool
 	isCheckingOwner atomic.Bool
+	routes          routes
 }
 
 func (it *client) Close() {
@@ -125,7 +127,7 @@ func (it *client) DoMulti(ctx context.Context, cmds ...valkey.Completed) []valke
 	if results := it.runAsOne(ctx, cmds); results != nil {
 		return results
 	}
-	return it.run(ctx, requestsOf(withSlots(cmds)), it.sendShared)
+	return it.run(ctx, requestsOf(withSlots(cmds)), (&pipeline{client: it}).send)
 }
 
 func (it *client) DoCache(ctx context.Context, cmd valkey.Cacheable, ttl time.Duration) valkey.ValkeyResult {
@@ -166,13 +168,6 @@ func (it *client) Receive(ctx context.Context, subscribe valkey.Completed, handl
 			return err
 		}
 	}
-}
-
-func (it *client) sendShared(ctx context.Context, cmds []valkey.Completed) []valkey.ValkeyResult {
-	if len(cmds) == 1 {
-		return []valkey.ValkeyResult{it.Client.Do(ctx, cmds[0])}
-	}
-	return it.Client.DoMulti(ctx, cmds...)
 }
 
 func (it *client) Dedicate() (valkey.DedicatedClient, func()) {

@@ -9,12 +9,15 @@ const stripewell = require("stripewell-ioredis");
 
 const PURCHASE = "redis.call('DECRBY', KEYS[2], 60) return redis.call('INCR', KEYS[1])";
 const LOGIN = process.env.LOGIN ? { username: "blue", password: "secret" } : {};
+const ANONYMOUS = { ciphers: "aNULL:@SECLEVEL=0", rejectUnauthorized: false };
+const TLS = process.env.TLS ? { tls: ANONYMOUS } : {};
 const [mode, ...addresses] = process.argv.slice(3);
 
 /** @returns {ioredis.Redis | ioredis.Cluster} */
 function connect() {
   if (mode === "nodes") return new stripewell.Cluster(addresses).on("error", () => {});
-  return new (mode === "gateway" ? stripewell : ioredis).Redis(addresses[0], LOGIN).on("error", () => {});
+  const options = { ...LOGIN, ...TLS };
+  return new (mode === "gateway" ? stripewell : ioredis).Redis(addresses[0], options).on("error", () => {});
 }
 
 const client = connect();

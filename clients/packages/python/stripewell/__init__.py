@@ -11,7 +11,7 @@ from typing import Any
 import redis
 from redis.commands.core import Script
 
-from ._logins import logins_of
+from ._logins import logins_of, logins_of_pool
 from ._pipelines import CLUSTER_DEFAULTS, DEFAULTS, PipelineCore, encoding_of
 from ._sender import Sender, is_for_library
 from ._servers import Gateway, Nodes, finish
@@ -59,7 +59,7 @@ class Redis(_Client, redis.Redis):
     def __init__(self, *args: Any, **options: Any) -> None:
         self._sender = Sender(Gateway(self))
         super().__init__(*args, **DEFAULTS | options)
-        self._sender.logins = logins_of(self.connection_pool.connection_kwargs)
+        self._sender.logins = logins_of_pool(self.connection_pool)
 
     @classmethod
     def from_url(cls, url: str, **options: Any) -> Any:

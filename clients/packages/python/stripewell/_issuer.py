@@ -5,7 +5,7 @@ import secrets
 import threading
 import time
 from collections import OrderedDict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
 from ._tickets import TRY_TIMEOUT, Call, State
@@ -72,12 +72,14 @@ class Issuer:
             self._set_clock(micros)
         self._next_reading = time.monotonic() + (TRY_TIMEOUT if micros is None else CLOCK_LIFETIME)
 
-    def stand_ins_before(self, calls: Iterable[Call]) -> list[Call]:
+    def stand_ins_before(self, calls: Sequence[Call]) -> list[Call]:
         """The calls that must end first, to shut out each given-up write that these calls' own fences would miss."""
         if not self._left:
             return []
         with self._own_lock():
             writes = {(tag, bool(call.blocks_for)) for call in calls if not call.is_read for tag in call.tags}
+            if any(call.may_write_any_key for call in calls):
+                writes.update((tag, False) for tag in self._left)
             missed = {
                 (tag, left): None
                 for tag, has_own_series in writes

@@ -54,5 +54,20 @@ def next_tries(calls: Sequence[Call]) -> list[int]:
     settling = [at for at, call in enumerate(calls) if call.needs_settling and call.tags[0] in unclear]
     for position in settling:
         calls[position].is_settling = True
-    held = {calls[position].tags[0] for position in settling}
-    return settling[::-1] + [at for at, call in enumerate(calls) if call.is_pending and held.isdisjoint(call.tags)]
+    return settling[::-1] + _not_behind_stand_ins(calls, {calls[position].tags[0] for position in settling})
+
+
+def _not_behind_stand_ins(calls: Sequence[Call], held: set[str]) -> list[int]:
+    """The pending calls that are of no `held` tag, and that would pass no held call which they must follow."""
+    due = []
+    is_any_held = is_pop_held = False
+    for position, call in enumerate(calls):
+        if not call.is_pending:
+            continue
+        if is_pop_held or (is_any_held and call.follows_all) or not held.isdisjoint(call.tags):
+            held.update(call.tags)
+            is_any_held = True
+            is_pop_held |= bool(call.blocks_for)
+        else:
+            due.append(position)
+    return due

@@ -113,7 +113,11 @@ class Sender:
             for word in args:
                 if type(word) not in PLAIN_TYPES:
                     self.servers.client.get_encoder().encode(word)
-        return [Command(args, options, self.scripts) for args, options in queued]
+        commands = [Command(args, options, self.scripts) for args, options in queued]
+        for command in commands:
+            if not command.call.has_ticket:
+                self.logins.note(command.args)
+        return commands
 
     def _needs_library(self, command: Command) -> bool:
         return self.servers.is_cluster and not command.call.has_ticket and is_for_library(command.args)
@@ -167,7 +171,7 @@ class Sender:
         return True
 
     async def _shut_out_left_writes(self, stage: Sequence[Request]) -> bool:
-        stand_ins = [Command.of_stand_in(it) for it in self.issuer.stand_ins_before(it.call for it in stage)]
+        stand_ins = [Command.of_stand_in(it) for it in self.issuer.stand_ins_before([it.call for it in stage])]
         if not stand_ins:
             return True
         for command in stand_ins:
@@ -196,8 +200,9 @@ class Sender:
                     if call.is_pending and call.may_have_run and not (may_repeat or call.is_read):
                         call.state = State.GIVEN_UP
                 if any(request.call.has_blocked(began_at) for request in due):
-                    for call in calls:
-                        call.note_wait()
+                    pending = [call for call in calls if call.is_pending]
+                    for call in pending:
+                        call.note_wait(has_company=len(pending) > 1)
                 due = [requests[position] for position in next_tries(calls)]
                 if not any([request.call.is_patient() for request in due]):  # noqa: C419, since each is told
                     return

@@ -61,6 +61,8 @@ NOT_RUN = "NOTRUN the script has not run"
 # This script settles a write when it is sent under that write's ticket. It gets the write's receipt, or leaves a
 # receipt of its own, after which the write cannot run.
 STAND_IN = f"return redis.error_reply('{NOT_RUN}')"
+# A node of 0.4.0 that runs no scripts leaves the second of these as that receipt.
+SHUT_OUT = ("NOTRUN ", "ERR scripts are turned off")
 
 
 class UncertainError(redis.RedisError):
@@ -200,6 +202,10 @@ class Call:
         return not self.keys or bool(self.blocks_for) or (self.is_script and not self.is_read)
 
     @property
+    def may_write_any_key(self) -> bool:
+        return self.has_ticket and not self.keys and not self.is_read
+
+    @property
     def key(self) -> Any:
         return next(iter(self.keys.values()), None)
 
@@ -256,10 +262,10 @@ class Call:
             self.hint = int(number[2], 16)
             self.is_ahead = number[1] == "ERR ticket ahead"
             self.state = State.GIVEN_UP if self.may_have_run else State.NEEDS_NEW_NUMBER
-        elif text.startswith(NOT_RUN) and self.missing_script is not None:
+        elif text.startswith(SHUT_OUT) and self.missing_script is not None:
             self.cause = self.missing_script
             self._settle(State.GIVEN_UP)
-        elif text.startswith("SUPERSEDED") or (text.startswith(NOT_RUN) and self.may_have_run):
+        elif text.startswith("SUPERSEDED") or (text.startswith(SHUT_OUT) and self.may_have_run):
             # The number is shut out, by a fence or by the stand-in. A try that had run would have left its receipt.
             self.hint = 0
             self.is_ahead = False
@@ -282,13 +288,13 @@ class Call:
     def has_blocked(self, try_began_at: float) -> bool:
         return HAS_BLOCKED < time.monotonic() - try_began_at < self.blocks_for
 
-    def note_wait(self) -> None:
+    def note_wait(self, has_company: bool) -> None:
         """Its stage has blocked in good order. That is no failure, so the time begins anew.
 
-        A write in doubt is settled, since its lane may forget its number before the pop ahead of it ends.
+        A node knows only of the pop that waits, and may forget the numbers of the other calls. So all are settled.
         """
         self.deadline = math.inf
-        self.is_settling |= self.needs_settling and not self.blocks_for
+        self.is_settling |= has_company and self.needs_settling
 
     def is_patient(self) -> bool:
         """Whether it has time for another try."""

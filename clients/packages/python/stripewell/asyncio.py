@@ -5,7 +5,7 @@ from typing import Any
 import redis.asyncio
 from redis.commands.core import AsyncScript
 
-from ._logins import logins_of
+from ._logins import logins_of, logins_of_pool
 from ._pipelines import CLUSTER_DEFAULTS, DEFAULTS, PipelineCore, encoding_of
 from ._sender import Sender, is_for_library
 from ._servers import Gateway, Nodes
@@ -53,7 +53,7 @@ class Redis(_Client, redis.asyncio.Redis):  # type: ignore[misc]
     def __init__(self, **options: Any) -> None:
         self._sender = Sender(Gateway(self))
         super().__init__(**DEFAULTS | options)
-        self._sender.logins = logins_of(self.connection_pool.connection_kwargs)
+        self._sender.logins = logins_of_pool(self.connection_pool)
 
     @classmethod
     def from_url(cls, url: str, *args: Any, **options: Any) -> Any:

@@ -118,6 +118,9 @@ async def play(move: str, own: str, shared: str) -> list[Any]:
         case "share-pool":
             sharers = [package.Redis(connection_pool=client.connection_pool) for _ in range(2000)]
             return [await outcome(sharers[-1].execute_command("INCR", own))]
+        case "log-in-beside":
+            await outcome(type(client)(connection_pool=client.connection_pool).auth("secret", "green"))
+            return []
         case "rotate":
             Vault.user = "green"
             return []

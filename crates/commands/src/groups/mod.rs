@@ -55,6 +55,7 @@ pub use import::{CLEARED_POSITION, PIECE_WORD, has_command, keys_of_write, slot_
 pub use pause::is_held_by_pause;
 pub use pubsub::{adds_subscriptions, intercept_while_subscribed};
 pub use relaying::{has_relative_ids, reader_of};
+pub use scripting::settles_own_write;
 pub use tracking::end_caching_override;
 pub use transactions::{
     conclude_exec, end_transaction, enqueue, mark_dirty, run_queued_commands, slot_of_queue,

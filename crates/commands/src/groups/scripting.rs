@@ -2,6 +2,7 @@
 
 use resp::RequestArgs;
 
+use super::COMMAND_TABLE;
 use super::introspection::help;
 use crate::arg::ArgExt;
 use crate::error_code::{SCRIPT_ERROR_PREFIX, ScriptErrorMarks};
@@ -11,6 +12,7 @@ use crate::request::CommandFlag::{NoMulti, NoScript, Read};
 use crate::request::{CommandSpec, CommandTxn, KeySpec, RequestContext, container, data, node};
 use crate::script_runner::{self, ScriptCall};
 use crate::script_source::{ScriptAccess, ScriptDigest};
+use crate::ticket::{NOT_RUN, SETTLING_SCRIPT};
 
 pub const COMMANDS: &[CommandSpec] = &[
     data(
@@ -67,9 +69,32 @@ fn eval(txn: &mut CommandTxn, args: RequestArgs, access: ScriptAccess) -> Comman
     if let Some(outcome) = txn.fork_outcome() {
         return txn.commit_fork(&outcome, None);
     }
+    if settled_key(args).is_some() {
+        return fail(format!("{}{NOT_RUN}", txn.marks_script_errors.prefix_of(NOT_RUN.as_bytes())));
+    }
     let call = parse_call(args, access)?;
     let digest = script_runner::load(&args[1], txn)?;
     run(digest, call, txn)
+}
+
+/// The key of an `EVAL` of [`SETTLING_SCRIPT`].
+fn settled_key(args: RequestArgs<'_>) -> Option<&[u8]> {
+    let is_settling =
+        (args.len() == 4) && (&args[1] == SETTLING_SCRIPT.as_bytes()) && (&args[2] == b"1");
+    is_settling.then(|| args.get(3)).flatten()
+}
+
+/// Whether a request only settles a write that its user may make. It leaves a receipt as that write would, and no more.
+pub fn settles_own_write(
+    context: &RequestContext<'_>,
+    command: &CommandSpec,
+    args: RequestArgs<'_>,
+) -> CommandResult<bool> {
+    let is_eval = context.ticket.is_some() && (command.name == "eval");
+    let Some(key) = is_eval.then(|| settled_key(args)).flatten() else { return Ok(false) };
+    let Some(user) = &context.shared.sessions[&context.client].user else { return Ok(false) };
+    let writes = COMMAND_TABLE.all_with_subcommands().filter(|it| it.may_write());
+    user.may_write(key, &Vec::from_iter(writes.map(|it| it.id)), context.meter)
 }
 
 fn evalsha(txn: &mut CommandTxn, args: RequestArgs, access: ScriptAccess) -> CommandResult {

@@ -2,10 +2,10 @@
 
 use cluster::NodeId;
 use resp::encode_request;
-use stripewell_commands::{StepResult, UserTable};
+use stripewell_commands::{CommandSettings, StepResult, UserTable};
 
 use crate::fixture::{TestClients, assert_contains};
-use crate::host::HostFault;
+use crate::host::{HostFault, SETTINGS};
 
 pub const START_US: u64 = 1_800_000_000_000_000;
 
@@ -378,6 +378,52 @@ fn a_full_table_does_not_forget_a_pop_that_waits() {
     wait_with(clients, &request);
     clients.other_asks("RPUSH jobs a b");
     assert_eq!(ask_twice(clients, &request), "[jobs a]");
+}
+
+/// What the packages send, word for word.
+const STAND_IN: &str = r#"EVAL "return redis.error_reply('NOTRUN the script has not run')" 1"#;
+
+#[test]
+fn a_stand_in_needs_no_scripts() {
+    let users = UserTable::new(Some("user default on nopass ~* +@all -@scripting"), &[]).unwrap();
+    let settings = CommandSettings { scripts_enabled: false, ..SETTINGS };
+    for clients in [&mut TestClients::with_users(users), &mut TestClients::with(settings)] {
+        assert_eq!(clients.ask(&format!("{} INCR n", once(1))), "1");
+        assert_eq!(clients.ask(&format!("{} {STAND_IN} n", once(1))), "1");
+        assert_contains(clients.ask(&format!("{} {STAND_IN} n", once(2))), "NOTRUN the script");
+        assert_contains(clients.ask(&format!("{} INCR n", once(2))), "NOTRUN the script");
+        assert_eq!(clients.ask("GET n"), "1");
+    }
+}
+
+#[test]
+fn a_stand_in_gives_no_other_right() {
+    let rules = "user default on nopass ~cart:* +@all -@scripting\nuser reader on >x ~* +@read";
+    let clients = &mut TestClients::with_users(UserTable::new(Some(rules), &[]).unwrap());
+    let ticket = once(1);
+    for request in [
+        format!("{ticket} {STAND_IN} gold"),
+        format!("{STAND_IN} cart:1"),
+        format!("{ticket} {STAND_IN} cart:1 more"),
+        format!("{ticket} EVAL return(1) 1 cart:1"),
+        format!("AUTH reader x;{ticket} {STAND_IN} cart:1"),
+    ] {
+        assert_contains(clients.ask(&request), "NOPERM");
+    }
+    assert!(clients.host.lanes.values().all(|lane| lane.bytes().is_empty()));
+}
+
+/// Each worker pops one job, and then works on it. The first one's reply was lost.
+#[test]
+#[should_panic(expected = "the job is gone")]
+fn known_bug_a_popped_element_is_gone_once_later_replies_have_taken_its_room() {
+    let (clients, job) = (&mut TestClients::new(), "x".repeat(100_000));
+    let pop = |worker| format!("{} LPOP jobs", once_with(worker, worker, worker, 0, &[]));
+    for worker in 1..100 {
+        clients.send(&["RPUSH", "jobs", &job]);
+        clients.ask(&pop(worker));
+    }
+    assert!(clients.ask(&pop(1)) == job, "the job is gone");
 }
 
 #[test]

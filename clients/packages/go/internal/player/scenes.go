@@ -94,7 +94,7 @@ func movesOfGoRedis(client redis.UniversalClient) moves {
 		defer cancel()
 		// Each command has its own error.
 		cmds := cmdsOf(text)
-		if args := cmds[0].Args(); args[0] == "BLPOP" {
+		if args := cmds[0].Args(); args[0] == "BLPOP" && len(cmds) == 1 {
 			// Only the typed call lifts go-redis's own timeout.
 			wait := time.Duration(numberIn(args[2].(string))) * time.Second
 			return shown(client.BLPop(limited, wait, args[1].(string)).Result()), nil

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -23,6 +24,8 @@ var (
 	handedOnRefusal = regexp.MustCompile(`^(OVERLOADED|OOM|LOADING|BUSY|(ERR )?max number of clients)\b`)
 	lastingRefusal  = regexp.MustCompile(`^(NOAUTH|NOPERM|WRONGPASS|EXECABORT|(ERR )?(tickets need|unknown command))\b`)
 	wrongNumber     = regexp.MustCompile(`^(?:UNCERTAIN|ERR)? ?(forgotten|ticket ahead) ([0-9a-fA-F]+)`)
+	// A stand-in leaves one of these as a write's receipt. The second is of a node of 0.4.0 that runs no scripts.
+	shutOut = regexp.MustCompile(`^(NOTRUN |(ERR )?scripts are turned off)`)
 	// A node of 0.4.0 gives no script's error the mark below. So a script gets a new number only after a node's words.
 	wordsOnNumber = regexp.MustCompile(`this ticket is (behind its client's|too old to have)|ticket's number from TIME`)
 )
@@ -136,6 +139,8 @@ func hasManyTags(keys []taggedKey) bool {
 	return false
 }
 
+func (it *Call) mayWriteAnyKey() bool { return it.HasTicket && len(it.keys) == 0 && !it.isRead }
+
 // IsMessage tells whether it publishes. It then has no ticket, and yet must not be left to the library's retries.
 func (it *Call) IsMessage() bool { return strings.HasSuffix(it.name, "publish") }
 
@@ -236,10 +241,10 @@ func (it *Call) Replied(reply error) {
 		it.hint, _ = strconv.ParseUint(number[2], 16, 64)
 		it.isAhead = number[1] == "ticket ahead"
 		it.state = needsNewNumber
-	case strings.HasPrefix(text, notRun) && it.missingScript != nil:
+	case shutOut.MatchString(text) && it.missingScript != nil:
 		it.cause = it.missingScript
 		it.settle(givenUp)
-	case isSuperseded || (strings.HasPrefix(text, notRun) && it.mayHaveRun):
+	case isSuperseded || (shutOut.MatchString(text) && it.mayHaveRun):
 		// The number is shut out, by a fence or by the stand-in. A try that had run would have left its receipt.
 		it.hint = 0
 		it.isAhead = false
@@ -281,9 +286,24 @@ func (it *Call) tryAgainIf(isWorthIt bool) {
 // IsPending tells whether the call needs another try.
 func (it *Call) IsPending() bool { return it.state == needsTry || it.state == needsNewNumber }
 
-// isPatient tells whether it has time for another try. A wait in good order is no failure, so the time begins anew.
-func (it *Call) isPatient(tryBeganAt, now time.Time) bool {
-	if took := now.Sub(tryBeganAt); it.deadline.IsZero() || (hasBlocked < took && took < it.blocksFor) {
+// hasBlocked tells whether a try that took so long has waited in good order.
+func (it *Call) hasBlocked(took time.Duration) bool {
+	return longestRefusal < took && took < it.blocksFor
+}
+
+// noteWait hears that a stage has blocked in good order. That is no failure, so the time begins anew. A node knows
+// only of the pop that waits, and may forget the numbers of the other calls. So all are settled.
+func noteWait(calls []*Call) {
+	pending := slices.DeleteFunc(slices.Clone(calls), func(call *Call) bool { return !call.IsPending() })
+	for _, call := range pending {
+		call.deadline = time.Time{}
+		call.isSettling = call.isSettling || (len(pending) > 1 && call.needsSettling())
+	}
+}
+
+// isPatient tells whether it has time for another try.
+func (it *Call) isPatient(now time.Time) bool {
+	if it.deadline.IsZero() {
 		it.deadline = now.Add(Patience)
 	}
 	return !now.After(it.deadline)

@@ -225,6 +225,11 @@ func (it *Issuer) leftWritesBefore(calls []*Call) (missed []leftWrite) {
 		return nil
 	}
 	hasOwnSeries := map[string]bool{}
+	if slices.ContainsFunc(calls, (*Call).mayWriteAnyKey) {
+		for tag := range it.left {
+			hasOwnSeries[tag] = false
+		}
+	}
 	for _, call := range calls {
 		for _, key := range call.keys {
 			if !call.isRead && it.left[key.tag] != nil {

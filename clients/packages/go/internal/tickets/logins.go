@@ -12,6 +12,9 @@ type Logins struct {
 	repeating      int
 }
 
+// LoginsAs makes the logins of a client whose options name its user. The empty name is the default user's.
+func LoginsAs(user string) *Logins { return &Logins{user: user, hasUser: true} }
+
 // Admit returns the credentials to log in with. A new user waits until the repeats that are under way have ended.
 func (it *Logins) Admit(user, password string) (string, string) {
 	it.mutex.Lock()
@@ -22,11 +25,20 @@ func (it *Logins) Admit(user, password string) (string, string) {
 	return it.user, it.password
 }
 
-// Note records a login that cannot be put off.
-func (it *Logins) Note(user, password string) {
+// NoteCommand records the login that a command makes, if any. That changes the user of only one connection, and cannot
+// be put off.
+func (it *Logins) NoteCommand(words Words) {
+	user, isLogin := words.user()
+	if !isLogin {
+		return
+	}
 	it.mutex.Lock()
 	defer it.mutex.Unlock()
-	it.note(user, password)
+	if it.hasUser {
+		it.hasChanged = it.hasChanged || it.isOther(user)
+	} else {
+		it.note(user, "")
+	}
 }
 
 func (it *Logins) note(user, password string) {

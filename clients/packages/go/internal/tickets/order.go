@@ -108,8 +108,21 @@ func nextTries(calls []*Call) (due []*Call) {
 			due = append(due, call)
 		}
 	}
+	return append(due, notBehindStandIns(calls, held)...)
+}
+
+// notBehindStandIns returns the pending calls that are of no held tag, and that would pass no held call which they
+// must follow.
+func notBehindStandIns(calls []*Call, held tagSet) (due []*Call) {
+	isAnyHeld, isPopHeld := false, false
 	for _, call := range calls {
-		if call.IsPending() && !held.meets(call) {
+		switch {
+		case !call.IsPending():
+		case isPopHeld || (isAnyHeld && call.followsAll()) || held.meets(call):
+			held.add(call)
+			isAnyHeld = true
+			isPopHeld = isPopHeld || call.blocksFor > 0
+		default:
 			due = append(due, call)
 		}
 	}

@@ -20,7 +20,7 @@ const (
 	Patience = 30 * time.Second
 
 	// A node refuses a request within 3 s, so a try that has lasted this long was blocked in good order.
-	hasBlocked = 4 * time.Second
+	longestRefusal = 4 * time.Second
 	// A pop with no timeout is sent again this often, since its node may be frozen or gone.
 	longestWait = 30 * time.Second
 )
@@ -98,10 +98,13 @@ func (it *Issuer) runStage(ctx context.Context, calls []*Call, try func(due []*C
 		if first := slices.IndexFunc(due, (*Call).IsPending); first >= 0 && time.Since(beganAt) >= TryTimeout {
 			due[first].noteSlowTry()
 		}
+		if took := time.Since(beganAt); slices.ContainsFunc(due, func(call *Call) bool { return call.hasBlocked(took) }) {
+			noteWait(calls)
+		}
 		due = nextTries(calls)
 		isAnyPatient, now := false, time.Now()
 		for _, call := range due {
-			isAnyPatient = call.isPatient(beganAt, now) || isAnyPatient
+			isAnyPatient = call.isPatient(now) || isAnyPatient
 		}
 		if !isAnyPatient || !pause(ctx, round) {
 			return

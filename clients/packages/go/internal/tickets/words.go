@@ -90,6 +90,21 @@ func (it Words) find(word string, start, end int) int {
 	return 0
 }
 
+// user returns the user that the command logs in as.
+func (it Words) user() (name string, isLogin bool) {
+	switch {
+	case it.Count == 2 && strings.EqualFold(it.At(0), "auth"):
+		return "default", true
+	case it.Count == 3 && strings.EqualFold(it.At(0), "auth"):
+		return it.At(1), true
+	case it.Count > 4 && strings.EqualFold(it.At(0), "hello"):
+		if option := it.find("auth", 2, it.Count-2); option > 0 {
+			return it.At(option + 1), true
+		}
+	}
+	return "", false
+}
+
 // blockingTime is how long the server may hold a command back.
 func (it Words) blockingTime(name string) time.Duration {
 	switch name {

@@ -1,12 +1,10 @@
 //! What each package sends next, and what it tells its application, after each thing that can befall a try.
 
-use std::process::Command;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use testkit::known_bug::{Outcome, expect_failure};
 use testkit::raw_client::RawClient;
 use testkit::{TEST_TIMEOUT, TestCluster};
 
@@ -15,7 +13,7 @@ use super::proxies::Step::{Answer, FallSilent, LoseReply, LoseRequest, Pass, Ref
 use super::proxies::{Proxies, Step};
 use crate::gateway::TestGateway;
 use crate::program::small_plan;
-use crate::stock_clients::{StockClient, installed, root};
+use crate::stock_clients::{StockClient, root};
 
 const OWN: &str = "{ada}count";
 const SHARED: &str = "{ada}shared";
@@ -300,32 +298,6 @@ fn lettuce_sends_no_refused_call_again_behind_a_later_one() -> Result<()> {
     let (answer, _) = table.ask(&format!("0 overwrite {OWN} -"), &[Refuse("-TRYAGAIN x"), Pass])?;
     assert_eq!(table.direct.call(&["GET", OWN])?, "second", "{answer}");
     Ok(())
-}
-
-/// Plays a scene of `clients/packages/tests` that a library is known to fail, with this symptom.
-fn play_open_scene(library: &str, scene: &str, symptom: &str) -> Result<Outcome> {
-    let mut stage = Command::new("python3");
-    stage.arg("-B").arg(root().join("clients/packages/tests/stage.py"));
-    stage.arg(installed("packages/go")?.join(".."));
-    let played = stage.args([library, scene]).output()?;
-    let report = String::from_utf8(played.stdout)?;
-    if played.status.success() {
-        return Ok(Outcome::Held);
-    }
-    ensure!(report.contains(symptom), "{report}");
-    Ok(Outcome::Shown(symptom.into()))
-}
-
-#[test]
-fn known_bug_valkey_go_swaps_two_writes_if_their_lane_comes_and_goes_at_once() -> Result<()> {
-    let scene = "nor_does_it_if_the_lane_goes_back_at_once";
-    expect_failure(|| play_open_scene("valkey-go", scene, "['2', '1'] is not ['1', '2']"))
-}
-
-#[test]
-fn known_bug_a_write_that_waits_long_behind_a_pop_is_uncertain() -> Result<()> {
-    let scene = "a_write_behind_a_pop_outlasts_its_ticket";
-    expect_failure(|| play_open_scene("ioredis", scene, "got: UNCERTAIN forgotten"))
 }
 
 /// The two keys are in neighbouring slots of one lane, where one ticket for both would delete only the first.

@@ -44,6 +44,8 @@ final class Call {
   // This script settles a write when it is sent under that write's ticket. It gets the write's receipt, or leaves a
   // receipt of its own, after which the write cannot run.
   private static final String STAND_IN = "return redis.error_reply('" + NOT_RUN + "')";
+  // A node of 0.4.0 that runs no scripts leaves the second of these as that receipt.
+  private static final Pattern SHUT_OUT = Pattern.compile("NOTRUN |ERR scripts are turned off");
 
   enum State {
     NEEDS_TRY,
@@ -180,7 +182,7 @@ final class Call {
     return isPending() && mayHaveRun && maySettle();
   }
 
-  private boolean maySettle() {
+  boolean maySettle() {
     return keys.size() == 1 && !isRead && phase == Phase.NO_BARRIER && !isStandInRefused;
   }
 
@@ -229,6 +231,7 @@ final class Call {
     var wrongNumber = WRONG_NUMBER.matcher(text);
     var isWrongNumber = wrongNumber.lookingAt();
     var isSuperseded = text.startsWith("SUPERSEDED");
+    var isShutOut = SHUT_OUT.matcher(text).lookingAt();
     var isOwn = command.isScript() && (isWrongNumber || isSuperseded) && !WORDS_ON_NUMBER.matcher(text).find();
     if (text.startsWith("UNCERTAIN") && !isWrongNumber) {
       failed(error, true, true);
@@ -242,10 +245,10 @@ final class Call {
       hint = Long.parseUnsignedLong(wrongNumber.group(2), 16);
       isAhead = wrongNumber.group(1).equals("ERR ticket ahead");
       state = mayHaveRun ? State.GIVEN_UP : State.NEEDS_NEW_NUMBER;
-    } else if (text.startsWith(NOT_RUN) && missingScript != null) {
+    } else if (isShutOut && missingScript != null) {
       cause = missingScript;
       settle(State.GIVEN_UP);
-    } else if (isSuperseded || (text.startsWith(NOT_RUN) && mayHaveRun)) {
+    } else if (isSuperseded || (isShutOut && mayHaveRun)) {
       // The number is shut out, by a fence or by the stand-in. A try that had run would have left its receipt.
       hint = 0;
       isAhead = false;
@@ -268,15 +271,17 @@ final class Call {
     return state == State.NEEDS_TRY || state == State.NEEDS_NEW_NUMBER;
   }
 
-  /**
-   * Returns the pause before the next try, in milliseconds, or -1 if there is to be none. A try that was behind a pop
-   * has had to wait as long as that.
-   */
+  /** Whether a try has waited in good order. One that was behind a pop has had to wait as long as that. */
+  boolean hasBlocked(long tryBeganAt, boolean wasBehindPop) {
+    var tookMillis = (System.nanoTime() - tryBeganAt) / 1e6;
+    return HAS_BLOCKED.toMillis() < tookMillis && (wasBehindPop || tookMillis < blocksForMillis);
+  }
+
+  /** Returns the pause before the next try, in milliseconds, or -1 if there is to be none. */
   long nextPause(long tryBeganAt, boolean wasBehindPop) {
     var now = System.nanoTime();
     // A wait in good order is no failure, so the time begins anew.
-    var tookMillis = (now - tryBeganAt) / 1e6;
-    if (HAS_BLOCKED.toMillis() < tookMillis && (wasBehindPop || tookMillis < blocksForMillis)) {
+    if (hasBlocked(tryBeganAt, wasBehindPop)) {
       round = 0;
     }
     if (round == 0) {

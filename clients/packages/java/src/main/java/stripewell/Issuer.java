@@ -109,7 +109,9 @@ final class Issuer {
       return List.of();
     }
     var missed = new ArrayList<Left>();
-    call.keys.keySet().forEach(tag -> missed.addAll(left.getOrDefault(tag, Set.of())));
+    // A script that names no key may write any.
+    var tags = call.hasTicket && call.keys.isEmpty() ? left.keySet() : call.keys.keySet();
+    tags.forEach(tag -> missed.addAll(left.getOrDefault(tag, Set.of())));
     missed.removeIf(it -> !call.mayBlock && it.series == series && it.number <= series.fence());
     return missed;
   }

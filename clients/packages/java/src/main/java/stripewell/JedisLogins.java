@@ -60,6 +60,11 @@ final class JedisLogins {
     return latest;
   }
 
+  /** Notes a login of the application's own, which changes the user of one connection and of no other. */
+  synchronized void note(String user) {
+    hasChanged |= !user.equals(latest == null ? "default" : Objects.requireNonNullElse(latest.getUser(), "default"));
+  }
+
   /** Tells whether a write that may have run can be sent again. */
   synchronized boolean beginRepeats() {
     repeating++;

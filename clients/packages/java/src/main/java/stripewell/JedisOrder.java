@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Keeps the requests of one pipeline in their order, through any tries. It does no I/O. */
 final class JedisOrder {
@@ -87,11 +88,36 @@ final class JedisOrder {
       request.call.isSettling = true;
       held.addAll(request.call.tags());
     }
+    due.addAll(notBehindStandIns(stage, held));
+    return due;
+  }
+
+  /** The pending requests that are of no held tag, and that would pass no held request which they must follow. */
+  private static List<JedisRequest> notBehindStandIns(List<JedisRequest> stage, Set<String> held) {
+    var due = new ArrayList<JedisRequest>();
+    var isAnyHeld = false;
+    var isPopHeld = false;
     for (var request : stage) {
-      if (request.call.isPending() && request.call.tags().stream().noneMatch(held::contains)) {
+      var call = request.call;
+      if (!call.isPending()) {
+        continue;
+      }
+      if (isPopHeld || (isAnyHeld && call.followsAll(true)) || call.tags().stream().anyMatch(held::contains)) {
+        held.addAll(call.tags());
+        isAnyHeld = true;
+        isPopHeld |= call.mayBlock;
+      } else {
         due.add(request);
       }
     }
     return due;
+  }
+
+  /** A node knows only of the pop that has waited, and may forget the numbers of the stage's other calls. */
+  static void settleAfterWait(List<JedisRequest> stage) {
+    var pending = stage.stream().map(request -> request.call).filter(Call::isPending).toList();
+    if (pending.size() > 1) {
+      pending.forEach(call -> call.isSettling |= call.needsSettling());
+    }
   }
 }

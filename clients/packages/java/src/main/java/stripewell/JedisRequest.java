@@ -2,6 +2,7 @@ package stripewell;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.StreamSupport;
 import redis.clients.jedis.CommandArguments;
 import redis.clients.jedis.CommandObject;
@@ -62,6 +63,12 @@ final class JedisRequest {
   /** About how much a try sends. */
   long bytes() {
     return commands.stream().mapToLong(words -> words.bytes() + 16L * words.all().size()).sum() + TICKET_BYTES;
+  }
+
+  void noteLogins(JedisLogins logins) {
+    if (call.phase != Call.Phase.NO_BARRIER) {
+      commands.stream().map(Words::user).filter(Objects::nonNull).forEach(logins::note);
+    }
   }
 
   String name() {

@@ -56,6 +56,7 @@ final class JedisSender implements CommandExecutor {
     var request = new JedisRequest(command.getArguments());
     // A message has no ticket either, but Jedis would send it twice.
     if (!request.call.hasTicket && !request.name().endsWith("publish")) {
+      request.noteLogins(logins);
       return servers.library.executeCommand(command);
     }
     run(List.of(request), pin);
@@ -71,6 +72,7 @@ final class JedisSender implements CommandExecutor {
   /** With a pin, the connection that answers stays borrowed there. */
   void run(List<JedisRequest> requests, Pin pin) {
     checkClock();
+    requests.forEach(request -> request.noteLogins(logins));
     for (var stage : JedisOrder.stagesOf(requests)) {
       if (!shutOutLeftWrites(stage)) {
         return;
@@ -112,8 +114,13 @@ final class JedisSender implements CommandExecutor {
             request.call.state = Call.State.GIVEN_UP;
           }
         }
+        var hasBlocked = due.stream().anyMatch(request -> request.call.hasBlocked(beganAt, false));
+        if (hasBlocked) {
+          JedisOrder.settleAfterWait(stage);
+        }
         due = JedisOrder.nextTries(stage);
-        if (!sleep(due.stream().mapToLong(request -> request.call.nextPause(beganAt, false)).max().orElse(-1))) {
+        var pauses = due.stream().mapToLong(request -> request.call.nextPause(beganAt, hasBlocked));
+        if (!sleep(pauses.max().orElse(-1))) {
           return;
         }
         servers.refresh(failed);

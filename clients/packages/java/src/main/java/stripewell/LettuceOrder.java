@@ -1,9 +1,11 @@
 package stripewell;
 
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -31,11 +33,10 @@ final class LettuceOrder {
     final Map<String, Queue> queues = new HashMap<>();
     /** This leaves out those that block, which may be waiting for a later write. */
     final TreeMap<Long, LettuceRequest> open = new TreeMap<>();
+    /** Those that have yet to be sent, or sent again. A stand-in does not count. */
     final TreeMap<Long, LettuceRequest> unsent = new TreeMap<>();
     /** Those of them that block, which no later request may pass. */
     final TreeMap<Long, LettuceRequest> unsentPops = new TreeMap<>();
-    /** All that block, whether sent or not. */
-    final TreeMap<Long, LettuceRequest> pops = new TreeMap<>();
     Call.Phase phase;
     long phaseStart;
     int unfinished;
@@ -43,6 +44,9 @@ final class LettuceOrder {
 
   /** The requests of the package's own have no caller, and no place in the order. */
   private final Map<Thread, Caller> callers = new HashMap<>();
+
+  /** These have waited behind a pop, and are being settled. A stand-in would wait behind any pop that went first. */
+  private final Set<LettuceRequest> overdue = new LinkedHashSet<>();
 
   private final boolean isOneServer;
 
@@ -60,9 +64,6 @@ final class LettuceOrder {
     request.phaseStart = caller.phaseStart;
     caller.unsent.put(request.sequence, request);
     (request.call.mayBlock ? caller.unsentPops : caller.open).put(request.sequence, request);
-    if (request.call.mayBlock) {
-      caller.pops.put(request.sequence, request);
-    }
     for (var tag : request.call.tags()) {
       caller.queues.computeIfAbsent(tag, it -> new Queue()).open.put(request.sequence, request);
     }
@@ -129,16 +130,56 @@ final class LettuceOrder {
       queue.flying.put(request.sequence, request);
       queue.doubted.remove(request.sequence);
     }
-    if (request.caller != null) {
+    // Lettuce may still hold the first tries of later requests, and would write those before a repeat.
+    if (!isOneServer || !request.hasFailed) {
+      leaveUnsent(request);
+    }
+    return takeWaiters(request);
+  }
+
+  synchronized List<LettuceRequest> written(LettuceRequest request) {
+    if (!request.hasFailed) {
+      return List.of();
+    }
+    leaveUnsent(request);
+    return takeWaiters(request);
+  }
+
+  private void leaveUnsent(LettuceRequest request) {
+    if (request.caller != null && !request.hasEnded && !request.call.isSettling) {
       callers.get(request.caller).unsent.remove(request.sequence);
       callers.get(request.caller).unsentPops.remove(request.sequence);
     }
-    return takeWaiters(request);
+  }
+
+  /**
+   * A try has failed. The tries of a connection fail in their order, but come back in any, so this is told at once.
+   */
+  synchronized void failed(LettuceRequest request) {
+    request.hasFailed = true;
+    if (request.caller != null && !request.hasEnded) {
+      var caller = callers.get(request.caller);
+      caller.unsent.put(request.sequence, request);
+      if (request.call.mayBlock) {
+        caller.unsentPops.put(request.sequence, request);
+      }
+    }
+  }
+
+  /** A try that has waited behind a pop is about to fail. Its lane may forget its number before the pop ends. */
+  synchronized void settleBeforeAnyPop(LettuceRequest request) {
+    if (request.caller != null && !request.hasEnded && request.call.maySettle()) {
+      request.call.isSettling = true;
+      overdue.add(request);
+    }
   }
 
   /** The try has ended, and the call needs another. */
   synchronized List<LettuceRequest> cameBack(LettuceRequest request) {
     request.isFlying = false;
+    if (!request.call.isSettling) {
+      overdue.remove(request);
+    }
     for (var queue : queuesOf(request)) {
       queue.flying.remove(request.sequence);
       if (request.call.needsSettling()) {
@@ -153,6 +194,7 @@ final class LettuceOrder {
       leave(callers.get(request.caller), request);
     }
     request.hasEnded = true;
+    overdue.remove(request);
     return takeWaiters(request);
   }
 
@@ -171,7 +213,7 @@ final class LettuceOrder {
     if (request.call.isFlush && request.call.mayHaveRun) {
       caller.unsent.tailMap(request.sequence, false).values().forEach(it -> it.call.state = Call.State.GIVEN_UP);
     }
-    List.of(caller.open, caller.unsent, caller.unsentPops, caller.pops).forEach(it -> it.remove(request.sequence));
+    List.of(caller.open, caller.unsent, caller.unsentPops).forEach(it -> it.remove(request.sequence));
     if (--caller.unfinished == 0) {
       callers.remove(request.caller);
     }
@@ -188,16 +230,14 @@ final class LettuceOrder {
     var call = request.call;
     var caller = callers.get(request.caller);
     var obstacle = lastAwaited(caller.open, request.phaseStart);
-    if (obstacle == null && wire == null) {
+    if (obstacle == null && (wire == null || isOneServer)) {
       obstacle = lastAwaited(call.followsAll(isOneServer) ? caller.unsent : caller.unsentPops, request.sequence);
     }
     if (obstacle != null) {
       return obstacle;
     }
-    // A request that has failed behind a pop is sent again behind that pop.
-    var pop = wire == null && request.attempt != null ? lastAwaited(caller.pops, request.sequence) : null;
-    if (pop != null && (!pop.isFlying || pop.attempt.isDone() || pop.call.isSettling)) {
-      return pop;
+    if (wire == null && call.mayBlock && !overdue.isEmpty()) {
+      return overdue.iterator().next();
     }
     for (var queue : queuesOf(request)) {
       var earlier = lastAwaited(queue.open, request.sequence);

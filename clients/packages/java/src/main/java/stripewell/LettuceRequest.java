@@ -36,6 +36,7 @@ final class LettuceRequest {
   /** No request flies behind its next try, so that the try can follow a redirection. */
   boolean leadsAlone;
 
+  boolean hasFailed;
   boolean hasEnded;
 
   /** The requests that are held until this one has been sent, has come back, or has ended. */

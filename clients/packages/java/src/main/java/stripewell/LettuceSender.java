@@ -242,7 +242,7 @@ final class LettuceSender {
   private List<LettuceRequest> tryOnce(LettuceRequest request) {
     var isLater = request.attempt != null && request.call.hasTicket;
     routes.issuer.prepare(request.call);
-    var attempt = new LettuceTry(request, order);
+    var attempt = new LettuceTry(request, order, this::wake);
     request.attempt = attempt;
     var waiters = order.sent(request);
     attempt.whenComplete((done, error) -> onEnd(request, attempt, error));
@@ -266,6 +266,7 @@ final class LettuceSender {
       finish(request, attempt.reply());
       return;
     }
+    order.failed(request);
     if (error instanceof LettuceTry.OutOfTurn) {
       request.goesAlone = true;
       resources().eventExecutorGroup().execute(() -> tryAgainIn(0, request));

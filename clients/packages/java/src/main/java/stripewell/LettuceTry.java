@@ -12,6 +12,7 @@ import io.netty.util.Timeout;
 import io.netty.util.Timer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * One try of a command or of a whole transaction. Lettuce routes it as one command, and LettuceWire puts the start of
@@ -87,15 +88,17 @@ final class LettuceTry extends AsyncCommand<byte[], byte[], Void> {
 
   private final LettuceRequest request;
   private final LettuceOrder order;
+  private final Consumer<List<LettuceRequest>> wake;
   private final Reply reply;
   private final List<Words> start;
   private volatile LettuceWire wire;
   private volatile Timeout timeout;
 
-  LettuceTry(LettuceRequest request, LettuceOrder order) {
+  LettuceTry(LettuceRequest request, LettuceOrder order, Consumer<List<LettuceRequest>> wake) {
     super(lastPartOf(request));
     this.request = request;
     this.order = order;
+    this.wake = wake;
     reply = (Reply) getOutput();
     var call = request.call;
     // The stand-in takes the place of a whole transaction.
@@ -144,8 +147,16 @@ final class LettuceTry extends AsyncCommand<byte[], byte[], Void> {
     request.user = wire.user();
     this.wire = wire;
     reply.isOnWire = true;
+    wake.accept(order.written(request));
     reply.start = start.stream().map(it -> new Part(CommandType.MULTI, null, it.all(), new LettuceReply())).toList();
     return reply.start;
+  }
+
+  /** Its connection has closed. Each of the connection's tries hears this before any of them fails. */
+  void noteClose() {
+    if (isBehindPop && request.call.hasBlocked(beganAt, true)) {
+      order.settleBeforeAnyPop(request);
+    }
   }
 
   void noteSilence() {

@@ -154,6 +154,7 @@ final class LettuceWire extends ChannelOutboundHandlerAdapter {
     var unknown = new UncertainException(new RedisConnectionException("the connection has closed"));
     messages.stream().filter(it -> !it.isDone()).toList().forEach(it -> it.completeExceptionally(unknown));
     messages.clear();
+    lost.forEach(LettuceTry::noteClose);
     lost.forEach(attempt -> attempt.completeExceptionally(new RedisConnectionException("the connection has closed")));
   }
 }

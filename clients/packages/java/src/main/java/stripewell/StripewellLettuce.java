@@ -7,6 +7,7 @@ import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisURI;
 import io.lettuce.core.SocketOptions;
 import io.lettuce.core.StatefulRedisConnectionImpl;
+import io.lettuce.core.api.StatefulConnection;
 import io.lettuce.core.api.StatefulRedisConnection;
 import io.lettuce.core.api.push.PushListener;
 import io.lettuce.core.cluster.ClusterClientOptions;
@@ -122,6 +123,12 @@ public final class StripewellLettuce {
     return RedisURI.builder(address).withTimeout(Call.TRY_TIMEOUT).build();
   }
 
+  /** Lettuce would write a batch past the connection's own `dispatch`, and so with no tickets. */
+  private static <K, V> List<RedisCommand<K, V, ?>> dispatchEach(
+      StatefulConnection<K, V> connection, Collection<? extends RedisCommand<K, V, ?>> commands) {
+    return commands.stream().<RedisCommand<K, V, ?>>map(connection::dispatch).toList();
+  }
+
   private static final class ToGateway extends RedisClient {
     private final Issuer issuer = new Issuer();
     private final Duration callTimeout;
@@ -147,15 +154,14 @@ public final class StripewellLettuce {
 
         @Override
         public <T> RedisCommand<K, V, T> dispatch(RedisCommand<K, V, T> command) {
-          if (sender.isForLibrary(command)) {
-            return super.dispatch(command);
-          }
-          return postProcessCommand(sender.take(preProcessCommand(command)));
+          return sender.isForLibrary(command)
+              ? super.dispatch(command)
+              : postProcessCommand(sender.take(preProcessCommand(command)));
         }
 
         @Override
         public Collection<RedisCommand<K, V, ?>> dispatch(Collection<? extends RedisCommand<K, V, ?>> commands) {
-          return commands.stream().<RedisCommand<K, V, ?>>map(this::dispatch).toList();
+          return dispatchEach(this, commands);
         }
       };
     }
@@ -209,7 +215,7 @@ public final class StripewellLettuce {
 
         @Override
         public Collection<RedisCommand<K, V, ?>> dispatch(Collection<? extends RedisCommand<K, V, ?>> commands) {
-          return commands.stream().<RedisCommand<K, V, ?>>map(this::dispatch).toList();
+          return dispatchEach(this, commands);
         }
       };
     }
@@ -287,15 +293,14 @@ public final class StripewellLettuce {
 
     @Override
     public <T> RedisCommand<K, V, T> dispatch(RedisCommand<K, V, T> command) {
-      if (sender.isForLibrary(command)) {
-        return super.dispatch(command);
-      }
-      return postProcessCommand(sender.take(preProcessCommand(command)));
+      return sender.isForLibrary(command)
+          ? super.dispatch(command)
+          : postProcessCommand(sender.take(preProcessCommand(command)));
     }
 
     @Override
     public Collection<RedisCommand<K, V, ?>> dispatch(Collection<? extends RedisCommand<K, V, ?>> commands) {
-      return commands.stream().<RedisCommand<K, V, ?>>map(this::dispatch).toList();
+      return dispatchEach(this, commands);
     }
   }
 }

@@ -88,7 +88,12 @@ record Words(List<byte[]> all) {
     if (name().equals("auth")) {
       return all.size() == 3 ? text(1) : "default";
     }
-    return name().equals("hello") && all.size() > 4 && text(2).equalsIgnoreCase("auth") ? text(3) : null;
+    for (var position = 2; name().equals("hello") && position < all.size() - 2; position++) {
+      if (text(position).equalsIgnoreCase("auth")) {
+        return text(position + 1);
+      }
+    }
+    return null;
   }
 
   long bytes() {
