@@ -6,6 +6,7 @@ use cluster::{
     COVERED_LANES, ClusterMap, ErasureCode, LANE_OVERHEAD_BYTES, NodeId, NodeSizes, PodId,
     SPARE_HOSTS, Stripe, fillable_share, lane_share, nodes_after_losses,
 };
+use itertools::Itertools;
 
 use crate::pod_hosts::PodHosts;
 use crate::pod_stripes::PodStripes;
@@ -167,19 +168,26 @@ pub fn nodes_lost_for_good(map: &ClusterMap, node: NodeId) -> usize {
     departed.filter(|(address, _)| !is_member(map, address)).count()
 }
 
-/// The part of a member's limits that it would have if those nodes no longer counted, in thousandths.
-pub fn permille_left_after_losses(map: &ClusterMap, node: NodeId, room: LaneRoom) -> u64 {
-    let mut smaller = map.clone();
-    smaller.settings.departures.retain(|address, _| is_member(map, address));
-    // With no spare host left, no room would let a further loss be repaired.
-    let pod = map.members[&node].pod;
+/// The parts of a member's limits, in thousandths, that would leave its pod room to rebuild two more hosts, and one more.
+/// A loss that no spare host could repair needs no room, and is left out. So is one for which the limits leave room.
+pub fn permilles_for_further_losses(map: &ClusterMap, node: NodeId, room: LaneRoom) -> Vec<u64> {
+    let slot_bytes =
+        |map: &ClusterMap| room.growth_and_slot_bytes(map, node, &mut RackReserve::default()).1;
+    let (pod, now) = (map.members[&node].pod, slot_bytes(map));
     let code = PodStripes::of(map, pod, &map.stripe_weights()).mean_code();
-    if PodHosts::of(&smaller, pod, code).sizes().len() as f64 <= code.width {
-        return 1000;
-    }
-    let [now, then] = [map, &smaller]
-        .map(|map| room.growth_and_slot_bytes(map, node, &mut RackReserve::default()).1);
-    (1000 * then).checked_div(now).unwrap_or(1000).min(1000)
+    let lost = map.settings.departures.iter();
+    let lost = lost.filter(|(address, it)| it.pod == pod && !is_member(map, address));
+    let lost_hosts = Vec::from_iter(lost.map(|(_, it)| &it.host).unique());
+    // Limits leave room for two losses, so each lost host that is still counted stands for one of those.
+    let permille_with = |counted: &[&String]| {
+        let mut smaller = map.clone();
+        (smaller.settings.departures)
+            .retain(|address, it| is_member(map, address) || counted.contains(&&it.host));
+        let hosts = PodHosts::of(&smaller, pod, code).sizes().len();
+        let is_repairable = hosts.saturating_sub(SPARE_HOSTS) as f64 >= code.width;
+        (1000 * slot_bytes(&smaller)).checked_div(now).filter(|&it| is_repairable && it < 1000)
+    };
+    (0..SPARE_HOSTS).filter_map(|count| permille_with(lost_hosts.get(..count)?)).collect()
 }
 
 fn is_member(map: &ClusterMap, client_address: &str) -> bool {

@@ -11,7 +11,7 @@ mod rack_reserve;
 
 pub use self::growth::{
     GrowthLimits, LaneRoom, growth_limits, lane_overhead, nodes_lost_for_good,
-    permille_left_after_losses,
+    permilles_for_further_losses,
 };
 pub use self::pod_hosts::{host_memories, host_memory, pods_of_unequal_hosts};
 pub use self::pod_room::{room_for_lanes, room_of_each_slot, room_of_pod};

@@ -2,7 +2,7 @@
 
 pub mod package;
 pub mod profile_guided;
-mod training;
+pub mod training;
 
 use std::process::Command;
 

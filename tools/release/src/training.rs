@@ -77,6 +77,7 @@ const CORES_PER_CLUSTER: usize = 8;
 
 type Training = fn(ClusterPlan) -> anyhow::Result<()>;
 
+/// Puts clusters of this program through the work, and stops them in order.
 pub fn train(stripewell: &Path) -> anyhow::Result<()> {
     let plan = ClusterPlan::with_default_stripes(stripewell);
     let small = ClusterPlan { nodes: 7, ..plan.clone() };

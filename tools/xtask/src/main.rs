@@ -168,6 +168,7 @@ fn ci() -> anyhow::Result<()> {
         cargo("test --workspace --locked --doc"),
         suite.run(Group::Exhaustive),
         suite.run(Group::Demanding),
+        cargo("run --locked --package stripewell-release -- target/release/stripewell"),
     ])
 }
 

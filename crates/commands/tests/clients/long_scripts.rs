@@ -328,6 +328,22 @@ fn long_values_of_other_slots_neither_wait_for_a_script_nor_start_it_again() {
 }
 
 #[test]
+fn a_firm_snapshot_that_is_full_takes_a_bounded_amount_more_of_the_steps_that_make_room() {
+    let mut clients = small_node();
+    assert!(rewrite_neighbours(&mut clients, 'a', 4_000));
+    let superblock = Superblock::new(0..=0, clients.host.map.as_ref().unwrap().seed);
+    let snapshot =
+        Keyspace::new(lane_memory(&mut clients), superblock, 0).take_snapshot(1 << 20).unwrap();
+    snapshot.make_firm();
+    assert!(!rewrite_neighbours(&mut clients, 'b', 4_000));
+    let full_bytes = snapshot.held_bytes();
+
+    keyspace::TxnMemory::snapshot_link(lane_memory(&mut clients)).unwrap().set_making_room(true);
+    assert!(!rewrite_neighbours(&mut clients, 'c', 4_000));
+    assert!(snapshot.held_bytes() > full_bytes + 900_000 && !snapshot.has_ended());
+}
+
+#[test]
 fn a_snapshot_ends_rather_than_show_bytes_that_it_has_given_up() {
     let mut clients = small_node();
     assert!(rewrite_neighbours(&mut clients, 'a', 100_000));

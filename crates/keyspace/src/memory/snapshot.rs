@@ -26,6 +26,8 @@ const KEPT_END_BYTES: u32 = 2 << 10;
 const LOST_BLOCK_BYTES: u32 = 4 << 10;
 /// Maintenance rests once the snapshot has this part of its memory, so that the rest is left for clients' writes.
 const MAINTENANCE_DIVISOR: usize = 4;
+/// A firm snapshot that is full still takes this part of its lane's length for the steps that make room for a write.
+const ROOM_MAKING_DIVISOR: usize = 4;
 
 /// It is true for as long as only transactions change the lane, which its taker must check.
 ///
@@ -45,6 +47,7 @@ pub struct Snapshot {
     lost_blocks: RefCell<Vec<u64>>,
     former_chunks: RefCell<BTreeMap<u32, [u8; CHUNK_BYTES as usize]>>,
     is_taker_writing: Cell<bool>,
+    is_making_room: Cell<bool>,
 }
 
 impl Snapshot {
@@ -89,6 +92,13 @@ impl Snapshot {
         if (range.start / LOST_BLOCK_BYTES..range.end.div_ceil(LOST_BLOCK_BYTES)).any(is_lost) {
             self.end();
         }
+    }
+
+    fn is_full(&self) -> bool {
+        let has_reserve = self.is_firm.get() && self.is_making_room.get();
+        let reserve_bytes =
+            if has_reserve { self.length as usize / ROOM_MAKING_DIVISOR } else { 0 };
+        self.others_bytes.get() >= self.most_bytes + reserve_bytes
     }
 
     fn is_filling(&self) -> bool {
@@ -145,6 +155,7 @@ impl SnapshotLink {
             lost_blocks: RefCell::default(),
             former_chunks: RefCell::default(),
             is_taker_writing: Cell::new(false),
+            is_making_room: Cell::new(false),
         });
         self.0 = Some(Rc::downgrade(&snapshot));
         snapshot
@@ -170,6 +181,11 @@ impl SnapshotLink {
         self.get().is_some_and(|it| it.is_filling())
     }
 
+    /// Says whether the writes that follow make room for one that waits, which may be the taker's.
+    pub fn set_making_room(&self, is_making: bool) {
+        self.get().inspect(|it| it.is_making_room.set(is_making));
+    }
+
     /// Call this before a transaction overwrites or truncates `range`, in a lane of `length` bytes.
     ///
     /// The first write to a chunk finds it as the snapshot has it, so nothing is undone if that write is rolled back.
@@ -190,7 +206,7 @@ impl SnapshotLink {
         for start in chunk_starts(range).filter(|start| !lost.contains(start)) {
             let Entry::Vacant(entry) = chunks.entry(start) else { continue };
             if !snapshot.is_taker_writing.get() {
-                if snapshot.others_bytes.get() >= snapshot.most_bytes {
+                if snapshot.is_full() {
                     if snapshot.is_firm.get() {
                         return Err(TxnAbort::Busy);
                     }

@@ -265,6 +265,11 @@ impl DataLane {
         self.snapshot.is_short_of_room()
     }
 
+    /// Says whether the transactions that follow make room for a write that waits.
+    pub fn set_making_room(&self, is_making: bool) {
+        self.snapshot.set_making_room(is_making);
+    }
+
     /// A read waits for the unsaved writes that it saw. [read-waits]
     #[inline(always)]
     fn latest_write_seen_by(&self, accesses: &[KeyAccess]) -> Position {

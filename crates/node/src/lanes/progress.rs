@@ -83,6 +83,10 @@ pub struct LaneEviction {
     pub wanted_bytes: u64,
     /// How many thousandths of itself it has been asked to give to other lanes.
     pub permille: u16,
+    /// If that room is only for further losses: what each number of those would take, until the lane has judged them.
+    pub loss_permilles: Vec<u16>,
+    /// Until then, it is known to have too little to evict for any further loss.
+    pub spares_no_room_until: MonoTime,
     /// What the lane has yet to evict, once that has been worked out.
     pub owed_bytes: Option<u64>,
     /// Whether it is to give its holes up, rather than keep them for its own writes.
@@ -114,6 +118,7 @@ impl LaneEviction {
             cursor,
             idlest_used_at,
             evicts_young_until,
+            spares_no_room_until: self.spares_no_room_until,
             barren: self.barren.take(),
             ..Self::default()
         };

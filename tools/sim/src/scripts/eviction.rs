@@ -299,14 +299,7 @@ const BURST: usize = 100;
 
 #[test]
 fn a_full_cache_that_has_lost_two_hosts_makes_room_to_rebuild_two_more() {
-    let mut world = cluster("3+2", 9, |it| {
-        it.network.latency = millis(1);
-        it.layout.stripes = 18;
-        it.memory_bytes = Some(128 << 10);
-    });
-    world.stop_clients().unwrap();
-    set_policy(&mut world, "volatile-lru", "page:");
-    write_pages(&mut world, 0..3500, "");
+    let mut world = full_cache(9);
     for _ in 0..2 {
         world.kill(&[0, 1]);
         world.wait(40_000);
@@ -320,18 +313,14 @@ fn a_cache_with_no_spare_host_left_keeps_its_pages() {
     world.stop_clients().unwrap();
     set_policy(&mut world, "volatile-lru", "page:");
     write_pages(&mut world, 0..1000, "");
-    let count = |world: &mut World| {
-        (0..1000).filter(|it| request(world, &["EXISTS", &format!("page:{it}")]) == ":1").count()
-    };
-    let before = count(&mut world);
+    let before = count_pages(&mut world, 1000);
     world.kill(&[0, 1]);
     world.wait(40_000);
-    assert_eq!(count(&mut world), before);
+    assert_eq!(count_pages(&mut world, 1000), before);
 }
 
 #[test]
-#[should_panic(expected = "every page has gone")]
-fn known_bug_a_cache_is_emptied_for_room_that_the_other_keys_take_anyway() {
+fn a_cache_is_not_emptied_for_room_that_the_other_keys_take_anyway() {
     let mut world = cluster("3+2", 8, |it| {
         it.network.latency = millis(1);
         it.layout.stripes = 16;
@@ -351,6 +340,55 @@ fn known_bug_a_cache_is_emptied_for_room_that_the_other_keys_take_anyway() {
     write_pages(&mut world, 0..50, "");
     world.kill(&[0, 1]);
     world.wait(40_000);
-    let is_kept = |number| request(&mut world, &["EXISTS", &format!("page:{number}")]) == ":1";
-    assert!((0..50).any(is_kept), "every page has gone");
+    // A few lanes happen to have enough pages to give the room.
+    let kept = count_pages(&mut world, 50);
+    assert!(kept > 25, "{kept}");
+}
+
+fn count_pages(world: &mut World, pages: usize) -> usize {
+    (0..pages).filter(|it| request(world, &["EXISTS", &format!("page:{it}")]) == ":1").count()
+}
+
+/// A cache of so many hosts at 3+2, which has been given 3,500 pages and is full.
+fn full_cache(hosts: usize) -> World {
+    let mut world = cluster("3+2", hosts, |it| {
+        it.network.latency = millis(1);
+        it.layout.stripes = 18;
+        it.memory_bytes = Some(128 << 10);
+    });
+    world.stop_clients().unwrap();
+    set_policy(&mut world, "volatile-lru", "page:");
+    write_pages(&mut world, 0..3500, "");
+    world
+}
+
+#[test]
+fn a_cache_with_one_spare_host_makes_room_for_one_rebuild_only() {
+    let mut world = full_cache(8);
+    let before = count_pages(&mut world, 3500);
+    world.kill(&[0, 1]);
+    world.wait(40_000);
+    let after = count_pages(&mut world, 3500);
+    assert!(after > before * 2 / 3, "{after} of {before}: four hosts would hold that of six");
+    world.kill(&[0]);
+    world.wait(40_000);
+    assert!(!world.map().stripes.iter().any(crate::checks::is_short));
+}
+
+#[test]
+fn each_lost_host_has_its_own_time_to_be_replaced() {
+    let mut world = full_cache(9);
+    world.kill(&[0]);
+    world.wait(40_000);
+    // Reading every page would outlast the 15 s.
+    let sample = |world: &mut World| {
+        let is_kept = |it: &usize| request(world, &["EXISTS", &format!("page:{it}")]) == ":1";
+        (0..3500).step_by(10).filter(is_kept).count()
+    };
+    let before = sample(&mut world);
+    world.kill(&[0]);
+    world.wait(12_000);
+    assert_eq!(sample(&mut world), before);
+    world.wait(30_000);
+    assert!(sample(&mut world) < before);
 }

@@ -142,12 +142,13 @@ impl Evictor {
         for &id in &request.lanes {
             // A lane that lacks pages would have to decode its sample, so it evicts only for its own writes. So does
             // one whose writes wait, since it may be the cause.
-            let is_starved = table
-                .data(id)
-                .and_then(|it| it.progress().eviction.starved)
-                .is_some_and(|it| it.is_recent(now));
-            if self.settings.is_some() && !is_starved && !table.lacks_pages(id) {
-                self.press(&mut table, id, (0, request.permille), now);
+            let Some(state) = table.data(id).map(|it| &it.progress().eviction) else { continue };
+            let is_starved = state.starved.is_some_and(|it| it.is_recent(now));
+            // Room for losses can wait until the lane owes nothing else.
+            let declines = !request.loss_permilles.is_empty()
+                && ((now < state.spares_no_room_until) || self.queue.contains(&id));
+            if self.settings.is_some() && !is_starved && !declines && !table.lacks_pages(id) {
+                self.press(&mut table, id, (0, request.permille), &request.loss_permilles, now);
             }
         }
     }
@@ -188,7 +189,7 @@ impl Evictor {
             self.gave_up_at = Some(now);
         }
         if !(gives_up && needs_others) {
-            self.press(&mut table, id, (wanted_bytes, 0), now);
+            self.press(&mut table, id, (wanted_bytes, 0), &[], now);
         }
         !gives_up
     }
@@ -199,6 +200,7 @@ impl Evictor {
         table: &mut LentLanes<'_>,
         id: LaneId,
         (wanted_bytes, permille): (u64, u16),
+        loss_permilles: &[u16],
         now: MonoTime,
     ) {
         let Some((data, _)) = table.data_mut(id).filter(|it| it.0.keeps_its_slots()) else {
@@ -213,6 +215,7 @@ impl Evictor {
         state.pressed_until = now + PRESSURE_PERIOD;
         state.permille = state.permille.max(permille);
         state.wanted_bytes = state.wanted_bytes.max(wanted_bytes);
+        state.loss_permilles = loss_permilles.to_vec();
         if wanted_bytes > 0 {
             self.queue.retain(|it| *it != id);
             self.queue.push_front(id);
@@ -224,7 +227,11 @@ impl Evictor {
 
     /// Applies the rule, if this node has denied a claim since it last did.
     fn ask_for_room(&mut self, table: &mut JobTable<'_>) {
-        let Some(denial) = self.pressure.take_denial(table) else { return };
+        let claim = self.pressure.take_denial(table);
+        let lacks =
+            if claim.is_some() { Vec::new() } else { self.pressure.lacks_for_losses(table) };
+        let Some(denial) = claim.or(lacks.first().copied()) else { return };
+        let loss_permilles = Vec::from_iter(lacks.iter().map(|it| it.lacked_permille as u16));
         let now = table.options.now;
         self.next_request_at = now + HEARTBEAT_INTERVAL;
         let permille = denial.lacked_permille.min(MAX_ASKED_PERMILLE);
@@ -248,10 +255,9 @@ impl Evictor {
         by_owner.entry(self.node).or_default().extend(own);
         for (owner, lanes) in by_owner.into_iter().filter(|it| !it.1.is_empty()) {
             if table.outbox().is_reachable(owner) {
-                table.outbox_mut().send(
-                    owner,
-                    &PeerMessage::ShortOfRoom(RoomRequest { lanes, permille: permille as u16 }),
-                );
+                let (permille, loss_permilles) = (permille as u16, loss_permilles.clone());
+                let request = RoomRequest { lanes, permille, loss_permilles };
+                table.outbox_mut().send(owner, &PeerMessage::ShortOfRoom(request));
             }
         }
     }
@@ -265,7 +271,10 @@ impl Evictor {
         let (now, began_us) = (table.options.now, (self.stopwatch_us)());
         for _ in 0..MAX_STEPS_PER_SLICE {
             let Some(&id) = self.queue.front() else { break };
-            match self.step_in(id, table, engine, maintenance) {
+            set_making_room(table, id, true);
+            let step = self.step_in(id, table, engine, maintenance);
+            set_making_room(table, id, false);
+            match step {
                 EvictionStep::Evicted(keys) => self.evicted_keys += keys,
                 EvictionStep::Delayed => {
                     self.queue.rotate_left(1);
@@ -319,6 +328,13 @@ impl Evictor {
             data.owner_mut().release_headroom(&mut io);
         }
         EvictionStep::Done
+    }
+}
+
+/// A long script's snapshot must not stop the steps that a write waits for, since that write may be the script's.
+fn set_making_room(table: &JobTable<'_>, id: LaneId, is_making: bool) {
+    if let Some(data) = table.data(id) {
+        data.set_making_room(is_making && (data.progress().eviction.wanted_bytes > 0));
     }
 }
 

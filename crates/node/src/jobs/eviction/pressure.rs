@@ -3,8 +3,9 @@
 //! - It has denied a write's claim.
 //! - It has denied a restore's claims for a while, and no lane has grown meanwhile. A restore claims far ahead of its
 //!   needs, so one denial shows nothing.
-//! - Its pod has lost hosts for good, and has no room to rebuild two more. Writes may go on as before a loss, since
-//!   keys that must stay need that. But a cache is always full, and would never leave room for the next rebuild.
+//! - Its pod has lost hosts for good, and has no room to rebuild more. Writes may go on as before a loss, since
+//!   keys that must stay need that. But a cache is always full, and would never leave room for the next rebuild. A lane
+//!   evicts nothing for this if the keys that must stay would take that room anyway.
 
 use std::time::Duration;
 
@@ -23,7 +24,10 @@ const LOSS_PATIENCE: Duration = Duration::from_secs(15);
 #[derive(Default)]
 pub struct MemoryPressure {
     restore: Option<RefusedRestore>,
-    loss: Option<LostHosts>,
+    shape: PodShape,
+    latest_loss_at: MonoTime,
+    /// The parts of the node's limits that leave room for further losses.
+    safe_permilles: Vec<u64>,
 }
 
 struct RefusedRestore {
@@ -33,34 +37,46 @@ struct RefusedRestore {
     total_bytes: u64,
 }
 
-struct LostHosts {
-    since: MonoTime,
-    nodes: usize,
-    /// The part of the node's limits that leaves room for further losses.
-    safe_permille: u64,
+/// What the room for further losses was last worked out from.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct PodShape {
+    lost_nodes: usize,
+    staying_nodes: usize,
+    stripes: usize,
 }
 
 impl MemoryPressure {
     pub fn handle_map(&mut self, table: &JobTable<'_>, map: &ClusterMap, node: NodeId) {
         let (Some(room), now) = (table.limits().lane_room(), table.options.now) else { return };
-        let nodes = capacity::nodes_lost_for_good(map, node);
-        if self.loss.as_ref().map_or(0, |loss| loss.nodes) != nodes {
-            self.loss = (nodes > 0).then(|| LostHosts {
-                since: self.loss.as_ref().map_or(now, |loss| loss.since),
-                nodes,
-                safe_permille: capacity::permille_left_after_losses(map, node, room),
-            });
+        let shape = PodShape {
+            lost_nodes: capacity::nodes_lost_for_good(map, node),
+            staying_nodes: map.members.values().filter(|it| it.is_staying()).count(),
+            stripes: map.stripes.len(),
+        };
+        let former = std::mem::replace(&mut self.shape, shape);
+        if (shape.lost_nodes > former.lost_nodes) || (shape.staying_nodes < former.staying_nodes) {
+            self.latest_loss_at = now;
+        }
+        if shape.lost_nodes == 0 {
+            self.safe_permilles.clear();
+        } else if shape != former {
+            self.safe_permilles = capacity::permilles_for_further_losses(map, node, room);
         }
     }
 
-    /// What the node lacks, if anything.
+    /// What the node has lacked for a claim, if anything.
     pub fn take_denial(&mut self, table: &mut JobTable<'_>) -> Option<ClaimDenial> {
         let now = table.options.now;
-        let denial = table.take_claim_denial().filter(|denial| {
+        table.take_claim_denial().filter(|denial| {
             denial.is_of_write || self.is_restore_stuck(table.reservations().total_bytes(), now)
-        });
-        let loss = self.loss.as_ref().filter(|loss| now - loss.since >= LOSS_PATIENCE);
-        loss.and_then(|loss| table.reservations().excess_over(loss.safe_permille)).or(denial)
+        })
+    }
+
+    /// What it lacks for each number of further losses, the most first.
+    pub fn lacks_for_losses(&self, table: &JobTable<'_>) -> Vec<ClaimDenial> {
+        let is_due = |_: &&u64| table.options.now - self.latest_loss_at >= LOSS_PATIENCE;
+        let permilles = self.safe_permilles.iter().filter(is_due);
+        permilles.filter_map(|&it| table.reservations().excess_over(it)).collect()
     }
 
     fn is_restore_stuck(&mut self, total_bytes: u64, now: MonoTime) -> bool {

@@ -85,6 +85,7 @@ fn try_step(
     let usage = usage_of(lane, options)?;
     let missing_bytes = missing_bytes(lane.data(), usage);
     let is_writable = lane.data().is_writable() && lane.data().keeps_its_slots();
+    let length = u64::from(lane.data().owner().length());
     let state = state_of(lane);
     // Writes fill the holes as they are made, so the debt is set once and then only paid.
     let owed_bytes = *state.owed_bytes.get_or_insert(missing_bytes);
@@ -94,6 +95,10 @@ fn try_step(
     let is_round_over = |state: &LaneEviction| state.passed_records >= usage.keys;
     if (state.candidates.len() < MIN_CANDIDATES) && !is_round_over(state) {
         gather_candidates(lane, settings, options, engine)?;
+        return Ok(EvictionStep::Evicted(0));
+    }
+    if !state.candidates.is_empty() && !state.loss_permilles.is_empty() {
+        judge_losses(state, usage, length, options.now);
         return Ok(EvictionStep::Evicted(0));
     }
     if let Some(rank) = state.candidates.iter().map(|it| it.rank).max() {
@@ -111,12 +116,28 @@ fn try_step(
     }
     // One round takes at most a fifth of the covered keys, however few those are.
     state.barren = (!state.has_met_covered_key).then(|| BarrenLane {
-        until: options.now + BARREN_REST + BARREN_REST_PER_KEY * usage.keys as u32,
+        until: options.now + rest_after_search(usage),
         keys: usage.keys,
         expiring_keys: usage.expiring_keys,
         settings: settings.clone(),
     });
     Ok(EvictionStep::Done)
+}
+
+fn rest_after_search(usage: KeyspaceUsage) -> Duration {
+    BARREN_REST + BARREN_REST_PER_KEY * usage.keys as u32
+}
+
+/// Cuts the lane's debt to the room for as many further losses as its covered keys can give, by its first sample of them.
+fn judge_losses(state: &mut LaneEviction, usage: KeyspaceUsage, length: u64, now: MonoTime) {
+    let sampled_bytes: u64 = state.candidates.iter().map(|it| u64::from(it.bytes)).sum();
+    let covered_bytes = sampled_bytes * usage.keys.max(state.passed_records) / state.passed_records;
+    let lacks = std::mem::take(&mut state.loss_permilles).into_iter();
+    let given_bytes = lacks.map(|it| length * u64::from(it) / 1000).find(|&it| it <= covered_bytes);
+    state.owed_bytes = state.owed_bytes.min(Some(given_bytes.unwrap_or(0)));
+    if given_bytes.is_none() {
+        state.spares_no_room_until = now + rest_after_search(usage);
+    }
 }
 
 /// What the lane lacks to have its share free, and room for a write that waits. Holes that a new owner has yet to find

@@ -1,0 +1,11 @@
+# 5152 A script's snapshot stopped the eviction that it waited for
+
+Subject: memory. Kind: bug. State: current.
+
+**Found by** forks9-1. In a full cache, beside heavy writes in another slot of its lane, a long script got `OOM` at every send.
+
+**Cause.** A [firm snapshot](4222-a-neighbour-starved-a-script.md) that is full makes all other writes of the lane wait. Those included the evictor's and the compactor's, for whose room the script waited.
+
+**Fix.** Steps that make room for a waiting write may take a further quarter of the lane's length in the snapshot. Clients' writes still wait, so they ask for no more room meanwhile.
+
+**Test.** `a_firm_snapshot_that_is_full_takes_a_bounded_amount_more_of_the_steps_that_make_room`.
