@@ -32,6 +32,8 @@ pub enum CommandFailure {
 /// The error of a blocking pop whose element might have reached nobody.
 pub const NOTHING_POPPED: &str =
     "ERR nothing was popped, since this connection was closed while it waited";
+/// The whole reply to a client that finds no place.
+pub const TOO_MANY_CLIENTS_ERROR: &[u8] = b"-ERR max number of clients reached\r\n";
 pub const SYNTAX: &str = "ERR syntax error";
 pub const NOT_INTEGER: &str = "ERR value is not an integer or out of range";
 pub const NOT_FLOAT: &str = "ERR value is not a valid float";

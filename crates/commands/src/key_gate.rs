@@ -44,8 +44,13 @@ pub fn is_slot_held(observers: &mut TxnObservers, space: &Keyspace<'_>, slot: Ha
     space.journal_slot() == Some(slot.0) || observers.long.lock_of(slot).is_some()
 }
 
-/// Whether the slot of `key` is held, or some request has locked the key, watches it or is blocked on it.
+/// Whether a long script or its journal has the slot of `key`, or some request has locked the key, watches it or is blocked
+/// on it. Requests that only wait for the slot do not count, since they may be waiting for room.
 pub fn is_held(observers: &mut TxnObservers, space: &Keyspace<'_>, key: &[u8]) -> bool {
-    observers.watches.contains(key)
-        || (is_needed(observers, space) && is_slot_held(observers, space, slot_of(key)))
+    let TxnObservers { long, watches, .. } = observers;
+    let mut is_slot_taken = |slot: HashSlot| {
+        space.journal_slot() == Some(slot.0)
+            || long.lock_of(slot).is_some_and(|lock| long.locks.is_locked(lock))
+    };
+    watches.contains(key) || is_slot_taken(slot_of(key))
 }

@@ -288,9 +288,13 @@ impl KeyLocks {
         }
     }
 
+    pub fn is_locked(&self, key: u64) -> bool {
+        self.by_key.contains_key(&key)
+    }
+
     /// Whether the key with this hash is locked or claimed.
     pub fn is_wanted(&self, key: u64) -> bool {
-        self.by_key.contains_key(&key) || self.claimant_before(key, Ticket::MAX).is_some()
+        self.is_locked(key) || self.claimant_before(key, Ticket::MAX).is_some()
     }
 
     /// The earliest claimant whose turn may have come.

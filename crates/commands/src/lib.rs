@@ -113,7 +113,7 @@ pub use dropped_request::DroppedRequest;
 pub use dry_run::{DryRunCursor, DryRunFn};
 pub use engine::CommandEngine;
 pub use error_code::{Fate, Refusal, SCRIPT_ERROR_PREFIX, ScriptErrorMarks};
-pub use failure::{CROSS_SLOT, NOTHING_POPPED, refused_exec_error};
+pub use failure::{CROSS_SLOT, NOTHING_POPPED, TOO_MANY_CLIENTS_ERROR, refused_exec_error};
 pub use forwarding::{Forwardable, ForwardedLogin};
 pub use gateway_link::{GatewayLinkId, MAX_KEPT_READ_BYTES, PublisherStamp, UNKEPT, UNRUN};
 pub use groups::{CLEARED_POSITION, PIECE_WORD, has_command, keys_of_write, slot_of_write};

@@ -1,8 +1,11 @@
-//! Takes new clients in, and bounds those that have yet to log in.
+//! Takes new clients in, bounds those that have yet to log in, and keeps files free for links.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use tokio::sync::oneshot;
@@ -20,6 +23,10 @@ const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_PENDING_CLIENTS: usize = 2048;
 /// Those that wait for the cluster cannot be displaced. With this many in all, the thread takes no new client.
 const MAX_LOGINS: usize = 4 * MAX_PENDING_CLIENTS;
+/// One of so many files is kept for links to the nodes. Clients that are being refused may borrow half of those.
+const FILES_PER_LINK_FILE: usize = 8;
+/// How long a client that is being refused may take over its handshake.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Admission {
     short_way: Rc<ShortWay>,
@@ -49,6 +56,19 @@ impl Admission {
             self.pending.retain(|place| !place.is_closed());
             self.pending.drain(..self.pending.len().saturating_sub(MAX_PENDING_CLIENTS));
         }
+        let (file, files) = (nodes.gateway.client_files.clone(), nodes.gateway.settings.files);
+        let link_files = files / FILES_PER_LINK_FILE;
+        let excess = (Arc::strong_count(&file) - 1).saturating_sub(files - link_files);
+        if excess > link_files / 2 {
+            return;
+        }
+        if excess > 0 && !self.displace_oldest() {
+            let clock = nodes.clock.clone();
+            return nodes.spawner.spawn(async move {
+                clock.within(REFUSAL_TIMEOUT, refuse(socket)).await;
+                drop(file);
+            });
+        }
         let (place, displaced) = oneshot::channel();
         self.pending.push_back(place);
         let (login, session) = (self.logins.clone(), self.sessions.clone());
@@ -56,13 +76,26 @@ impl Admission {
         nodes.spawner.spawn(async move {
             // A panic drops the session, which closes its socket.
             contained(pin!(serve(socket, origin, own_nodes, short_way, displaced, login))).await;
-            drop(session);
+            drop((session, file));
         });
+    }
+
+    /// Ends the client that has waited longest to log in, and returns whether there is one.
+    fn displace_oldest(&mut self) -> bool {
+        std::iter::from_fn(|| self.pending.pop_front()).any(|place| !place.is_closed())
     }
 
     /// Ends the clients that have yet to log in.
     pub fn displace_all(&mut self) {
         self.pending.clear();
+    }
+}
+
+async fn refuse(socket: Socket) {
+    if socket.await_open().await.is_ok() {
+        socket.push_copy(commands::TOO_MANY_CLIENTS_ERROR);
+        socket.flush();
+        poll_fn(|_| if socket.check_is_flushed() { Poll::Ready(()) } else { Poll::Pending }).await;
     }
 }
 

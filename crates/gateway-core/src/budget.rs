@@ -30,6 +30,12 @@ impl Budget {
         self.clients.load(Relaxed)
     }
 
+    /// What a client may take on without risk of being closed: what is free of one half of the limit, or else half of its share.
+    pub fn spare_bytes(&self) -> usize {
+        let free_bytes = (self.limit_bytes / 2).saturating_sub(self.used_bytes());
+        free_bytes.max(self.limit_bytes / 2 / self.clients().max(1))
+    }
+
     /// How many clients have been closed for holding too much.
     pub fn evictions(&self) -> u64 {
         self.evictions.load(Relaxed)
@@ -43,10 +49,10 @@ pub enum Holding {
     Output,
     /// The commands of an open transaction.
     Queue,
-    /// Whole replies of nodes, which are not yet in the output.
+    /// The running requests with their parts, and whole replies of nodes that are not yet in the output.
     Replies,
-    /// A reply of which a part has arrived.
-    PartialReply,
+    /// The replies of which a part has arrived.
+    PartialReplies,
     /// What a subscriber's link has read, whole and in part.
     Messages,
     PartialMessage,

@@ -21,7 +21,7 @@ use crate::nodes::Nodes;
 use crate::process::Pauses;
 use crate::resends::ForwardedWrites;
 use crate::short_way::{Loan, LoanOutcome};
-use crate::socket::{COPIED_BYTES, InputEnd, Socket, SocketHandle, UNREPORTED_OUTPUT_BYTES};
+use crate::socket::{InputEnd, KEPT_BUFFER_BYTES, Socket, SocketHandle, UNREPORTED_OUTPUT_BYTES};
 use crate::watch_reports::ReplyPosition;
 
 /// The most that one turn reads from a client.
@@ -165,7 +165,7 @@ impl ClientIo {
         let mut input = self.socket.input_mut();
         input.advance(bytes);
         self.input_bytes -= bytes;
-        if input.is_empty() && std::mem::take(&mut self.peak_input_bytes) > COPIED_BYTES {
+        if input.is_empty() && std::mem::take(&mut self.peak_input_bytes) > KEPT_BUFFER_BYTES {
             *input = BytesMut::new();
         }
     }

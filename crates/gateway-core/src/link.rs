@@ -20,13 +20,14 @@ use crate::clock::Clock;
 use crate::frames::{self, OwnPing};
 use crate::nodes::Nodes;
 use crate::process::Pauses;
-use crate::socket::{COPIED_BYTES, InputEnd, Socket};
+use crate::socket::{COPIED_BYTES, InputEnd, KEPT_BUFFER_BYTES, Socket};
 use crate::tasks::OwnedTask;
 
 /// A longer reply is not copied out of the input.
 const LONG_REPLY_BYTES: usize = 16 << 10;
 /// The most that one turn reads from a link.
 const READ_BYTES: usize = 128 << 10;
+const KEPT_SHARED_BYTES: usize = 2 * READ_BYTES;
 /// How often a link looks at how long its node has been silent.
 const WATCH_INTERVAL: Duration = Duration::from_millis(50);
 const SUBSCRIBER_PING_INTERVAL: Duration = Duration::from_secs(1);
@@ -128,6 +129,8 @@ enum Phase {
 struct LinkState {
     id: GatewayLinkId,
     clock: Clock,
+    /// An empty buffer that has held more is freed.
+    kept_bytes: usize,
     unsent: RefCell<Vec<u8>>,
     waiting: RefCell<VecDeque<Waiter>>,
     /// How many of the last of those are in `unsent`.
@@ -159,6 +162,8 @@ pub trait ReplyTaker {
 struct Waiter {
     missing: usize,
     replies: ReplyList,
+    /// What its account is charged for the reply that is arriving.
+    partial_bytes: usize,
     recipient: Recipient,
 }
 
@@ -175,7 +180,17 @@ impl Waiter {
         }
     }
 
-    fn finish(self, failure: Option<LinkFailure>) {
+    #[inline]
+    fn charge_partial(&mut self, bytes: usize) {
+        let charged_bytes = std::mem::replace(&mut self.partial_bytes, bytes);
+        if let Some(account) = self.account().filter(|_| bytes != charged_bytes) {
+            account.remove(Holding::PartialReplies, charged_bytes);
+            account.add(Holding::PartialReplies, bytes);
+        }
+    }
+
+    fn finish(mut self, failure: Option<LinkFailure>) {
+        self.charge_partial(0);
         let outcome = Replies { replies: self.replies, failure };
         match self.recipient {
             Recipient::Task(done, _) => _ = done.send(outcome),
@@ -188,7 +203,10 @@ impl Link {
     /// It connects in the background, and takes requests at once.
     pub fn open(nodes: &Nodes, plan: LinkPlan) -> Self {
         let id = GatewayLinkId(nodes.random.draw().cast_signed() & i64::MAX);
-        let state = Rc::new(LinkState::new(id, nodes.clock.clone()));
+        // There are few shared links, but every client may have one of its own.
+        let is_shared = matches!(plan.purpose, LinkUse::Shared);
+        let kept_bytes = if is_shared { KEPT_SHARED_BYTES } else { KEPT_BUFFER_BYTES };
+        let state = Rc::new(LinkState::new(id, nodes.clock.clone(), kept_bytes));
         let (socket, ping) =
             (nodes.sockets.dial(plan.address.clone()), OwnPing::new(id, &nodes.random));
         Self { _task: nodes.spawner.spawn_owned(state.clone().run(socket, plan, ping)), state }
@@ -245,7 +263,7 @@ impl Link {
         let (done, pending) = self.relayed_replies(self.state.clock.now());
         let (replies, recipient) =
             (ReplyList::with_capacity(reply_count), Recipient::Task(done, account.cloned()));
-        let waiter = Waiter { missing: reply_count, replies, recipient };
+        let waiter = Waiter { missing: reply_count, replies, partial_bytes: 0, recipient };
         if self.is_usable() {
             self.state.send(write, waiter);
         } else {
@@ -259,7 +277,10 @@ impl Link {
     pub fn send_for(&self, write: impl FnOnce(&mut Vec<u8>), taker: Rc<dyn ReplyTaker>) {
         assert!(self.is_usable(), "a taker is told of nothing before it has sent its request");
         let recipient = Recipient::Taker(taker);
-        self.state.send(write, Waiter { missing: 1, replies: ReplyList::new(), recipient });
+        self.state.send(
+            write,
+            Waiter { missing: 1, replies: ReplyList::new(), partial_bytes: 0, recipient },
+        );
     }
 
     /// Lets a task wait for what was sent on this link at `sent_at`, and is passed to the channel.
@@ -341,10 +362,11 @@ impl Drop for PendingReplies {
 }
 
 impl LinkState {
-    fn new(id: GatewayLinkId, clock: Clock) -> Self {
+    fn new(id: GatewayLinkId, clock: Clock, kept_bytes: usize) -> Self {
         Self {
             id,
             clock,
+            kept_bytes,
             unsent: RefCell::default(),
             waiting: RefCell::default(),
             unsent_waiters: Cell::default(),
@@ -433,7 +455,13 @@ impl LinkState {
         if let Err(end) = socket.await_open().await {
             return (end == InputEnd::Refused).then_some(LinkFailure::NodeGone);
         }
-        let mut reader = ReplyReader { socket, seen_bytes: 0, framer: ReplyFramer::default() };
+        let mut reader = ReplyReader {
+            socket,
+            seen_bytes: 0,
+            kept_bytes: self.kept_bytes,
+            is_oversized: false,
+            framer: ReplyFramer::default(),
+        };
         // The link is declared once it is logged in, and before it has a name.
         let mut greeting = plan.identity.login_requests();
         let declaration_index = greeting.len() - 1;
@@ -482,7 +510,7 @@ impl LinkState {
 
     fn hand_over_unsent(&self, socket: &Socket) {
         let mut unsent = self.unsent.borrow_mut();
-        if unsent.len() < COPIED_BYTES {
+        if unsent.len() < self.kept_bytes.min(COPIED_BYTES) {
             socket.push_copy(&unsent);
             unsent.clear();
         } else {
@@ -550,16 +578,14 @@ impl LinkState {
     /// Returns whether to read on. A reply that is too large to hold can only be escaped by closing the link.
     fn handle_progress(&self, partial_bytes: usize) -> bool {
         self.silent_since.update(|since| since.map(|_| self.clock.now()));
-        let waiting = self.waiting.borrow();
-        let Some(account) = waiting
-            .front()
-            .filter(|_| partial_bytes > 2 * LONG_REPLY_BYTES)
-            .and_then(Waiter::account)
+        let mut waiting = self.waiting.borrow_mut();
+        let Some(waiter) = waiting.front_mut().filter(|_| partial_bytes > 2 * LONG_REPLY_BYTES)
         else {
             return true;
         };
-        account.set(Holding::PartialReply, partial_bytes);
-        !account.is_evicted() || partial_bytes <= commands::MAX_REQUEST_BYTES
+        waiter.charge_partial(partial_bytes);
+        !waiter.account().is_some_and(Account::is_evicted)
+            || partial_bytes <= commands::MAX_REQUEST_BYTES
     }
 
     /// Returns whether a taker has dealt with the reply.
@@ -567,9 +593,9 @@ impl LinkState {
     fn offer_reply(&self, reply: &[u8]) -> bool {
         let mut waiting = self.waiting.borrow_mut();
         let is_any_sent = waiting.len() > self.unsent_waiters.get();
-        let Some(Waiter { recipient: Recipient::Taker(taker), .. }) = waiting.front() else {
-            return false;
-        };
+        let Some(waiter) = waiting.front_mut() else { return false };
+        waiter.charge_partial(0);
+        let Recipient::Taker(taker) = &waiter.recipient else { return false };
         let is_taken = is_any_sent && taker.take_reply(reply);
         if is_taken {
             self.pop_waiter(&mut waiting);
@@ -583,7 +609,6 @@ impl LinkState {
         let is_any_sent = waiting.len() > self.unsent_waiters.get();
         let waiter = waiting.front_mut().filter(|_| is_any_sent)?;
         if let Some(account) = waiter.account() {
-            account.set(Holding::PartialReply, 0);
             account.add(Holding::Replies, if account.is_evicted() { 0 } else { reply.len() });
         }
         let is_wanted = waiter.account().is_none_or(|account| !account.is_evicted());
@@ -621,6 +646,9 @@ struct ReplyReader<'s> {
     socket: &'s Socket,
     /// How much of the input `on_read` has been told of.
     seen_bytes: usize,
+    kept_bytes: usize,
+    /// Whether the input's buffer has held more than that.
+    is_oversized: bool,
     framer: ReplyFramer,
 }
 
@@ -642,6 +670,7 @@ impl ReplyReader<'_> {
         take: impl Fn(&[u8]) -> bool,
     ) -> Poll<Option<Bytes>> {
         let mut input = self.socket.input_mut();
+        self.is_oversized |= input.len() > self.kept_bytes;
         let length = loop {
             let Ok(length) = self.framer.next(&input) else { return Poll::Ready(None) };
             let is_new = std::mem::replace(&mut self.seen_bytes, input.len()) < input.len();
@@ -669,6 +698,9 @@ impl ReplyReader<'_> {
                 return Poll::Ready(None);
             }
             None => {
+                if input.is_empty() && std::mem::take(&mut self.is_oversized) {
+                    *input = BytesMut::new();
+                }
                 self.socket.set_room(READ_BYTES);
                 return Poll::Pending;
             }

@@ -48,6 +48,8 @@ const MAX_WORDS: usize = 1 << 20;
 pub const LIMITS: ParseLimits =
     ParseLimits { bytes: MAX_REQUEST_BYTES as u32, words: MAX_WORDS as u32 };
 /// The most that a ticket of the gateway's adds to a request.
+/// What a part takes beyond the bytes of its request: itself in a growing list, its request's header, and its reply's.
+pub const PART_BYTES: usize = 2 * size_of::<Part>();
 const TICKET_BYTES: usize = 128;
 const HELD_BACK: &[u8] =
     b"-TRYAGAIN an earlier request for this slot has had no answer; nothing was changed\r\n";

@@ -14,6 +14,7 @@ use cluster::MonoTime;
 use cluster::timeouts::HEARTBEAT_INTERVAL;
 use commands::{ClientFilter, ClientReport, ConnTraffic};
 use resp::RespVersion;
+use tokio::sync::Semaphore;
 
 use crate::budget::Account;
 use crate::clock::Clock;
@@ -21,6 +22,8 @@ use crate::socket::SocketState;
 
 const ANSWER_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(5);
+/// A survey holds a line for each client, which no account is charged for. So a thread posts only this many at once.
+const MAX_SURVEYS: usize = 2;
 
 /// What a client's session has told its roster.
 pub struct ClientEntry {
@@ -120,6 +123,7 @@ pub struct SurveyBoard(Mutex<Vec<Vec<Weak<PostedSurvey>>>>);
 pub struct Roster {
     board: Arc<SurveyBoard>,
     thread: usize,
+    places: Semaphore,
     clients: RefCell<BTreeMap<u64, Rc<ClientEntry>>>,
 }
 
@@ -131,7 +135,7 @@ impl Roster {
         let thread = inboxes.len();
         inboxes.push(Vec::new());
         drop(inboxes);
-        Self { board, thread, clients: RefCell::default() }
+        Self { board, thread, places: Semaphore::new(MAX_SURVEYS), clients: RefCell::default() }
     }
 
     pub fn add(&self, client: Rc<ClientEntry>) {
@@ -152,6 +156,7 @@ impl Roster {
 
     /// The lines of the clients that match, in the order of their ids, unless some thread is stuck.
     pub async fn ask(&self, survey: Survey, clock: &Clock) -> Option<Vec<String>> {
+        let _place = self.places.acquire().await.expect("it is never closed");
         let posted = Arc::new(PostedSurvey { survey, answers: Mutex::default() });
         let threads = {
             let mut inboxes = self.board.0.lock().expect(UNPOISONED);
@@ -165,6 +170,7 @@ impl Roster {
                 return None;
             }
             clock.sleep(ANSWER_CHECK_INTERVAL).await;
+            self.answer_surveys(clock.now());
         }
         let answers = std::mem::take(&mut *posted.answers.lock().expect(UNPOISONED));
         Some(BTreeMap::from_iter(answers.into_iter().flatten()).into_values().collect())

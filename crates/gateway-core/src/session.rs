@@ -3,6 +3,7 @@
 //! Those that only need forwarding are gathered into a *wave*, which goes to all its nodes at once. Any other
 //! request runs by itself, once the wave before it has been answered.
 
+use std::cell::LazyCell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -19,7 +20,7 @@ use crate::connection::{self, Connection};
 use crate::hangup::ClientStatus;
 use crate::nodes::Nodes;
 use crate::pacing::{Predecessors, SlotLoads};
-use crate::part::{LIMITS, Part, Publishing, keep_reads};
+use crate::part::{LIMITS, PART_BYTES, Part, Publishing, keep_reads};
 use crate::short_way::{Loan, ShortWay};
 use crate::socket::Socket;
 use crate::split::{Joining, share_ticket, split};
@@ -283,6 +284,7 @@ impl Session {
             Box::pin(self.io.probe()).await?;
         }
         match next {
+            NextStep::RunWave if self.account.is_evicted() => return Err(Dropped),
             NextStep::RunWave => self.run_wave().await?,
             NextStep::Read if self.io.has_hung_up() => self.is_closing = true,
             NextStep::Read => {
@@ -449,10 +451,14 @@ impl Session {
             && !self.subscriber.as_ref().is_some_and(Subscriber::is_restricted);
         let (input, mut used) = (io.input(), 0);
         let mut has_met_ticket = false;
+        let most_parts = LazyCell::new(|| self.nodes.gateway.budget.spare_bytes() / PART_BYTES);
         let mut loads = SlotLoads::new(!wave.had_long_reply);
         let next = loop {
             let is_first = wave.parts.is_empty();
-            if !is_first && (wave.requests.len() >= wave.most_requests || used >= WAVE_BYTES) {
+            let is_long = wave.requests.len() >= wave.most_requests || used >= WAVE_BYTES;
+            let is_costly =
+                wave.parts.len() >= FIRST_WAVE_REQUESTS && wave.parts.len() >= *most_parts;
+            if !is_first && (is_long || is_costly) {
                 break NextStep::RunWave;
             }
             let ParsedRequest { args, length } =
@@ -538,7 +544,7 @@ impl Session {
         if has_met_ticket {
             io.handle_ticket();
         }
-        self.account.set(Holding::Replies, used);
+        self.account.set(Holding::Replies, used + wave.parts.len() * PART_BYTES);
         next
     }
 

@@ -19,6 +19,8 @@ pub struct GatewaySettings {
     pub seeds: Vec<String>,
     /// The bound on the requests and replies that are on their way.
     pub buffer_bytes: usize,
+    /// How many files the process may have open. Each connection takes one.
+    pub files: usize,
     /// Which requests on several slots are divided.
     pub divide: Dividing,
     /// The address that cluster clients are given. With none, each gets the one that it has connected to.
@@ -33,6 +35,8 @@ pub struct Gateway {
     pub(crate) repeats: Arc<ExpectedRepeats>,
     pub(crate) long_waiters: Arc<LongWaiters>,
     pub(crate) outrunning_clients: AtomicUsize,
+    /// Each client's connection has a clone.
+    pub(crate) client_files: Arc<()>,
     pub(crate) surveys: Arc<SurveyBoard>,
     pub(crate) connections: AtomicU64,
     /// These two go into each [`commands::PublisherStamp`].
@@ -51,6 +55,7 @@ impl Gateway {
             repeats: ExpectedRepeats::new(random.draw()).into(),
             long_waiters: Arc::default(),
             outrunning_clients: AtomicUsize::new(0),
+            client_files: Arc::default(),
             surveys: Arc::default(),
             connections: AtomicU64::default(),
             id: random.draw().cast_signed(),

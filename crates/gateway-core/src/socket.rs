@@ -18,6 +18,8 @@ use crate::overload::ClientQueue;
 
 /// Shorter output is copied, so that many pieces go out in one write.
 pub const COPIED_BYTES: usize = 16 << 10;
+/// An empty buffer that has held more is freed. So all that an idle client keeps is within the least that it is charged.
+pub const KEPT_BUFFER_BYTES: usize = 2 << 10;
 /// A task is told that its output has been written only if it has asked, or if more than this was waiting.
 pub const UNREPORTED_OUTPUT_BYTES: usize = 4 << 10;
 
@@ -74,6 +76,8 @@ pub struct SocketState {
     output: RefCell<VecDeque<Bytes>>,
     tail: RefCell<BytesMut>,
     output_bytes: Cell<usize>,
+    /// The most that there has been since `tail` was last empty.
+    peak_output_bytes: Cell<usize>,
     /// How many bytes have been written in all, and how many of those have been flushed.
     written_bytes: Cell<u64>,
     flushed_bytes: Cell<u64>,
@@ -192,6 +196,10 @@ impl SocketState {
             self.output_bytes.update(|bytes| bytes - count);
             self.written_bytes.update(|bytes| bytes + count as u64);
         }
+        self.peak_output_bytes.update(|peak| peak.max(before));
+        if tail.is_empty() && self.peak_output_bytes.take() > KEPT_BUFFER_BYTES {
+            *tail = BytesMut::new();
+        }
         if before > UNREPORTED_OUTPUT_BYTES && self.output_bytes.get() < before {
             self.wake();
         }
@@ -271,7 +279,11 @@ impl SocketHandle {
     pub fn end_exchange(&self) {
         let mut input = self.input_mut();
         self.set_room(self.state.room_bytes.get() + input.len());
-        input.clear();
+        if input.len() > KEPT_BUFFER_BYTES {
+            *input = BytesMut::new()
+        } else {
+            input.clear()
+        }
         self.flush();
     }
 

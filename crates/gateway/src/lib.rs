@@ -77,6 +77,7 @@ pub fn run(args: GatewayArgs, build: &'static str) -> anyhow::Result<()> {
     let settings = GatewaySettings {
         seeds: args.at,
         buffer_bytes: args.buffers as usize,
+        files: runtime::process::file_limit(),
         divide: args.divide,
         announced: args.announce,
     };

@@ -344,6 +344,20 @@ fn a_firm_snapshot_that_is_full_takes_a_bounded_amount_more_of_the_steps_that_ma
 }
 
 #[test]
+fn a_write_that_waits_for_a_full_snapshot_keeps_eviction_from_no_key_of_its_slot() {
+    let mut clients = small_node();
+    assert!(rewrite_neighbours(&mut clients, 'a', 4_000));
+    let superblock = Superblock::new(0..=0, clients.host.map.as_ref().unwrap().seed);
+    let snapshot =
+        Keyspace::new(lane_memory(&mut clients), superblock, 0).take_snapshot(1 << 20).unwrap();
+    snapshot.make_firm();
+    assert!(!rewrite_neighbours(&mut clients, 'b', 4_000));
+    let mut memory = keyspace::PlainMemory::default();
+    let keys = Keyspace::new(&mut memory, superblock, 0);
+    assert!(!clients.clients.holds_key(&keys, format!("{NEIGHBOUR}0").as_bytes()));
+}
+
+#[test]
 fn a_snapshot_ends_rather_than_show_bytes_that_it_has_given_up() {
     let mut clients = small_node();
     assert!(rewrite_neighbours(&mut clients, 'a', 100_000));

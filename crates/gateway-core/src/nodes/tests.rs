@@ -12,6 +12,7 @@ fn start() -> (Rc<Nodes>, [Rc<LinkPool>; 2]) {
     let settings = GatewaySettings {
         seeds: vec![NODE.into()],
         buffer_bytes: 1 << 20,
+        files: usize::MAX,
         divide: Dividing::Nothing,
         announced: None,
     };

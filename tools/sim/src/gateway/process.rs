@@ -39,6 +39,7 @@ impl GatewayProcess {
         let settings = GatewaySettings {
             seeds,
             buffer_bytes: 1 << 30,
+            files: usize::MAX,
             divide: Dividing::Commands,
             announced: None,
         };

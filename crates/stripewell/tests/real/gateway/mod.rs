@@ -5,6 +5,7 @@ mod exactly_once;
 mod failures;
 mod hangups;
 mod left_writes;
+mod memory;
 mod messages;
 mod neighbours;
 mod repeats;

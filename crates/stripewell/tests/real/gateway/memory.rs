@@ -1,0 +1,123 @@
+//! A gateway keeps to its bounds on memory and files, and closes nobody for what it does not hold.
+
+use super::*;
+
+const FLAGS: &str = "--buffers 64MiB";
+/// The guide allows the process three times its buffers.
+const ALLOWED_BYTES: u64 = (3 * 64) << 20;
+
+/// Clients that have each had a reply.
+fn crowd(gateway: &TestGateway, count: usize) -> Result<Vec<RawClient>> {
+    runtime::process::raise_file_limit();
+    let greeted = |_| {
+        let mut client = gateway.client()?;
+        client.require(&["PING"]).map(|()| client)
+    };
+    (0..count).map(greeted).collect()
+}
+
+fn require_bound(gateway: &TestGateway) -> Result<()> {
+    let peak_bytes = gateway.process.peak_resident_bytes()?;
+    ensure!(peak_bytes < ALLOWED_BYTES, "the gateway has taken {peak_bytes} bytes");
+    Ok(())
+}
+
+#[test]
+fn shared_reads_of_a_long_value_leave_no_charge_behind() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, FLAGS)?;
+    let (mut clients, value) = (crowd(&gateway, 400)?, "v".repeat(500_000));
+    clients[0].require(&["SET", "catalog", &value])?;
+    // Four at a time are enough to share, and hold a small part of the bound.
+    for readers in clients.chunks_mut(4) {
+        readers.iter_mut().try_for_each(|it| it.send(&["GET", "catalog"], 1))?;
+        for reader in readers {
+            ensure!(reader.reply()? == value);
+        }
+    }
+    wait_for("the charges to end", TEST_TIMEOUT, || {
+        let info = clients[0].call(&["INFO", "gateway"])?;
+        let bytes = info.lines().find_map(|line| line.strip_prefix("gateway_buffer_bytes:"));
+        ensure!(bytes.context("no such field")?.parse::<usize>()? <= 401 * (8 << 10), "{info}");
+        Ok(())
+    })
+}
+
+#[test]
+fn reads_of_thousands_of_slots_keep_a_gateway_within_its_bound() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, FLAGS)?;
+    let keys = Vec::from_iter((0..5000).map(|number| format!("k:{number}")));
+    let words = Vec::from_iter(["MGET"].into_iter().chain(keys.iter().map(String::as_str)));
+    let mut clients = crowd(&gateway, 300)?;
+    clients.iter_mut().try_for_each(|it| it.send(&words, 1))?;
+    // Those that take the buffers over their bound are closed.
+    let answered = clients.iter_mut().filter_map(|it| it.exchange(b"").ok()).count();
+    ensure!(answered > 0);
+    require_bound(&gateway)
+}
+
+#[test]
+fn idle_clients_keep_no_buffers_of_their_last_transactions() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let (mut clients, value) = (crowd(&gateway, 500)?, "v".repeat(15_000));
+    clients[0].require(&["SET", "cart", &value])?;
+    let before = gateway.process.status_bytes("VmRSS:")?;
+    for client in &mut clients {
+        let steps: [&[&str]; 5] =
+            [&["WATCH", "cart"], &["GET", "cart"], &["MULTI"], &["SET", "cart", &value], &["EXEC"]];
+        steps.iter().try_for_each(|words| client.require(words))?;
+    }
+    let each = gateway.process.status_bytes("VmRSS:")?.saturating_sub(before) / 500;
+    ensure!(each < 32 << 10, "each client has kept {each} bytes");
+    Ok(())
+}
+
+#[test]
+fn a_crowd_that_lists_the_clients_keeps_a_gateway_within_its_bound() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, FLAGS)?;
+    let mut clients = crowd(&gateway, 3000)?;
+    let before = gateway.process.peak_resident_bytes()?;
+    let words = ["CLIENT", "LIST"];
+    std::thread::scope(|scope| {
+        let askers = clients[..300].iter_mut().map(|it| scope.spawn(|| it.require(&words)));
+        Vec::from_iter(askers).into_iter().try_for_each(|it| it.join().expect("it does not panic"))
+    })?;
+    let grown = gateway.process.peak_resident_bytes()? - before;
+    ensure!(grown < 64 << 20, "the gateway has grown by {grown} bytes");
+    Ok(())
+}
+
+#[test]
+fn neither_strangers_nor_clients_take_the_files_that_links_need() -> Result<()> {
+    const FILES: usize = 256;
+    let cluster = TestCluster::start(small_plan())?;
+    let port = ReservedPort::reserve()?;
+    let mut command = std::process::Command::new("prlimit");
+    command.arg(format!("--nofile={FILES}")).arg(stripewell("gateway").get_program());
+    command.args(["gateway", "--threads", "1", "--at", &cluster.address(0)]);
+    command.args(["--listen", &port.address().to_string()]);
+    let process = ChildProcess::spawn(command, &cluster.dir().join("gateway.log"))?;
+    let gateway = TestGateway { process, port };
+    let mut first = wait_for("the gateway to listen", TEST_TIMEOUT, || gateway.client())?;
+    first.require(&["PING"])?;
+
+    let strangers = (0..2 * FILES).map(|_| connect(gateway.port.address()));
+    let _strangers = strangers.collect::<Result<Vec<_>>>()?;
+    let mut clients = Vec::new();
+    // A client is closed with no word while the strangers that it displaces are still leaving.
+    wait_for("clients to take every place", TEST_TIMEOUT, || {
+        loop {
+            let mut client = gateway.client()?;
+            match client.call(&["PING"])? {
+                reply if reply.contains("max number of clients") => return Ok(()),
+                _ => clients.push(client),
+            }
+        }
+    })?;
+    ensure!(clients.len() > FILES * 3 / 4, "only {} have displaced strangers", clients.len());
+    first.require(&["WATCH", "cart"])?;
+    first.require(&["DBSIZE"])
+}
