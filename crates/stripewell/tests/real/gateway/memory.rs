@@ -79,15 +79,12 @@ fn a_crowd_that_lists_the_clients_keeps_a_gateway_within_its_bound() -> Result<(
     let cluster = TestCluster::start(small_plan())?;
     let gateway = TestGateway::start(&cluster, FLAGS)?;
     let mut clients = crowd(&gateway, 3000)?;
-    let before = gateway.process.peak_resident_bytes()?;
-    let words = ["CLIENT", "LIST"];
-    std::thread::scope(|scope| {
-        let askers = clients[..300].iter_mut().map(|it| scope.spawn(|| it.require(&words)));
-        Vec::from_iter(askers).into_iter().try_for_each(|it| it.join().expect("it does not panic"))
-    })?;
-    let grown = gateway.process.peak_resident_bytes()? - before;
-    ensure!(grown < 64 << 20, "the gateway has grown by {grown} bytes");
-    Ok(())
+    let askers = &mut clients[..500];
+    askers.iter_mut().try_for_each(|it| it.send(&["CLIENT", "LIST"], 1))?;
+    // Those whose unread replies take the buffers over their bound are closed.
+    let answered = askers.iter_mut().filter_map(|it| it.exchange(b"").ok()).count();
+    ensure!(answered > 0);
+    require_bound(&gateway)
 }
 
 #[test]
