@@ -27,6 +27,7 @@ pub fn is_aimed_at(seed: u64, rule: Rule) -> bool {
         | Rule::PublisherOrder
         | Rule::CountAbsentMembers
         | Rule::SubscribeOnceListed
+        | Rule::CloseIfMissed
         | Rule::TellOfGap => scenario.has_messaging_client,
         Rule::ForkLocksSlot
         | Rule::JournalHoldsSlot

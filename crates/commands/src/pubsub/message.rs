@@ -4,6 +4,7 @@ use cluster::{HashSlot, KeyEventFlags};
 use resp::{ReplyWriter, RespVersion};
 use serde::{Deserialize, Serialize};
 
+use crate::glob::GlobPattern;
 use crate::slot::slot_of;
 
 /// The start of the channel that has all the events of one key.
@@ -33,6 +34,14 @@ impl TopicKind {
             Self::Channel => Some(slot_of(name.strip_prefix(KEYSPACE_PREFIX).unwrap_or(name))),
             Self::Pattern => None,
             Self::ShardChannel => Some(slot_of(name)),
+        }
+    }
+
+    /// What every channel of a topic begins with.
+    pub fn channel_prefix(self, name: &[u8]) -> &[u8] {
+        match self {
+            Self::Pattern => GlobPattern::literal_prefix(name),
+            Self::Channel | Self::ShardChannel => name,
         }
     }
 

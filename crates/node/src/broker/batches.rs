@@ -305,6 +305,10 @@ impl Batches {
         self.batches[&id].conn
     }
 
+    pub fn since(&self, id: BatchId) -> MonoTime {
+        self.batches[&id].since
+    }
+
     /// Whether a reply still waits for a batch.
     pub fn holds_reply(&self, id: BatchId) -> bool {
         self.batches[&id].holds_reply

@@ -4,6 +4,8 @@
 //! about, its owner takes a *census*: it calls on every member to send its interests in the lane, and from then on each change.
 //! So a move and a failover are the same thing here, and a cluster that publishes nothing pays nothing.
 //!
+//! A pattern has no home. Each node that publishes takes a census too, and matches its own messages (journal/4900).
+//!
 //! A member that does not answer is counted as wanting every channel until it does. So a lookup never leaves
 //! out a subscriber, and never waits long for one. [count-absent-members]
 
@@ -43,6 +45,8 @@ pub struct Directory {
     /// The members that owe an answer.
     absent: BTreeMap<NodeId, Absence>,
     latest_call: u64,
+    /// The first call under the present settings. Each call asks for the topics that have no one home.
+    first_call: Option<u64>,
     /// The version of the map at that call. It has every node that a list can name.
     called_at: Option<MapVersion>,
     /// Lookups no longer wait for the calls up to this one.
@@ -84,6 +88,7 @@ impl Directory {
         lane: LaneId,
         kind: TopicKind,
         channel: &[u8],
+        needs_patterns: bool,
         peers: &mut Peers<'_>,
     ) -> Listing {
         let call = match self.lanes.get(&lane) {
@@ -93,17 +98,49 @@ impl Directory {
             }
             None => return Listing::NotHome,
         };
-        if call > self.settled_call && follows_rule(Rule::CountAbsentMembers) {
+        if self.is_pending(call) {
             return Listing::Pending;
         }
         let mut nodes = Vec::new();
+        if needs_patterns {
+            self.table.borrow().match_channel(kind, channel, |_, members| nodes.extend(members));
+        } else {
+            nodes.extend(self.table.borrow().members(kind, channel));
+        }
+        self.add_absent(call, &mut nodes);
+        Listing::Nodes(nodes)
+    }
+
+    /// Whether this node's own messages should wait for a census, which may begin now.
+    pub fn are_patterns_pending(&mut self, peers: &mut Peers<'_>) -> bool {
+        let call = self.first_call.unwrap_or_else(|| self.begin_census(peers));
+        self.is_pending(call)
+    }
+
+    /// Adds the nodes that may want one of this node's own messages through a topic with no one home.
+    pub fn match_patterns(
+        &mut self,
+        channel: &[u8],
+        nodes: &mut Vec<NodeId>,
+        peers: &mut Peers<'_>,
+    ) {
+        let call = self.first_call.unwrap_or_else(|| self.begin_census(peers));
+        let kind = TopicKind::Channel;
         self.table.borrow().match_channel(kind, channel, |_, members| nodes.extend(members));
+        self.add_absent(call, nodes);
+    }
+
+    fn is_pending(&self, call: u64) -> bool {
+        call > self.settled_call && follows_rule(Rule::CountAbsentMembers)
+    }
+
+    /// Adds the members that have not answered this call, and leaves each node in the list once.
+    fn add_absent(&self, call: u64, nodes: &mut Vec<NodeId>) {
         let is_counted_in =
             |it: &Absence| it.first_missed_call <= call && follows_rule(Rule::CountAbsentMembers);
         nodes.extend(self.absent.iter().filter(|(_, it)| is_counted_in(it)).map(|(&node, _)| node));
         nodes.sort_unstable();
         nodes.dedup();
-        Listing::Nodes(nodes)
     }
 
     /// Ends the wait for the census, if only those are missing that cannot answer. Returns whether it has.
@@ -172,7 +209,8 @@ impl Directory {
                 self.called.contains(&node) && (is_of_all_lanes || slot.is_none_or(is_listed))
             });
         }
-        if !self.lanes.is_empty() {
+        self.first_call.take_if(|_| has_new_settings);
+        if self.first_call.is_some() {
             for node in peers.others() {
                 if !self.called.contains(&node) {
                     self.call_for_all_lanes(node, peers);
@@ -188,6 +226,7 @@ impl Directory {
         }
         self.latest_call += 1;
         let (map, call) = (peers.map, self.latest_call);
+        self.first_call.get_or_insert(call);
         let mut lanes = Vec::new();
         for lane in map.slots.iter().map(|range| range.lane) {
             let owner = map.owner(lane);

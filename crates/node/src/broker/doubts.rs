@@ -1,10 +1,8 @@
-//! The subscriptions that were answered although some member could not be reached (journal/2125).
+//! The subscriptions that were answered although a home that publishers may ask again could not be reached (journal/2125).
 //!
-//! That member may go by an older map, and leave this node out of the messages that it publishes itself. No other
-//! member can, since [all that could be reached have the present map](super::lookups). So a subscriber is closed before
-//! it gets anything from that member, and as soon as the map says anything new of the member. Until then the
-//! subscriber would only subscribe again in the same doubt. But a member that the map calls up goes on answering
-//! publishers, and so is not waited for long (journal/2053).
+//! Its list lacks this node, and would mislead every publisher. So a subscriber is closed before it gets anything from that
+//! home, and as soon as the map says anything new of the home. Until then the subscriber would only subscribe again in the
+//! same doubt. But a home that the map calls up goes on answering publishers, and so is not waited for long (journal/2053).
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -7,9 +7,12 @@
 //!
 //! A host that has lost its power is never called dead, and in a lost zone it stays in the map. So a long silence counts
 //! as an end too (journal/3402). The map may be unable to change, so the silence of this node's own link will do.
+//! Such a host counts only while it is silent, since it has forgotten nothing if it comes back. So no silence that the map shows needs a barrier,
+//! which in a large cluster would only meet the next stalled link (journal/4900).
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cluster::timeouts::MAX_REPLACEMENT_TIMEOUT;
 use cluster::{MemberState, MonoTime, NodeId};
 
 use super::peers::Peers;
@@ -27,13 +30,15 @@ pub struct EndedHosts {
     /// Those that it calls silent.
     called_silent: Vec<NodeId>,
     probed_at: Option<MonoTime>,
-    /// Since when each silent member has been so, until that has counted as its end.
+    /// Since when each silent member has been so, until it has been part of a gap.
     silent: BTreeMap<NodeId, Option<MonoTime>>,
     /// The hosts on which members have ended, since all last answered.
     hosts: BTreeSet<String>,
     /// The members that have yet to answer the latest barrier.
     awaited: BTreeSet<NodeId>,
     latest_serial: u64,
+    /// Whether the map calls a member up whose silence counts as an end.
+    hides_ends: bool,
     /// The fewest hosts of witnesses that any map has asked of a sender.
     fewest_witnesses: Option<usize>,
 }
@@ -93,13 +98,20 @@ impl EndedHosts {
             self.probe_own_pod(peers);
         }
         self.list_silent(peers);
-        let mut ended = Vec::new();
-        for (node, since) in &mut self.silent {
-            if since.take_if(|since| peers.now - *since >= DOUBT_TIMEOUT).is_some() {
-                ended.push(self.members[node].0.clone());
-            }
-        }
-        self.handle_ends(ended, false, has_subscribers, peers)
+        self.handle_ends(Vec::new(), false, has_subscribers, peers)
+    }
+
+    /// The members whose silence counts as an end. A controller is given the time to say so itself.
+    fn long_silent(&self, peers: &Peers<'_>) -> Vec<NodeId> {
+        let is_long = |node, since| {
+            let is_vouched_for =
+                peers.has_controller && peers.state_of(node) == Some(MemberState::Up);
+            peers.now - since
+                >= if is_vouched_for { MAX_REPLACEMENT_TIMEOUT } else { DOUBT_TIMEOUT }
+        };
+        let long =
+            self.silent.iter().filter(|&(&node, since)| since.is_some_and(|it| is_long(node, it)));
+        long.map(|(&node, _)| node).collect()
     }
 
     fn handle_ends(
@@ -109,16 +121,25 @@ impl EndedHosts {
         has_subscribers: bool,
         peers: &mut Peers<'_>,
     ) -> bool {
-        if ended.is_empty() && !has_revival {
-            return false;
-        }
+        let long_silent = self.long_silent(peers);
+        // A map that cannot change hides the other members that have ended too, and only a barrier shows them.
+        let is_up = |node: &NodeId| peers.state_of(*node) == Some(MemberState::Up);
+        let hides_ends = long_silent.iter().any(is_up);
+        let has_ends = !ended.is_empty() || (hides_ends && !self.hides_ends);
+        self.hides_ends = hides_ends;
         self.hosts.extend(ended);
-        let has_gap = has_revival || Some(self.hosts.len()) > self.fewest_witnesses;
+        let silent_hosts = long_silent.iter().map(|node| &self.members[node].0);
+        let count = BTreeSet::from_iter(silent_hosts.chain(&self.hosts)).len();
+        let has_gap = has_revival || self.fewest_witnesses.is_some_and(|it| count > it);
         // Later subscribers are owed no earlier message.
         if has_gap || !has_subscribers {
+            self.silent.extend(long_silent.into_iter().map(|node| (node, None)));
             self.hosts.clear();
             self.awaited.clear();
             return has_gap;
+        }
+        if !has_ends {
+            return false;
         }
         self.latest_serial += 1;
         self.awaited =

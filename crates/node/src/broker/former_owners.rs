@@ -72,8 +72,11 @@ impl FormerOwners {
             if *debt == Debt::Unknown && has_subscribers && peers.is_responsive(node) {
                 self.latest_serial += 1;
                 let question = Questioner::FormerOwners.number(self.latest_serial);
-                let version = peers.map.version();
-                peers.send(node, PubSubMessage::Barrier { question, version, awaits_events: true });
+                let (version, prefixes) = (peers.map.version(), Vec::new());
+                peers.send(
+                    node,
+                    PubSubMessage::Barrier { question, version, awaits_events: true, prefixes },
+                );
                 *debt = Debt::Asked(question);
             }
             if *debt == Debt::Paid {

@@ -5,13 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use cluster::{LaneId, MapVersion, NodeId};
 use commands::{InterestChange, Subscriptions, TopicKind};
 
+use super::patterns::AnnouncedPatterns;
 use super::peers::Peers;
 use super::questions::PROBE;
 use crate::transport::PubSubMessage;
 
 #[derive(Default)]
 pub struct Interests {
-    /// The homes that have called on this node in a census. Any other keeps no list yet, and needs to hear nothing.
+    pub patterns: AnnouncedPatterns,
+    /// The nodes that have called on this node in a census. Any other keeps no list yet, and needs to hear nothing.
     callers: BTreeSet<NodeId>,
     /// The callers that were out of reach when there was a change for them. To queue the changes instead would
     /// take memory without bound.
@@ -43,7 +45,34 @@ impl Interests {
         }
     }
 
-    pub fn announce(&mut self, change: &InterestChange, peers: &mut Peers<'_>) {
+    /// The members that may publish without the change of this number. One that has yet to call on this node will count it
+    /// in until it has answered, provided that it knows of this node.
+    pub fn members_without(&self, change: u64, peers: &Peers<'_>) -> Vec<NodeId> {
+        let mut members = peers.others();
+        members.retain(|&node| match self.patterns.change_at(node) {
+            Some(known) => known < change && self.callers.contains(&node),
+            None => true,
+        });
+        members
+    }
+
+    pub fn handle_change(&mut self, change: &InterestChange, peers: &mut Peers<'_>) {
+        let InterestChange { kind, ref name, is_wanted } = *change;
+        if kind != TopicKind::Pattern || self.patterns.handle_change(name, is_wanted, peers.now) {
+            self.announce(change, peers);
+        }
+    }
+
+    pub fn end_lingering_patterns(&mut self, peers: &mut Peers<'_>) {
+        for name in self.patterns.take_expired(peers.now) {
+            self.announce(
+                &InterestChange { kind: TopicKind::Pattern, name, is_wanted: false },
+                peers,
+            );
+        }
+    }
+
+    fn announce(&mut self, change: &InterestChange, peers: &mut Peers<'_>) {
         let InterestChange { kind, ref name, is_wanted } = *change;
         let lane = peers.home_lane(kind, name);
         let epoch = lane.map(|lane| peers.epoch_of(lane));
@@ -68,7 +97,9 @@ impl Interests {
         subscriptions: &Subscriptions,
         peers: &mut Peers<'_>,
     ) {
-        self.callers.insert(home);
+        if self.callers.insert(home) {
+            self.patterns.handle_proof(home, self.patterns.latest_change());
+        }
         lanes.iter().for_each(|&lane| _ = self.listers.entry(lane).or_default().insert(home));
         self.listed_lanes.entry(home).or_default().extend(lanes);
         let lanes = BTreeSet::from_iter(lanes);
@@ -81,6 +112,15 @@ impl Interests {
                     peers
                         .send(home, PubSubMessage::Interest { epoch, kind, name, is_wanted: true });
                 }
+            }
+        }
+        for name in self.patterns.announced() {
+            let kind = TopicKind::Pattern;
+            if subscriptions.table().members(kind, name).is_empty() {
+                peers.send(
+                    home,
+                    PubSubMessage::Interest { epoch: None, kind, name, is_wanted: true },
+                );
             }
         }
         peers.send(home, PubSubMessage::CensusDone { call });
@@ -116,6 +156,7 @@ impl Interests {
     }
 
     pub fn handle_map(&mut self, peers: &Peers<'_>) {
+        self.patterns.handle_map(peers);
         let caller_count = self.callers.len();
         self.callers.retain(|node| peers.map.members.contains_key(node));
         if self.callers.len() < caller_count {

@@ -3,10 +3,9 @@
 //!
 //! A subscription is answered only once no publisher that this node hears from can be given a list without it
 //! (journal/2125). So each home that publishers ask must have been told, or have been replaced. If a former home cannot
-//! be told, every other member must have a map by which it no longer asks that one. [subscribe-once-listed]
+//! be told, every other member is [asked](super::inquiries) for a map by which it no longer asks that one. [subscribe-once-listed]
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::rc::Rc;
 
 use cluster::{LaneId, LaneRoute, MapVersion, MonoTime, NodeId};
 use commands::TopicKind;
@@ -16,8 +15,10 @@ use super::batches::{BatchId, Batches};
 use super::directory::{Directory, Listing};
 use super::doubts::Doubts;
 use super::homes::Homes;
+use super::inquiries::Sharers;
 use super::peers::Peers;
 use super::questions::Questioner;
+use super::recent_channels::ChannelPrefixes;
 use super::timers::LOOKUP_TIMEOUT;
 use crate::transport::PubSubMessage;
 
@@ -30,23 +31,22 @@ pub enum Subject {
     Listed(LaneId),
     /// Whether this present or former home has the interests that were sent before. It concerns one lane, or all.
     Reached(NodeId, Option<LaneId>),
-    /// Whether this member has the present map, and so asks no former home.
-    HasMap(NodeId),
+    /// Whether this node's own census of patterns has ended.
+    Patterns,
 }
 
-/// The batches that wait for one answer. Subscriptions with the same homes share their questions, so that a crowd costs
-/// no more messages than one client.
+/// The batches that wait for one answer.
 #[derive(Clone)]
 pub enum Waiters {
     One(BatchId),
-    Several(Rc<[BatchId]>),
+    Several(Sharers),
 }
 
 impl Waiters {
     fn ids(&self) -> &[BatchId] {
         match self {
             Self::One(id) => std::slice::from_ref(id),
-            Self::Several(ids) => ids,
+            Self::Several(sharers) => &sharers.ids,
         }
     }
 }
@@ -78,8 +78,9 @@ pub struct Lookups {
     joined_at: Option<MapVersion>,
     /// The members that have shown that they have the present map.
     up_to_date: BTreeSet<NodeId>,
-    /// The subscriptions that a former home could not be told of. They wait for [`Self::bypass_former_homes`].
+    /// The subscriptions that a former home could not be told of. They wait for [`Self::take_bypassing`].
     bypassing: BTreeSet<BatchId>,
+    bypassing_prefixes: ChannelPrefixes,
     pub doubts: Doubts,
     pub homes: Homes,
 }
@@ -120,14 +121,19 @@ impl Lookups {
         !self.bypassing.is_empty()
     }
 
-    /// Has the subscriptions that a former home could not be told of wait until no other member asks that home.
-    pub fn bypass_former_homes(&mut self, asker: &mut Asker<'_, '_>) {
-        let mut members = asker.peers.others();
+    /// The subscriptions that a former home could not be told of, and the members that may still ask that home. Each
+    /// of those batches waits for one call of [`Batches::complete`].
+    pub fn take_bypassing(&mut self, peers: &Peers<'_>) -> (Sharers, Vec<NodeId>) {
+        let mut members = peers.others();
         members.retain(|node| !self.up_to_date.contains(node));
         reach(RarePath::FormerHomeBypassed);
-        let waiters = Waiters::Several(std::mem::take(&mut self.bypassing).into_iter().collect());
-        members.iter().for_each(|&node| self.ask(waiters.clone(), Subject::HasMap(node), asker));
-        waiters.ids().iter().for_each(|&id| asker.batches.complete(id));
+        let ids = std::mem::take(&mut self.bypassing).into_iter().collect();
+        (Sharers { ids, prefixes: std::mem::take(&mut self.bypassing_prefixes).into() }, members)
+    }
+
+    /// A member has shown that it has the present map.
+    pub fn handle_caught_up(&mut self, node: NodeId) {
+        self.up_to_date.insert(node);
     }
 
     /// The answer of a former home will do. It was given after the question was first put.
@@ -137,13 +143,10 @@ impl Lookups {
         }
     }
 
-    /// Notes that a node has the present map, if its answer to this question shows that. Returns that node.
-    pub fn note_map_of_answerer(&mut self, number: u64, peers: &Peers<'_>) -> Option<NodeId> {
+    /// The node that has the present map, if its answer to this question shows that.
+    pub fn up_to_date_answerer(&self, number: u64, peers: &Peers<'_>) -> Option<NodeId> {
         let question = self.open.get(&number).filter(|it| it.asked_in == peers.map.version())?;
-        let (Subject::Reached(node, _) | Subject::HasMap(node)) = question.subject else {
-            return None;
-        };
-        self.up_to_date.insert(node);
+        let Subject::Reached(node, _) = question.subject else { return None };
         Some(node)
     }
 
@@ -165,11 +168,22 @@ impl Lookups {
             None => _ = self.open.insert(number, question),
             Some(Outcome::Answered(nodes)) => question.close(nodes, asker.batches),
             Some(Outcome::Unreached(node)) => {
-                let is_home = !matches!(question.subject, Subject::HasMap(_));
+                if let Waiters::Several(sharers) = &question.waiters {
+                    self.bypassing_prefixes.extend(&sharers.prefixes);
+                }
+                // The bypass holds a former home to account as any other publisher. The holder of a lost lane may be asked again.
+                let may_be_asked_again = match question.subject {
+                    Subject::Reached(_, Some(lane)) => {
+                        asker.peers.map.holder(lane).is_some_and(|it| it.node == node)
+                    }
+                    _ => true,
+                };
                 for &batch in question.waiters.ids() {
-                    self.doubts.add(node, asker.batches.conn_of(batch), asker.peers);
+                    if may_be_asked_again {
+                        self.doubts.add(node, asker.batches.conn_of(batch), asker.peers);
+                    }
                     // The batch's wait for this question becomes its wait for the bypass, if it is the first to need that.
-                    if !(is_home && self.bypassing.insert(batch)) {
+                    if !self.bypassing.insert(batch) {
                         asker.batches.complete(batch);
                     }
                 }
@@ -182,7 +196,7 @@ impl Question {
     /// Sends the question, unless the right node has it already. Returns the outcome if there is one at once.
     fn put(&mut self, number: u64, homes: &Homes, asker: &mut Asker<'_, '_>) -> Option<Outcome> {
         let Asker { batches, directory, peers } = asker;
-        let is_route = matches!(self.subject, Subject::Route(..));
+        let is_route = matches!(self.subject, Subject::Route(..) | Subject::Patterns);
         // The subscriptions have waited too long, and their connections are being closed.
         if !is_route && !self.waiters.ids().iter().any(|&id| batches.holds_reply(id)) {
             return Some(Outcome::Answered(Vec::new()));
@@ -193,6 +207,10 @@ impl Question {
                 let (message, _) = &batches.routes_of(self.waiters.ids()[0]).1[index];
                 (lane, message.kind(), message.channel())
             }
+            Subject::Patterns => {
+                return (!directory.are_patterns_pending(peers))
+                    .then_some(Outcome::Answered(vec![]));
+            }
             Subject::Listed(lane) => (lane, TopicKind::ShardChannel, &b""[..]),
             Subject::Reached(node, lane)
                 if homes.is_asked(node, lane, peers.map)
@@ -201,7 +219,7 @@ impl Question {
                 self.send_barrier(node, number, peers);
                 return None;
             }
-            Subject::Reached(node, _) | Subject::HasMap(node) => {
+            Subject::Reached(node, _) => {
                 if is_overdue || !peers.is_responsive(node) {
                     return Some(Outcome::Unreached(node));
                 }
@@ -220,7 +238,7 @@ impl Question {
         };
         if home == peers.local {
             self.sent_to = None;
-            return match directory.look_up(lane, kind, channel, peers) {
+            return match directory.look_up(lane, kind, channel, false, peers) {
                 Listing::Nodes(nodes) => Some(Outcome::Answered(nodes)),
                 Listing::Pending | Listing::NotHome => None,
             };

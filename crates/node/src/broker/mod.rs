@@ -14,9 +14,10 @@
 //!
 //! So a message costs the same in any size of cluster. All of a publisher's messages reach a subscriber over
 //! one link, and so keep their order, whatever their channels (journal/900). A node always delivers to its own
-//! subscribers.
+//! subscribers. A pattern has no home: its `Interest` goes to each node that publishes, which matches its own messages.
 
 mod batches;
+mod confirmation;
 mod directory;
 mod doubts;
 mod ended_hosts;
@@ -24,37 +25,41 @@ mod event_order;
 mod feeds;
 mod former_owners;
 mod homes;
+mod inquiries;
 mod interests;
+mod latecomers;
 mod lookups;
+mod patterns;
 mod peers;
 mod publisher_order;
 mod questions;
+mod recent_channels;
 mod silence;
 mod strangers;
 mod timers;
 mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::rc::Rc;
+use std::time::Duration;
 
 use cluster::{KeyEventScope, LaneId, MapVersion, MonoTime, NodeId};
-use commands::{
-    ListedTopics, Message, MessageOrigin, PublisherStamp, Subscriptions, TopicKind, TopicName,
-};
+use commands::{ListedTopics, Message, MessageOrigin, PublisherStamp, Subscriptions, TopicKind};
 
 pub use self::batches::{BatchId, OpenedTicket, Publication};
 use self::batches::{Batches, Step};
+use self::confirmation::Unconfirmed;
 use self::directory::{Directory, Listing};
 use self::ended_hosts::EndedHosts;
 use self::event_order::EventOrder;
 use self::feeds::Feeds;
 use self::former_owners::FormerOwners;
+use self::inquiries::Inquiries;
 use self::interests::Interests;
 use self::lookups::{Asker, Lookups, Subject, Waiters};
 pub use self::peers::Peers;
-use self::peers::TopicHome;
 use self::publisher_order::PublisherOrder;
 use self::questions::Questioner;
+use self::recent_channels::RecentChannels;
 use self::strangers::Strangers;
 use self::timers::DOUBT_TIMEOUT;
 use self::witnesses::WitnessedBacklogs;
@@ -63,8 +68,6 @@ use crate::transport::PubSubMessage;
 
 /// How many questions for subscriptions, and how many messages or steps of batches, one turn takes. Each is about a millisecond.
 const QUESTIONS_PER_TURN: usize = 4096;
-/// The most subscriptions that share their questions.
-const MAX_SHARERS: usize = 128;
 const STEPS_PER_TURN: usize = 16384;
 /// About what a message takes in the inbox, beside its bytes.
 const INBOX_OVERHEAD_BYTES: usize = 64;
@@ -85,6 +88,8 @@ struct Arrival {
     sender: Sender,
     /// Whether a later event of its key, or a later message of its gateway's client, has overtaken it.
     is_late: bool,
+    /// Whether its client's earlier messages may have been published at other nodes.
+    is_of_gateway: bool,
 }
 
 /// What tells whether a message has been overtaken by one from another node.
@@ -122,8 +127,10 @@ pub struct Broker {
     /// The lookups that wait for a census.
     held_lookups: Vec<(PeerLookup, Box<[u8]>)>,
     interests: Interests,
-    /// The homes of each subscription whose reply waits, until they are asked.
-    unconfirmed: BTreeMap<BatchId, BTreeSet<TopicHome>>,
+    inquiries: Inquiries,
+    recent_channels: RecentChannels,
+    /// Each subscription whose reply waits, until its homes are asked.
+    unconfirmed: BTreeMap<BatchId, Unconfirmed>,
     /// Those subscriptions that wait only for the changes of interest to have been sent.
     confirmable: VecDeque<BatchId>,
     /// The messages for this node's subscribers, in order.
@@ -239,19 +246,6 @@ impl Broker {
         self.batches.add(publication, now)
     }
 
-    /// Returns the ticket of a reply that waits until the homes of these topics know of this node's interest.
-    pub fn confirm(
-        &mut self,
-        conn: ConnId,
-        topics: Vec<(TopicKind, TopicName)>,
-        now: MonoTime,
-    ) -> BatchId {
-        let id = self.batches.add(Publication { conn: Some(conn), ..Publication::default() }, now);
-        self.unconfirmed
-            .insert(id, topics.iter().map(|(kind, name)| TopicHome::of(*kind, name)).collect());
-        id
-    }
-
     /// Moves everything on as far as it can go. Nodes that are away may be sent `backlog_bytes` between them.
     pub fn run(
         &mut self,
@@ -262,7 +256,7 @@ impl Broker {
         self.send_gaps(peers);
         subscriptions.sweep();
         self.interests.resync(peers);
-        subscriptions.poll_changes(|change| self.interests.announce(&change, peers));
+        subscriptions.poll_changes(|change| self.interests.handle_change(&change, peers));
         if self.directory.settle(peers) {
             self.review_questions(subscriptions, peers);
         }
@@ -281,10 +275,7 @@ impl Broker {
                 Some(Step::Send(id)) => {
                     steps += self.send(id, backlog_bytes, peers).saturating_sub(1)
                 }
-                None if self.lookups.has_homes_to_bypass() => {
-                    let Self { batches, directory, lookups, .. } = self;
-                    lookups.bypass_former_homes(&mut Asker { batches, directory, peers });
-                }
+                None if self.lookups.has_homes_to_bypass() => self.bypass_former_homes(peers),
                 None if subscriptions.has_changes() || (questions >= QUESTIONS_PER_TURN) => break,
                 None => match self.confirmable.pop_front() {
                     Some(id) => questions += self.ask_homes(id, peers),
@@ -305,7 +296,7 @@ impl Broker {
         let is_passed =
             |it: &mut HeldBarrier| unsent.is_none_or(|written_at| written_at >= it.version);
         for HeldBarrier { peer, question, .. } in self.held_barriers.extract_if(.., is_passed) {
-            peers.send(peer, PubSubMessage::Answer { question, version: None, nodes: Vec::new() });
+            peers.answer_barrier(peer, question, Duration::ZERO);
         }
     }
 
@@ -325,9 +316,14 @@ impl Broker {
         self.inbox.front().map(|arrival| &arrival.message)
     }
 
-    /// Whether that message would be out of order, or stands for a gap. Its subscribers must then be closed instead.
-    pub fn is_next_late(&self) -> bool {
-        self.inbox.front().is_some_and(|arrival| arrival.is_late || arrival.message.is_gap())
+    /// Whether that message would be out of order for a subscriber, or past a gap. It must then be closed instead.
+    pub fn is_next_late(&self, conn: ConnId) -> bool {
+        let arrival = self.inbox.front().expect("there is a next message");
+        let latecomers = &self.inquiries.latecomers;
+        let is_past_gap = !latecomers.is_empty()
+            && ((arrival.is_of_gateway && latecomers.may_any_have_left_out(conn))
+                || matches!(arrival.sender, Sender::Peer(it) if latecomers.may_have_left_out(it, conn)));
+        is_past_gap || arrival.is_late || arrival.message.is_gap()
     }
 
     pub fn handle_delivered(&mut self) {
@@ -394,7 +390,10 @@ impl Broker {
             PubSubMessage::Census { call, lanes, .. } => {
                 self.interests.answer_census(peer, call, &lanes, subscriptions, peers);
             }
-            PubSubMessage::CensusDone { call } => directory.handle_census_done(peer, call),
+            PubSubMessage::CensusDone { call } => {
+                directory.handle_census_done(peer, call);
+                self.interests.patterns.handle_proof(peer, 0);
+            }
             // Every map has the same lanes, so no sound peer names another.
             // A reshape has retired the lane that is meant. The answer makes the peer catch up with the map.
             PubSubMessage::Lookup { question, lane, epoch, .. }
@@ -413,30 +412,35 @@ impl Broker {
                     self.held_lookups.push((lookup, channel.into()));
                 }
             }
-            PubSubMessage::Barrier { question, version, awaits_events: true } => {
+            PubSubMessage::Barrier { question, version, awaits_events: true, .. } => {
                 self.held_barriers.push(HeldBarrier { peer, question, version });
             }
-            PubSubMessage::Barrier { question, .. } => {
-                peers.send(
-                    peer,
-                    PubSubMessage::Answer { question, version: None, nodes: Vec::new() },
-                );
+            PubSubMessage::Barrier { question, prefixes, .. } => {
+                let quiet_time = self.recent_channels.quiet_time(&prefixes, peers.now);
+                peers.answer_barrier(peer, question, quiet_time);
             }
-            PubSubMessage::Answer { question, nodes, .. } => match Questioner::of(question) {
-                Questioner::Lookups => {
-                    if let Some(node) = self.lookups.note_map_of_answerer(question, peers) {
-                        self.interests.handle_caught_up(node, peers);
+            PubSubMessage::Answer { question, nodes, quiet_ms, .. } => {
+                match Questioner::of(question) {
+                    Questioner::Lookups => {
+                        if let Some(node) = self.lookups.up_to_date_answerer(question, peers) {
+                            self.lookups.handle_caught_up(node);
+                            self.interests.handle_caught_up(node, peers);
+                        }
+                        self.lookups.handle_answer(question, nodes, batches);
                     }
-                    self.lookups.handle_answer(question, nodes, batches);
+                    Questioner::Witnesses => {
+                        let mut released = Vec::new();
+                        self.feeds.handle_witness_answer(peer, question, &mut released, peers);
+                        released.into_iter().for_each(|id| batches.complete(id));
+                    }
+                    Questioner::Inquiries => {
+                        let quiet_time = Duration::from_millis(quiet_ms.into());
+                        self.handle_inquiry_answer(peer, question, quiet_time, peers);
+                    }
+                    Questioner::EndedHosts => self.ended_hosts.handle_answer(peer, question),
+                    Questioner::FormerOwners => self.former_owners.handle_answer(peer, question),
                 }
-                Questioner::Witnesses => {
-                    let mut released = Vec::new();
-                    self.feeds.handle_witness_answer(peer, question, &mut released, peers);
-                    released.into_iter().for_each(|id| batches.complete(id));
-                }
-                Questioner::EndedHosts => self.ended_hosts.handle_answer(peer, question),
-                Questioner::FormerOwners => self.former_owners.handle_answer(peer, question),
-            },
+            }
             PubSubMessage::NotHome { question, .. } => {
                 self.interests.resync(peers);
                 let asker = &mut Asker { batches, directory, peers };
@@ -478,9 +482,10 @@ impl Broker {
         self.review(subscriptions, peers);
     }
 
-    /// Call this at each tick, even while the node is no member.
+    /// Call this at each tick, even while the node is no member. Call it after [`Self::review`], which may yet let a reply go.
     pub fn tick(&mut self, now: MonoTime) {
         self.batches.tick(now, &mut self.in_doubt);
+        self.recent_channels.tick(now);
         self.inbox.shrink_to(1024);
     }
 
@@ -491,6 +496,7 @@ impl Broker {
         released.into_iter().for_each(|id| self.batches.complete(id));
         self.lookups.doubts.review(&mut self.in_doubt, peers);
         self.review_questions(subscriptions, peers);
+        self.interests.end_lingering_patterns(peers);
         self.witnessed.review(peers);
         self.has_gap |= self.ended_hosts.review(subscriptions.subscribers().len() > 0, peers);
         self.has_gap_in_events |=
@@ -514,6 +520,8 @@ impl Broker {
         self.held_lookups = held;
         let Self { batches, directory, lookups, .. } = self;
         lookups.review(&mut Asker { batches, directory, peers });
+        self.inquiries.review(batches, peers);
+        self.inquiries.latecomers.review(&mut self.in_doubt, peers);
     }
 
     /// Answers a peer's lookup, unless it must wait. Returns whether it has.
@@ -524,58 +532,27 @@ impl Broker {
         subscriptions: &Subscriptions,
         peers: &mut Peers<'_>,
     ) -> bool {
-        let answer = match self.directory.look_up(lane, kind, channel, peers) {
+        let needs_patterns = !peers.do_publishers_match_patterns();
+        let answer = match self.directory.look_up(lane, kind, channel, needs_patterns, peers) {
             Listing::Pending => return false,
             Listing::NotHome => PubSubMessage::NotHome { question, epoch: peers.epoch_of(lane) },
             Listing::Nodes(mut nodes) => {
                 let mut is_wanted_here = false;
                 subscriptions.table().match_channel(kind, channel, |_, _| is_wanted_here = true);
                 nodes.extend(is_wanted_here.then_some(peers.local));
-                PubSubMessage::Answer { question, version: self.directory.called_at(), nodes }
+                let version = self.directory.called_at();
+                PubSubMessage::Answer { question, version, nodes, quiet_ms: 0 }
             }
         };
         peers.send(peer, answer);
         true
     }
 
-    /// Has a subscription's reply wait until every lookup would find it. The next ones with the same homes wait with it.
-    /// Returns about how many questions that has been the work of.
-    fn ask_homes(&mut self, id: BatchId, peers: &mut Peers<'_>) -> usize {
-        let topics = self.unconfirmed.remove(&id).expect("only subscriptions are confirmable");
-        let mut ids = vec![id];
-        while ids.len() < MAX_SHARERS
-            && let Some(next) = self.confirmable.pop_front_if(|it| self.unconfirmed[it] == topics)
-        {
-            self.unconfirmed.remove(&next);
-            ids.push(next);
-        }
-        let ids = Rc::<[BatchId]>::from(ids);
-        let lanes = BTreeSet::from_iter(topics.iter().map(|&it| peers.lane_of_home(it)));
-        let mut subjects = Vec::from_iter(lanes.iter().flatten().map(|&it| Subject::Listed(it)));
-        // A former owner may still be answering, by an older map. The present one may become that during the wait.
-        let mut homes = BTreeSet::new();
-        for &lane in &lanes {
-            homes.extend(self.strangers.members().map(|node| (node, lane)));
-            if let Some(lane) = lane {
-                homes.extend(self.interests.listers_of(lane).map(|node| (node, Some(lane))));
-            } else {
-                let owners = self.lookups.homes.owners(peers.map).iter().copied();
-                homes.extend(owners.chain(self.interests.callers()).map(|node| (node, None)));
-            }
-        }
-        homes.retain(|&(node, _)| node != peers.local);
-        subjects.extend(homes.into_iter().map(|(node, lane)| Subject::Reached(node, lane)));
-        let Self { batches, directory, lookups, .. } = self;
-        let asker = &mut Asker { batches, directory, peers };
-        subjects.iter().for_each(|&it| lookups.ask(Waiters::Several(ids.clone()), it, asker));
-        ids.iter().for_each(|&id| batches.complete(id));
-        subjects.len() + (subjects.len() + topics.len()) * ids.len() / 8
-    }
-
     /// Returns how many messages it has routed.
     fn route(&mut self, id: BatchId, peers: &mut Peers<'_>) -> usize {
-        let Self { batches, directory, lookups, .. } = self;
+        let Self { batches, directory, lookups, recent_channels, .. } = self;
         let indexes = batches.begin_routes(id);
+        let mut needs_patterns = false;
         for index in indexes.clone() {
             let (own_lane, messages) = batches.routes_of(id);
             let (message, _) = &messages[index];
@@ -584,6 +561,10 @@ impl Broker {
             } else {
                 message.kind().home_slot(message.channel()).map(|slot| peers.map.lane_of(slot))
             };
+            if lane.is_some() {
+                recent_channels.note(message.channel(), peers.now);
+                needs_patterns |= message.kind() == TopicKind::Channel;
+            }
             let has_left =
                 |lane| peers.map.serving_owner(lane).is_none_or(|it| it.node != peers.local);
             if message.is_key_event() && lane.is_some_and(has_left) {
@@ -594,6 +575,13 @@ impl Broker {
                 lookups.ask(Waiters::One(id), Subject::Route(lane, index), asker);
             }
         }
+        if needs_patterns && directory.are_patterns_pending(peers) {
+            lookups.ask(
+                Waiters::One(id),
+                Subject::Patterns,
+                &mut Asker { batches, directory, peers },
+            );
+        }
         batches.complete(id);
         indexes.len()
     }
@@ -602,7 +590,7 @@ impl Broker {
     fn send(&mut self, id: BatchId, backlog_bytes: usize, peers: &mut Peers<'_>) -> usize {
         let (is_paced, mut count) = (self.batches.conn_of(id).is_some(), 0);
         while count < batches::MESSAGES_PER_STEP
-            && let Some((message, nodes)) = self.batches.take_message(id)
+            && let Some((message, mut nodes)) = self.batches.take_message(id)
         {
             count += 1;
             let (local, scope) = (peers.local, peers.map.settings.key_events.scope);
@@ -611,6 +599,10 @@ impl Broker {
             let stamp = self.batches.stamp(id).filter(|_| !message.is_key_event());
             let can_be_overtaken = stamp.is_some() && self.batches.routes_of(id).0.is_some();
             let marks = OrderMarks { written_at, stamp, can_be_overtaken };
+            if message.kind() == TopicKind::Channel && (is_shared_event || !message.is_key_event())
+            {
+                self.directory.match_patterns(message.channel(), &mut nodes, peers);
+            }
             for node in nodes.into_iter().filter(|&node| node != local) {
                 if self.feeds.send(node, (&message, marks), (id, !is_paced), backlog_bytes, peers) {
                     self.batches.expect(id);
@@ -630,6 +622,11 @@ impl Broker {
             (None, None) => false,
         };
         self.inbox_bytes += INBOX_OVERHEAD_BYTES + message.size_bytes();
-        self.inbox.push_back(Arrival { message, sender, is_late });
+        self.inbox.push_back(Arrival {
+            message,
+            sender,
+            is_late,
+            is_of_gateway: marks.stamp.is_some(),
+        });
     }
 }

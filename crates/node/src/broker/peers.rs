@@ -1,7 +1,10 @@
 //! All that the broker knows of the cluster: the map, and a way to send to any member.
 
+use std::time::Duration;
+
 use cluster::{
     ClusterMap, HashSlot, KeyEventScope, LaneId, MapVersion, MemberState, MonoTime, NodeId,
+    ProtocolVersion,
 };
 use commands::{KEYEVENT_PREFIX, TopicKind};
 
@@ -48,10 +51,18 @@ impl Peers<'_> {
 
     /// Has a member answer `question` once it has this node's map, and all that this node has sent it.
     pub(super) fn send_barrier(&mut self, to: NodeId, question: u64) {
-        self.send(
-            to,
-            PubSubMessage::Barrier { question, version: self.map.version(), awaits_events: false },
-        );
+        let (version, prefixes) = (self.map.version(), Vec::new());
+        self.send(to, PubSubMessage::Barrier { question, version, awaits_events: false, prefixes });
+    }
+
+    pub(super) fn answer_barrier(&mut self, to: NodeId, question: u64, quiet_time: Duration) {
+        let quiet_ms = quiet_time.as_millis().try_into().unwrap_or(u32::MAX);
+        self.send(to, PubSubMessage::Answer { question, version: None, nodes: vec![], quiet_ms });
+    }
+
+    /// Whether every node matches its messages against the patterns itself, so that no home need.
+    pub(super) fn do_publishers_match_patterns(&self) -> bool {
+        self.map.settings.cluster_version >= ProtocolVersion(5)
     }
 
     /// Whether a member's link is neither stalled nor refused.
@@ -93,8 +104,12 @@ impl Peers<'_> {
     }
 
     pub(super) fn lane_of_home(&self, home: TopicHome) -> Option<LaneId> {
-        let slot = home.slot.filter(|_| !(home.is_key_event && self.are_events_of_cluster()))?;
+        let slot = home.slot.filter(|_| !self.is_event_of_cluster(home))?;
         Some(self.map.lane_of(slot))
+    }
+
+    pub(super) fn is_event_of_cluster(&self, home: TopicHome) -> bool {
+        home.is_key_event && self.are_events_of_cluster()
     }
 
     fn are_events_of_cluster(&self) -> bool {

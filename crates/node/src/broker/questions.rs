@@ -7,12 +7,13 @@ pub enum Questioner {
     Witnesses,
     EndedHosts,
     FormerOwners,
+    Inquiries,
 }
 
 /// A question whose answer nobody awaits. Every serial begins at one.
 pub const PROBE: u64 = 0;
 
-const SERIAL_BITS: u32 = 62;
+const SERIAL_BITS: u32 = 61;
 
 impl Questioner {
     pub fn number(self, serial: u64) -> u64 {
@@ -20,7 +21,7 @@ impl Questioner {
     }
 
     pub fn of(number: u64) -> Self {
-        [Self::Lookups, Self::Witnesses, Self::EndedHosts, Self::FormerOwners]
+        [Self::Lookups, Self::Witnesses, Self::EndedHosts, Self::FormerOwners, Self::Inquiries]
             [(number >> SERIAL_BITS) as usize]
     }
 }

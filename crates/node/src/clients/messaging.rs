@@ -208,9 +208,6 @@ impl Node {
         let now = self.now.instant;
         self.ask_for_key_event_flags(is_tick);
         self.clients.runner.publish_expiries(&mut self.lanes, now);
-        if is_tick {
-            self.clients.runner.messaging.broker.tick(now);
-        }
         let ran = self.with_peers(|runner, peers| {
             let RequestRunner { messaging: Messaging { broker, .. }, engine, budget, .. } = runner;
             if is_tick {
@@ -218,6 +215,9 @@ impl Node {
             }
             broker.run(engine.subscriptions_mut(), budget.most_client_bytes / 4, peers);
         });
+        if is_tick {
+            self.clients.runner.messaging.broker.tick(now);
+        }
         if ran.is_none() {
             // No home has called a node that is no member, so there is nobody to tell.
             let subscriptions = self.clients.runner.engine.subscriptions_mut();

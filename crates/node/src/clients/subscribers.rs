@@ -167,12 +167,10 @@ impl ClientConns {
     /// Closes the connections that have subscribed while some home could not be told.
     pub(super) fn close_subscribers_in_doubt(&mut self) {
         let in_doubt = self.runner.messaging.broker.take_in_doubt();
-        for conn in in_doubt.iter().filter_map(|conn| self.conns.get(conn)) {
-            self.runner.engine.kill(conn.pipeline.client);
-        }
-        if !in_doubt.is_empty() {
-            tracing::warn!("closed subscribers that have subscribed while a node was out of reach");
-        }
+        let conns = in_doubt.iter().filter_map(|conn| self.conns.get(conn));
+        let clients = BTreeSet::from_iter(conns.map(|it| it.pipeline.client));
+        let why = "they have subscribed while a node was out of reach";
+        self.close_for_gap(Vec::from_iter(clients), why);
     }
 
     /// Lists who is to get the broker's next message. Returns the work that this took.
@@ -214,12 +212,12 @@ impl ClientConns {
             else {
                 continue;
             };
-            if runner.messaging.broker.is_next_late() {
-                tracing::warn!("closed a subscriber, since an event has come behind a later one");
+            let conn = conn_ids[&client];
+            if runner.messaging.broker.is_next_late(conn) {
+                tracing::warn!("closed a subscriber, since a message could have been out of order");
                 runner.engine.kill(client);
                 continue;
             }
-            let conn = conn_ids[&client];
             let client_conn = conns.get_mut(&conn).expect("an open client has a connection");
             if client_conn.pipeline.replies.len() > MAX_BACKLOG_BYTES {
                 tracing::warn!("closed a subscriber that is {MAX_BACKLOG_BYTES} bytes behind");

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum PubSubMessage<'a> {
-    /// To a home: the sender has its first subscriber to a topic, or has lost its last. For a topic with one
+    /// To a node that has taken a census: the sender has its first subscriber to a topic, or has lost its last. For a topic with one
     /// home, `epoch` is that of the home's stripe at the sender.
     Interest {
         epoch: Option<MapVersion>,
@@ -17,7 +17,7 @@ pub enum PubSubMessage<'a> {
     },
     /// To a home: the sender has left out some `Interest`s, so the home should call on it again.
     Resync,
-    /// From a home: asks for an `Interest` for each topic that it has to know of for these lanes, and then
+    /// From a home or a publisher's node: asks for an `Interest` for each topic that it has to know of for these lanes, and then
     /// for `CensusDone`.
     Census {
         call: u64,
@@ -43,12 +43,18 @@ pub enum PubSubMessage<'a> {
         /// Whether the answer must also follow the events of the receiver's writes under all earlier versions.
         #[serde(with = "wire::AddedField::<3>")]
         awaits_events: bool,
+        /// The answer's `quiet_ms` is about the channels that begin with one of these.
+        #[serde(with = "wire::AddedField::<5>")]
+        prefixes: Vec<Vec<u8>>,
     },
     /// The map of this version has all the nodes.
     Answer {
         question: u64,
         version: Option<MapVersion>,
         nodes: Vec<NodeId>,
+        /// For at least so long, the sender has published on none of the barrier's channels.
+        #[serde(with = "wire::AddedField::<5>")]
+        quiet_ms: u32,
     },
     /// The answer of a node that does not own the lane, as of this epoch of its stripe.
     NotHome {

@@ -19,14 +19,20 @@ struct Audience {
     published: usize,
 }
 
+/// A cluster with no clients, which is just large enough to use hubs.
+pub(super) fn large_cluster() -> World {
+    let mut world = unstarted_cluster("3+2", POD_NODES / 4, |it| {
+        (it.layout.pods, it.layout.nodes_per_host, it.layout.stripes) = (PODS, 4, 32);
+        it.has_relays = true;
+    });
+    world.bootstrap().unwrap();
+    world.stop_clients().unwrap();
+    world
+}
+
 impl Audience {
     fn new() -> Self {
-        let mut world = unstarted_cluster("3+2", POD_NODES / 4, |it| {
-            (it.layout.pods, it.layout.nodes_per_host, it.layout.stripes) = (PODS, 4, 32);
-            it.has_relays = true;
-        });
-        world.bootstrap().unwrap();
-        world.stop_clients().unwrap();
+        let mut world = large_cluster();
         let nodes = world.nodes_except(&[]);
         let subscribe = |&node: &ActorId| {
             let client = DirectClient::connect_to(&mut world, node);

@@ -40,6 +40,7 @@ mod lost_zones;
 mod no_descriptors;
 mod overload;
 mod panics;
+mod patterns;
 mod quick_failovers;
 mod quorum;
 mod random_splits;
