@@ -59,13 +59,13 @@ impl TxnObservers {
         self.monitor.roll_back();
     }
 
-    /// The transaction has committed, on `lane` if it had keys.
+    /// The transaction has committed, in this slot and lane if it had keys.
     #[inline]
-    pub fn commit(&mut self, lane: Option<cluster::LaneId>) {
+    pub fn commit(&mut self, place: Option<(cluster::HashSlot, cluster::LaneId)>) {
         self.watches.commit();
         self.tracker.commit();
         if self.pubsub.has_uncommitted() {
-            self.pubsub.commit(lane);
+            self.pubsub.commit(place);
         }
         self.stats.commit();
         self.monitor.commit();

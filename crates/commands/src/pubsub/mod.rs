@@ -9,7 +9,7 @@ mod topics;
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use cluster::{KeyEventFlags, LaneId};
+use cluster::{HashSlot, KeyEventFlags, LaneId};
 
 use crate::gateway_link::GatewayLinkId;
 use resp::OwnedArgs;
@@ -25,10 +25,10 @@ pub const MESSAGE_OVERHEAD_BYTES: usize = 256;
 /// What an answered request has left for the node to do.
 #[derive(Debug)]
 pub enum PubSubAction {
-    /// Deliver a message. If it came from a transaction on a lane, that must first be saved.
-    Publish(Option<LaneId>, Message),
+    /// Deliver a message. If it came from a transaction in a slot and its lane, that must first be saved.
+    Publish(Option<(HashSlot, LaneId)>, Message),
     /// The same for all the messages of a long script.
-    PublishAll(Option<LaneId>, Vec<Message>),
+    PublishAll(Option<(HashSlot, LaneId)>, Vec<Message>),
     /// Keep the reply back until the whole cluster would send this topic's messages here.
     Confirm(TopicKind, TopicName),
     /// Send the later messages of this gateway's link only after those that another of its links has left here.
@@ -125,13 +125,13 @@ impl PubSubState {
         }
     }
 
-    /// The transaction has committed, on `lane` if it had keys.
-    pub fn commit(&mut self, lane: Option<LaneId>) {
+    /// The transaction has committed, in this slot and lane if it had keys.
+    pub fn commit(&mut self, place: Option<(HashSlot, LaneId)>) {
         if let Some(all) = self.of_fork.take() {
             self.uncommitted.clear();
-            self.actions.push(PubSubAction::PublishAll(lane, all.take()));
+            self.actions.push(PubSubAction::PublishAll(place, all.take()));
         }
-        self.actions.extend(self.uncommitted.drain(..).map(|it| PubSubAction::Publish(lane, it)));
+        self.actions.extend(self.uncommitted.drain(..).map(|it| PubSubAction::Publish(place, it)));
         self.uncommitted.shrink_to(16);
         self.uncommitted_bytes = 0;
     }

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU64;
 use std::ops::Range;
 
-use cluster::{LaneId, MapVersion, MonoTime, NodeId};
+use cluster::{HashSlot, LaneId, MapVersion, MonoTime, NodeId};
 use commands::{GatewayLinkId, Message, PublisherStamp};
 use probes::{RarePath, Rule, follows_rule, reach};
 use rustc_hash::FxHashMap;
@@ -40,6 +40,8 @@ pub struct Publication {
     pub messages: Vec<Message>,
     /// The lane of the transaction. A lane's messages are sent in the order of its writes.
     pub lane: Option<LaneId>,
+    /// Its slot, if it has written.
+    pub slot: Option<HashSlot>,
     /// The version of the map at that transaction.
     pub written_at: Option<MapVersion>,
     /// The connection whose reply waits for the batch. Its messages are sent in the order of its requests.
@@ -101,6 +103,7 @@ struct Batch {
     messages: VecDeque<(Message, Vec<NodeId>)>,
     bytes: usize,
     lane: Option<LaneId>,
+    slot: Option<HashSlot>,
     written_at: Option<MapVersion>,
     conn: Option<ConnId>,
     link: Option<GatewayLinkId>,
@@ -158,6 +161,7 @@ impl Batches {
         let Publication {
             messages,
             lane,
+            slot,
             written_at,
             conn,
             link,
@@ -186,6 +190,7 @@ impl Batches {
             unrouted: messages.into_iter(),
             bytes,
             lane,
+            slot,
             conn,
             link,
             stamp,
@@ -294,6 +299,10 @@ impl Batches {
 
     pub fn written_at(&self, id: BatchId) -> Option<MapVersion> {
         self.batches[&id].written_at
+    }
+
+    pub fn written_slot(&self, id: BatchId) -> Option<HashSlot> {
+        self.batches[&id].slot
     }
 
     pub fn stamp(&self, id: BatchId) -> Option<PublisherStamp> {

@@ -1,4 +1,4 @@
-//! Notices an event of a key that arrives behind a later one (journal/1327).
+//! Notices an event of a key, or a message of a write, that arrives behind a later one (journal/1327).
 //!
 //! One node's events keep their order. But a former owner, such as one that was paused, may still have some on their
 //! way when the next owner announces its own. So each event carries the version of its node's map at the write, which
@@ -26,18 +26,37 @@ pub struct EventOrder(FxHashMap<HashSlot, Announcer>);
 impl EventOrder {
     /// Notes an event that is about to be delivered. Returns whether a later one of its key may have been already.
     pub fn check_is_late(&mut self, key: &[u8], node: NodeId, written_at: MapVersion) -> bool {
-        let bit = 1 << (Fingerprint::of([key]).0 % 64);
+        self.check_keys(slot_of(key), 1 << (Fingerprint::of([key]).0 % 64), node, written_at)
+    }
+
+    /// The same for a message of a write, which may tell of any key of its slot.
+    pub fn check_message_is_late(
+        &mut self,
+        slot: HashSlot,
+        node: NodeId,
+        written_at: MapVersion,
+    ) -> bool {
+        self.check_keys(slot, u64::MAX, node, written_at)
+    }
+
+    fn check_keys(
+        &mut self,
+        slot: HashSlot,
+        keys: u64,
+        node: NodeId,
+        written_at: MapVersion,
+    ) -> bool {
         let first = Announcer { node, until: written_at, others_until: MapVersion(0), keys: 0 };
-        let latest = self.0.entry(slot_of(key)).or_insert(first);
+        let latest = self.0.entry(slot).or_insert(first);
         if written_at < latest.until {
             latest.others_until = latest.others_until.max(written_at);
-            return written_at < latest.others_until || latest.keys & bit != 0;
+            return written_at < latest.others_until || latest.keys & keys != 0;
         }
         if latest.node != node {
             *latest = Announcer { node, until: written_at, others_until: latest.until, keys: 0 };
         }
         latest.until = written_at;
-        latest.keys |= bit;
+        latest.keys |= keys;
         false
     }
 

@@ -42,7 +42,7 @@ mod witnesses;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use cluster::{KeyEventScope, LaneId, MapVersion, MonoTime, NodeId};
+use cluster::{HashSlot, KeyEventScope, LaneId, MapVersion, MonoTime, NodeId};
 use commands::{ListedTopics, Message, MessageOrigin, PublisherStamp, Subscriptions, TopicKind};
 
 pub use self::batches::{BatchId, OpenedTicket, Publication};
@@ -95,8 +95,10 @@ struct Arrival {
 /// What tells whether a message has been overtaken by one from another node.
 #[derive(Clone, Copy)]
 struct OrderMarks {
-    /// For an event of a key, the version of its node's map at the write.
+    /// For an event of a key or a message of a write, the version of its node's map at the write.
     written_at: Option<MapVersion>,
+    /// For a message of a write, the slot that it has changed.
+    slot: Option<HashSlot>,
     stamp: Option<PublisherStamp>,
     /// Whether a gateway has sent its request here only for its keys. Only the sender knows this.
     can_be_overtaken: bool,
@@ -136,6 +138,8 @@ pub struct Broker {
     /// The messages for this node's subscribers, in order.
     inbox: VecDeque<Arrival>,
     event_order: EventOrder,
+    /// The same for the messages of writes, which have no order with the events of other owners.
+    write_order: EventOrder,
     publisher_order: PublisherOrder,
     witnessed: WitnessedBacklogs,
     ended_hosts: EndedHosts,
@@ -145,6 +149,8 @@ pub struct Broker {
     /// The connections whose subscriptions may have missed a message.
     in_doubt: Vec<ConnId>,
     inbox_bytes: usize,
+    /// For how many other nodes the last message has been copied. The next ones are likely to take as much.
+    fan_out: usize,
     /// How many of each peer's messages have been delivered since it was last told.
     unacknowledged: BTreeMap<NodeId, u64>,
     has_gap: bool,
@@ -232,12 +238,15 @@ impl Broker {
 
     /// The same, with those that are on their way to nodes that keep up. Publishers are paced by this.
     pub fn unfinished_bytes(&self) -> usize {
-        self.queued_bytes() + self.feeds.flowing_bytes()
+        self.batches.held_bytes() * self.fan_out.max(1)
+            + self.inbox_bytes
+            + self.feeds.awaited_bytes()
     }
 
     pub fn directory_bytes(&self) -> usize {
         self.directory.held_bytes()
             + self.event_order.held_bytes()
+            + self.write_order.held_bytes()
             + self.publisher_order.held_bytes()
     }
 
@@ -316,7 +325,12 @@ impl Broker {
         self.inbox.front().map(|arrival| &arrival.message)
     }
 
-    /// Whether that message would be out of order for a subscriber, or past a gap. It must then be closed instead.
+    /// That message and those behind it, but for the first `skipped`.
+    pub fn waiting_messages(&self, skipped: usize) -> impl Iterator<Item = &Message> {
+        self.inbox.range(skipped..).map(|arrival| &arrival.message)
+    }
+
+    /// Whether the next message would be out of order for a subscriber, or past a gap. It must then be closed instead.
     pub fn is_next_late(&self, conn: ConnId) -> bool {
         let arrival = self.inbox.front().expect("there is a next message");
         let latecomers = &self.inquiries.latecomers;
@@ -446,7 +460,15 @@ impl Broker {
                 let asker = &mut Asker { batches, directory, peers };
                 self.lookups.handle_not_home(peer, question, asker);
             }
-            PubSubMessage::Deliver { is_sharded, channel, payload, written_at, stamp, is_gap } => {
+            PubSubMessage::Deliver {
+                is_sharded,
+                channel,
+                payload,
+                written_at,
+                stamp,
+                is_gap,
+                slot,
+            } => {
                 let origin = if is_sharded { MessageOrigin::Sharded } else { MessageOrigin::Plain };
                 self.enqueue(
                     if is_gap {
@@ -456,7 +478,7 @@ impl Broker {
                     },
                     Sender::Peer(peer),
                     peer,
-                    OrderMarks { written_at, stamp, can_be_overtaken: false },
+                    OrderMarks { written_at, slot, stamp, can_be_overtaken: false },
                 );
             }
             PubSubMessage::Delivered { count } => {
@@ -552,6 +574,7 @@ impl Broker {
     fn route(&mut self, id: BatchId, peers: &mut Peers<'_>) -> usize {
         let Self { batches, directory, lookups, recent_channels, .. } = self;
         let indexes = batches.begin_routes(id);
+        let has_written = batches.written_slot(id).is_some();
         let mut needs_patterns = false;
         for index in indexes.clone() {
             let (own_lane, messages) = batches.routes_of(id);
@@ -567,8 +590,9 @@ impl Broker {
             }
             let has_left =
                 |lane| peers.map.serving_owner(lane).is_none_or(|it| it.node != peers.local);
-            if message.is_key_event() && lane.is_some_and(has_left) {
-                // While the lane's new owner was being asked, its own events would overtake this one.
+            let is_of_write = message.is_key_event() || has_written;
+            if is_of_write && lane == own_lane && lane.is_some_and(has_left) {
+                // While the lane's new owner was being asked, its own messages would overtake this one.
                 batches.routes_of(id).1[index].1 = batches.broadcasts.begin(peers);
             } else if let Some(lane) = lane {
                 let asker = &mut Asker { batches, directory, peers };
@@ -595,14 +619,17 @@ impl Broker {
             count += 1;
             let (local, scope) = (peers.local, peers.map.settings.key_events.scope);
             let is_shared_event = message.is_key_event() && scope == KeyEventScope::Cluster;
-            let written_at = self.batches.written_at(id).filter(|_| is_shared_event);
+            let slot = self.batches.written_slot(id).filter(|_| !message.is_key_event());
+            let written_at =
+                self.batches.written_at(id).filter(|_| is_shared_event || slot.is_some());
             let stamp = self.batches.stamp(id).filter(|_| !message.is_key_event());
             let can_be_overtaken = stamp.is_some() && self.batches.routes_of(id).0.is_some();
-            let marks = OrderMarks { written_at, stamp, can_be_overtaken };
+            let marks = OrderMarks { written_at, slot, stamp, can_be_overtaken };
             if message.kind() == TopicKind::Channel && (is_shared_event || !message.is_key_event())
             {
                 self.directory.match_patterns(message.channel(), &mut nodes, peers);
             }
+            self.fan_out = nodes.len();
             for node in nodes.into_iter().filter(|&node| node != local) {
                 if self.feeds.send(node, (&message, marks), (id, !is_paced), backlog_bytes, peers) {
                     self.batches.expect(id);
@@ -616,11 +643,15 @@ impl Broker {
     }
 
     fn enqueue(&mut self, message: Message, sender: Sender, node: NodeId, marks: OrderMarks) {
-        let is_late = match (marks.stamp, message.announced_key().zip(marks.written_at)) {
-            (Some(stamp), _) => self.publisher_order.check_is_late(stamp),
-            (None, Some((key, version))) => self.event_order.check_is_late(key, node, version),
-            (None, None) => false,
+        let is_behind_client = marks.stamp.is_some_and(|it| self.publisher_order.check_is_late(it));
+        let is_behind_owner = match (marks.written_at, marks.slot, message.announced_key()) {
+            (Some(version), Some(slot), _) => {
+                self.write_order.check_message_is_late(slot, node, version)
+            }
+            (Some(version), None, Some(key)) => self.event_order.check_is_late(key, node, version),
+            _ => false,
         };
+        let is_late = is_behind_client || is_behind_owner;
         self.inbox_bytes += INBOX_OVERHEAD_BYTES + message.size_bytes();
         self.inbox.push_back(Arrival {
             message,

@@ -74,12 +74,12 @@ impl RequestRunner {
                         Publication { link, followed_link: Some(other), ..Publication::default() };
                     self.messaging.broker.publish(empty, now);
                 }
-                PubSubAction::Publish(lane, message) => {
-                    publication.lane = lane;
+                PubSubAction::Publish(place, message) => {
+                    (publication.slot, publication.lane) = place.unzip();
                     publication.messages.push(message);
                 }
-                PubSubAction::PublishAll(lane, mut messages) => {
-                    publication.lane = lane;
+                PubSubAction::PublishAll(place, mut messages) => {
+                    (publication.slot, publication.lane) = place.unzip();
                     messages.splice(..0, publication.messages);
                     publication.messages = messages;
                 }
@@ -117,6 +117,7 @@ impl RequestRunner {
         let has_published = publication.messages.iter().any(|it| !it.is_key_event());
         publication.written_at = self.messaging.map_version;
         publication.own_gates = replies.current_gates();
+        publication.slot.take_if(|_| !publication.own_gates.iter().any(|gate| gate.wrote));
         if has_published {
             replies.count_current_request_as_write();
         }

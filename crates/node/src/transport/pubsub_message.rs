@@ -1,6 +1,6 @@
 //! What nodes say to each other for publish and subscribe. `broker` has the protocol.
 
-use cluster::{LaneId, MapVersion, NodeId, wire};
+use cluster::{HashSlot, LaneId, MapVersion, NodeId, wire};
 use commands::{PublisherStamp, TopicKind};
 use serde::{Deserialize, Serialize};
 
@@ -68,7 +68,7 @@ pub enum PubSubMessage<'a> {
         channel: &'a [u8],
         #[serde(with = "serde_bytes")]
         payload: &'a [u8],
-        /// For an event of a key, the version of the sender's map at the write.
+        /// For an event of a key or a message with a `slot`, the version of the sender's map at the write.
         #[serde(with = "wire::AddedField::<3>")]
         written_at: Option<MapVersion>,
         /// For a message of a gateway's client.
@@ -77,6 +77,9 @@ pub enum PubSubMessage<'a> {
         /// Whether the channel's subscribers must be closed instead. Only a request with a ticket leads to that.
         #[serde(with = "wire::AddedField::<4>")]
         is_gap: bool,
+        /// For a message of a script or a transaction, the slot that it has written.
+        #[serde(with = "wire::AddedField::<5>")]
+        slot: Option<HashSlot>,
     },
     /// So many more of the receiver's messages are in their subscribers' buffers.
     Delivered {

@@ -142,33 +142,6 @@ fn a_subscriber_that_never_reads_is_closed_and_the_others_lose_nothing() -> Resu
     Ok(())
 }
 
-/// The subscriber takes a megabyte a second. Redis would keep 32 MB for it.
-#[test]
-fn known_bug_a_burst_of_messages_closes_a_subscriber_that_is_reading() -> Result<()> {
-    const PUBLISHERS: usize = 128;
-    const BURST: usize = 100;
-    let cluster = TestCluster::start(small_plan())?;
-    let mut subscriber = subscribed(&cluster, 0, ["SUBSCRIBE", "news"])?;
-    rustix::net::sockopt::set_socket_recv_buffer_size(&subscriber.stream, 256 << 10)?;
-    let (payload, mut publishers) = ("m".repeat(1000), Vec::new());
-    for number in 0..PUBLISHERS {
-        publishers.push(RawClient::connect(cluster.address(number % 4))?);
-    }
-    let heard = std::thread::scope(|scope| {
-        for publisher in &mut publishers {
-            scope.spawn(|| publisher.send(&["PUBLISH", "news", &payload], BURST));
-        }
-        let hear = |_: &usize| {
-            std::thread::sleep(Duration::from_millis(1));
-            next_message(&mut subscriber).map(|[_, it]| assert_eq!(it, payload)).is_ok()
-        };
-        (0..PUBLISHERS * BURST).take_while(hear).count()
-    });
-    ensure!((1..PUBLISHERS * BURST).contains(&heard), "it has heard {heard} messages");
-    let node = cluster.supervised(ProcessId::Node(0)).process();
-    testkit::program::wait_to_print(node, "bytes behind, to stay within memory").map(drop)
-}
-
 #[test]
 fn each_master_announces_its_own_keys_until_the_cluster_is_told_to_share_them() -> Result<()> {
     const EXPIRED: [&str; 2] = ["SUBSCRIBE", "__keyevent@0__:expired"];

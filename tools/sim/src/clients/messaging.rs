@@ -1,7 +1,7 @@
 //! A simulated client that publishes and subscribes at random nodes, and judges what it is sent.
 //!
 //! At all times, a subscription gets each message at most once and in its publisher's order, and a script's
-//! message tells only of a write that was saved. No connection gets a message from beyond a gap: an earlier one of the
+//! message tells only of a write that was saved, in the order of those writes. No connection gets a message from beyond a gap: an earlier one of the
 //! same publisher that it is owed, and lacks. After each storm, every subscription that is still connected
 //! must have every message whose publisher was answered. Where the nodes share events of keys, that goes for the
 //! event of each answered script too.
@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
-use cluster::ClusterMap;
+use cluster::{ClusterMap, ProtocolVersion};
 use resp::{RespReply, encode_request};
 
 use super::workload::LoadLevel;
@@ -47,6 +47,8 @@ pub enum EventSetting {
 pub struct MessagingClient {
     pub events: EventSetting,
     pub actor: ActorId,
+    /// Whether every node is of a release that says which owner's message is the later.
+    knows_owners_order: bool,
     rng: SimRng,
     conns: Vec<MessagingConn>,
     conns_made: usize,
@@ -82,6 +84,8 @@ struct Subscription {
     received: BTreeSet<usize>,
     /// The last message from each publishing connection.
     latest: BTreeMap<usize, usize>,
+    /// The last value that it has been told of each counter.
+    latest_values: BTreeMap<usize, u64>,
 }
 
 struct SentMessage {
@@ -110,6 +114,7 @@ impl MessagingClient {
         Self {
             events: EventSetting::Off,
             actor,
+            knows_owners_order: true,
             rng,
             conns: Vec::new(),
             conns_made: 0,
@@ -159,6 +164,7 @@ impl MessagingClient {
         map: &ClusterMap,
     ) -> Result<(), Violation> {
         network.poll(self.actor);
+        self.knows_owners_order &= map.settings.cluster_version >= ProtocolVersion(5);
         for mut conn in std::mem::take(&mut self.conns) {
             let is_open = conn.stream.fill(network);
             self.read_replies(&mut conn).map_err(|why| Violation::BadMessage(conn.node, why))?;
@@ -354,6 +360,11 @@ impl MessagingClient {
             let first = *self.counter_values.entry(value.to_owned()).or_insert(number);
             if first != number {
                 return Err(format!("message {first} or {number} tells of a write that was lost"));
+            }
+            let value: u64 = value.parse().map_err(|_| format!("nobody published {payload}"))?;
+            let latest = subscription.latest_values.insert(message.counter, value);
+            if self.knows_owners_order && latest > Some(value) {
+                return Err(format!("message {number} came after that of a later write"));
             }
         }
         self.check_for_gap(conn, number)

@@ -7,6 +7,7 @@ mod blackouts;
 mod blocked_clients;
 mod brief_absences;
 mod broken_links;
+mod bursts;
 mod checkpoints;
 mod client_pause;
 mod closed_reads;

@@ -121,6 +121,29 @@ fn no_event_of_a_former_owner_is_delivered_behind_a_later_one_of_its_key() {
 }
 
 #[test]
+fn no_message_of_a_former_owner_s_script_is_delivered_behind_one_of_the_next_owner_s() {
+    const SCRIPT: &str = "redis.call('publish', 'news', '#' .. redis.call('incr', KEYS[1]))";
+    let mut world = quiet_cluster();
+    let (key, spare) = (world.key_at(0), world.spares()[2]);
+    let (writer, former) = (DirectClient::connect(&mut world, &key), world.holder(0));
+    let (request, subscriber) =
+        (["EVAL", SCRIPT, "1", &key], DirectClient::connect_to(&mut world, spare));
+    assert!(subscriber.ask(&mut world, &["SUBSCRIBE", "news"]).contains("subscribe"));
+    assert_eq!(writer.ask(&mut world, &request), "$-1\r\n");
+    world.cut(&[former], &[spare], 2600);
+    assert_eq!(writer.ask(&mut world, &request), "$-1\r\n");
+    world.cut(&[former], &[&CONTROLLERS[..], &world.nodes_except(&[former])].concat(), 2100);
+    world.wait(1400);
+    let at_heir = DirectClient::connect(&mut world, &key);
+    assert_ne!(at_heir.owner, former);
+    assert_eq!(at_heir.ask(&mut world, &request), "$-1\r\n");
+    assert!(subscriber.take_replies_if_open(&mut world).is_some_and(|it| it.contains("#3")));
+    world.wait(6000);
+    assert_eq!(subscriber.take_replies(&mut world), "");
+    assert_eq!(subscriber.take_replies_if_open(&mut world), None);
+}
+
+#[test]
 fn a_message_that_no_other_node_has_heard_of_is_not_answered() {
     let mut world = quiet_cluster();
     let (channel, home, spare) = (world.key_at(0), world.holder(0), world.spares()[0]);
