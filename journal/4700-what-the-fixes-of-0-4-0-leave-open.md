@@ -8,7 +8,7 @@ The recorded check after entries 3970 to 4610, and the leads that have no test y
 
 An independent recorder played eight episodes on a release build of c63d83b5, on busy cores. They had 154 faults and operator's actions, one lost zone, and one rolling upgrade from 0.4.0 that stayed at cluster version 4. No key was lost or stale, no write ran twice or late, and every planted fault was caught.
 
-One episode had a breach. A subscriber got two scripts' messages for one key in reverse, after two hosts had been cut off. The scripts were sent to different nodes. A record of 0.4.0 had shown that once too. The cause is not traced.
+One episode had a breach. A subscriber got two scripts' messages for one key in reverse, after two hosts had been cut off. The scripts were sent to different nodes. A record of 0.4.0 had shown that once too. [4902](4902-two-owners-messages-crossed.md) has a cause.
 
 One of eight earlier episodes had three needless `UNCERTAIN`s at a gateway, for lost watches. That is not traced either.
 
