@@ -260,7 +260,7 @@ impl Conductor<'_> {
                 Ok(status) if status.health == Health::Protected && has_noticed(&status) => {
                     act.protected_unix_ms.get_or_insert(now);
                     let is_at_rest = status.repair.moves + status.repair.catching_up_lanes == 0;
-                    if is_at_rest && start.elapsed() >= at_least {
+                    if (is_at_rest || self.plan.ignore_moves) && start.elapsed() >= at_least {
                         return true;
                     }
                 }

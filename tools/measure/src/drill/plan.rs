@@ -113,6 +113,9 @@ pub struct DrillPlan {
     /// Faults, each once the last has healed: kill, crash, pause, death, replace, restart, roll, stutter or lossy. Servers count from 0, or are each `any` of the healthiest pod, and roll takes a number of rounds. With @TIME the drill goes on then, healed or not. The last two kinds need a @TIME, and last that long
     #[arg(long, value_delimiter = ',', value_name = "KIND:SERVER[+SERVER][@TIME]")]
     pub faults: Vec<Fault>,
+    /// Count a fault as healed once the cluster is protected, without waiting for the moves that even it out
+    #[arg(long)]
+    pub ignore_moves: bool,
     /// The mean length of the stops of a server that stutters
     #[arg(long, default_value = "50ms", value_parser = humantime::parse_duration, value_name = "TIME")]
     pub stop_length: Duration,
