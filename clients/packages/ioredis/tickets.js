@@ -107,6 +107,11 @@ class Call {
     return this.isPending && this.mayHaveRun && this.maySettle;
   }
 
+  /** Whether it has no second try, and is more than a probe. */
+  get hasOneTry() {
+    return !this.hasTicket && (this.mayPublish || this.isBarrier);
+  }
+
   /** Nothing passes a barrier, in either direction. So neighbours are sent together only if this is equal. */
   get phase() {
     return this.isBarrier ? `${this.hasTicket} ${this.isRead}` : "";

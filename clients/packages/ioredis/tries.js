@@ -157,6 +157,9 @@ class Watchdog {
     this.#bytesRead = bytesRead;
     this.#bytesSent = bytesSent;
     if (this.#silentTicks * TICK_MS <= (oldest.wasSent ? oldest.call.allowanceMs : TRY_TIMEOUT_MS)) return;
+    // To send a pop again would end the only try of a call behind it.
+    const isWaitingPop = oldest.wasSent && !Number.isFinite(oldest.call.blocksForMs) && !oldest.call.isSettling;
+    if (isWaitingPop && this.#tries.items().some((attempt) => attempt.call.hasOneTry)) return;
     oldest.call.silentTries += Number(oldest.wasSent);
     this.#fail(new Error("The server has not answered in time"));
     if (socket && !socket.destroyed && !socket.connecting) closeWithReset(socket);

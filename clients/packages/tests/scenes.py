@@ -107,19 +107,29 @@ def the_calls_behind_a_pop_outlast_their_tickets(table: Table) -> None:
     expect(table.servers.keys, {"jobs": [], "questions": ["why"], "answers": []})
 
 
+def answer_after_a_try_would_end(servers: Servers, request: Request) -> Any:
+    time.sleep(35)
+    return servers.run(request)
+
+
 @scene(at="gateway", only=["redis-py", "asyncio", "ioredis"])
 def a_pop_that_could_not_be_sent_again_keeps_waiting(table: Table) -> None:
     """After the application's own AUTH, a new connection would have another user."""
-
-    def take_long(servers: Servers, request: Request) -> Any:
-        time.sleep(35)
-        return servers.run(request)
-
     table.warm_up()
     table.send("AUTH green secret")
     table.servers.keys["jobs"] = ["job"]
-    table.servers.plan("BLPOP", take_long)
+    table.servers.plan("BLPOP", answer_after_a_try_would_end)
     expect(table.send("BLPOP jobs 0"), ["*"])
+
+
+@scene(at="gateway", only=["valkey-go", "redis-py", "asyncio", "ioredis", "jedis", "lettuce"])
+def the_messages_around_a_long_pop_are_sent(table: Table) -> None:
+    """A message has only one try, which must not end with the pop's."""
+    table.warm_up()
+    table.servers.keys["jobs"] = ["job"]
+    table.servers.plan("BLPOP", answer_after_a_try_would_end)
+    expect(table.send("PUBLISH news idle; BLPOP jobs 0; PUBLISH news busy"), ["1", "*", "1"])
+    expect(table.servers.messages, ["idle", "busy"])
 
 
 @scene()

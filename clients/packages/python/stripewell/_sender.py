@@ -287,6 +287,10 @@ class Exchange:
     async def receive(self) -> None:
         if self.link is None or self.has_failed:
             return
+        has_later_message = False
+        for request in reversed(self.requests):
+            request.call.precedes_message = has_later_message
+            has_later_message |= request.call.is_message
         try:
             for request in self.requests:
                 if request.asked:

@@ -142,6 +142,7 @@ class Call:
         # A barrier may use any key: it is a command such as FLUSHALL, or a script that names no key.
         self.is_barrier = not self.keys and name != "exec" and not PASSABLE.fullmatch(name)
         self.is_flush = name.startswith("flush")
+        self.is_message = name.endswith("publish")
         for part in (*queued, *watches):
             self.has_ticket |= part.has_ticket
             self.keys.update(part.keys)
@@ -164,6 +165,8 @@ class Call:
         self.slow_tries = 0
         # If it could not be sent again after a try that may have run, then that try must last.
         self.may_repeat = True
+        # Likewise if a message follows this try on its connection.
+        self.precedes_message = False
         self.may_settle = len(self.keys) == 1 and not (self.is_read or self.is_barrier)
         # Whether the stand-in is sent in its place, and the NOSCRIPT that it is sent for, if that is why.
         self.is_settling = False
@@ -215,7 +218,8 @@ class Call:
         if self.is_settling or not self.blocks_for:
             return TRY_TIMEOUT * ((1 << min(self.slow_tries, 3)) - 1)
         # A repeat of XREAD could miss entries.
-        return LONGEST_WAIT if math.isinf(self.blocks_for) and self.may_repeat and not self.is_read else self.blocks_for
+        must_last = self.is_read or self.precedes_message or not self.may_repeat
+        return LONGEST_WAIT if math.isinf(self.blocks_for) and not must_last else self.blocks_for
 
     @property
     def needs_settling(self) -> bool:

@@ -125,10 +125,8 @@ fn find_heirs(
     for &(lane, node) in places {
         let stripe = planned.entry(lane.stripe).or_insert_with(|| map.stripe(lane.stripe).clone());
         // The other nodes of this host are about to stop, even if they have not said so yet.
-        let heir = trial.replacement(lane, stripe).filter(|&heir| {
-            !input.is_stopping(heir)
-                && map.members[&heir].profile.host != map.members[&node].profile.host
-        })?;
+        let heir = trial.replacement_off_host_of(node, lane, stripe);
+        let heir = heir.filter(|&heir| !input.is_stopping(heir))?;
         trial.record_lane(heir, lane, stripe);
         stripe.layers.extend(stripe.stack(lane.place).pop());
         stripe.places[usize::from(lane.place)] = Some(builder.new_holder(heir));

@@ -82,6 +82,26 @@ fn each_holder_in_turn_hands_over_and_takes_its_place_back_with_no_rebuild() {
     world.assert_heals();
 }
 
+/// The other node of its host is often the best heir, and must not be chosen.
+#[test]
+fn one_node_of_a_host_hands_over_by_itself() {
+    let mut world = cluster("3+2", 7, |it| {
+        it.keeps_lanes = true;
+        it.layout.nodes_per_host = 2;
+        it.layout.stripes = 14;
+        it.network.latency = millis(1);
+    });
+    for place in 0..5 {
+        let node = world.holder(place);
+        world.terminate(node);
+        world.await_end(node);
+        assert_eq!(world.count_of(RarePath::HandoverDeclined), 0);
+        world.inject(Fault::Start(node));
+        world.await_recovery().unwrap();
+    }
+    world.assert_heals();
+}
+
 #[test]
 fn a_stopping_owner_sends_clients_to_an_heir_that_serves_without_waiting_for_its_lease() {
     // With several stripes, the heir has its connections already.

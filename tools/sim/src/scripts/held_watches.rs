@@ -52,6 +52,24 @@ fn known_bug_a_watch_waits_for_over_a_second_behind_a_long_one_if_its_lane_then_
     assert_watch_is_held_and_admitted(&mut world, other, &key);
 }
 
+/// A watch of ioredis keeps the lane for 5 s.
+#[test]
+fn a_lane_s_next_owner_redirects_within_a_second_while_a_watch_keeps_the_lane() {
+    let mut world = cluster("3+2", 6, |it| it.network.latency = millis(1));
+    world.stop_clients().unwrap();
+    let (owner, next, key) = (world.holder(0), world.spares()[0], world.key_at(0));
+    let watcher = DirectClient::connect(&mut world, &key);
+    assert_eq!(watcher.ask(&mut world, &["CLIENT", "SETINFO", "LIB-NAME", "ioredis"]), "+OK\r\n");
+    assert_eq!(watcher.ask(&mut world, &["WATCH", &key]), "+OK\r\n");
+    world.begin_drain(owner);
+    world.wait(1000);
+    let client = DirectClient::connect_to(&mut world, next);
+    assert_eq!(client.ask_briefly(&mut world, &["INCR", &key], millis(50)), "", "it is not held");
+    world.run_until(world.network.now + TIMEOUT * 3 / 4).unwrap();
+    assert_eq!(world.holder(0), owner);
+    assert!(client.take_replies(&mut world).starts_with("-MOVED"), "the write still waits");
+}
+
 fn set_repair_rate(world: &mut World, bytes_per_s: u64) {
     world.repeat_admin_request(&AdminRequest::SetRepairRate { bytes_per_s }).unwrap();
 }

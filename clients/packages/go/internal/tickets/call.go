@@ -84,6 +84,8 @@ type Call struct {
 	wasLastSent bool
 	slowTries   int
 	maySettle   bool
+	// Whether this try is sent together with a message, which has no other try, and would end with this one.
+	isWithMessage bool
 	// Whether the stand-in is sent in its place, and the NOSCRIPT that it is sent for, if that is why.
 	isSettling    bool
 	missingScript error
@@ -156,13 +158,13 @@ func (it *Call) Key() string {
 func (it *Call) Tag() string { return hashTag(it.Key()) }
 
 // BlocksFor returns how long the server may hold this try back. A repeat of XREAD could miss entries, so only that may
-// block for ever.
+// block for ever, and a pop that a message depends on.
 func (it *Call) BlocksFor() time.Duration {
 	switch {
 	case it.isSettling || it.blocksFor == 0:
 		// A slow request gets longer in each try.
 		return TryTimeout<<min(it.slowTries, 3) - TryTimeout
-	case it.blocksFor == Forever && !it.isRead:
+	case it.blocksFor == Forever && !it.isRead && !it.isWithMessage:
 		return longestWait
 	}
 	return it.blocksFor

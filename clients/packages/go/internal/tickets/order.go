@@ -35,6 +35,8 @@ func stagesOf(calls []*Call) [][]*Call {
 	stages := [][]*Call{nil}
 	latest := map[string]placed{}
 	floor := 0
+	// A pop with no timeout keeps its deadline if it waits for the replies to the messages before it.
+	afterMessages := 0
 	for index, call := range calls {
 		if index > 0 && (call.phase() != calls[index-1].phase() || index%largestStage == 0) {
 			floor = len(stages)
@@ -42,6 +44,9 @@ func stagesOf(calls []*Call) [][]*Call {
 		stage := floor
 		if call.followsAll() {
 			stage = max(floor, len(stages)-1)
+		}
+		if call.blocksFor == Forever {
+			stage = max(stage, afterMessages)
 		}
 		for _, key := range call.keys {
 			if earlier, isFound := latest[key.tag]; isFound && call.mustAwait(earlier.call) {
@@ -55,6 +60,9 @@ func stagesOf(calls []*Call) [][]*Call {
 		}
 		if call.blocksFor > 0 {
 			floor = stage
+		}
+		if call.IsMessage() {
+			afterMessages = stage + 1
 		}
 		if stage == len(stages) {
 			stages = append(stages, nil)

@@ -79,8 +79,10 @@ func (it *Issuer) runStage(ctx context.Context, calls []*Call, try func(due []*C
 	mayRepeat := false
 	for round, due := 0, calls; ; round++ {
 		beganAt := time.Now()
+		hasMessage := slices.ContainsFunc(due, (*Call).IsMessage)
 		for _, call := range due {
 			call.wasLastSent = false
+			call.isWithMessage = hasMessage
 		}
 		try(due)
 		if !slices.ContainsFunc(calls, (*Call).IsPending) {

@@ -17,6 +17,9 @@ use crate::lanes::TxnDenial;
 
 /// How often a request looks whether its lane's heir has confirmed this node's map.
 const MAP_RETRY_DELAY: Duration = Duration::from_millis(2);
+/// A request waits so long for a lane that is about to move here. An open watch can keep that at its owner for seconds,
+/// and a client's timeout may be one second.
+const INCOMING_LANE_WAIT: Duration = Duration::from_millis(500);
 /// How often a request looks whether a long script's journal has been applied.
 const BUSY_RETRY_DELAY: Duration = Duration::from_millis(2);
 /// How often a write looks for room that compaction or other lanes have made. An eviction in its own lane wakes it.
@@ -191,33 +194,38 @@ impl RequestAttempt<'_, '_, '_> {
         } else if member.state != MemberState::Up
             || !lanes.outbox().is_reachable(owner)
             || transport.has_just_lost(owner)
-            || lanes.is_incoming(lane)
             // The owner may have sent the client here, by a map that switches the lane's slots.
             || map.stripe(lane.stripe).is_closed()
             // The owner is the process that this one has been started in place of.
             || member.profile.client_address == settings.profile.client_address
         {
             self.hold_or(wait, moved)
+        } else if lanes.is_incoming(lane) && (self.now() < self.terms.arrived + INCOMING_LANE_WAIT)
+        {
+            let until = self.terms.arrived + INCOMING_LANE_WAIT;
+            self.hold_or(WakeCondition::on(lane, Some(until)), moved)
         } else if let Some(until) = self.node.ownership.newcomers().wait_for(owner, self.now()) {
             self.hold_or(WakeCondition::on(lane, Some(until)), moved)
-        } else if self.check_may_be_taking_back(lane, owner, map) {
+        } else if self.check_may_be_arriving(lane, owner, map) {
             self.hold_or(WakeCondition::on(lane, Some(self.now() + MAP_RETRY_DELAY)), moved)
         } else {
             moved
         }
     }
 
-    /// Whether the heir may have sent the request here, by a map that this node has yet to read. To send it back
-    /// would cost the client two tries, and let its next request overtake this one. So the heir is asked (journal/4028).
-    fn check_may_be_taking_back(&mut self, lane: LaneId, heir: NodeId, map: &ClusterMap) -> bool {
+    /// Whether the owner of a lane that is moving or returning here may have sent the request, by a map that this node has
+    /// yet to read. To send it back would cost the client two tries, and let its next request overtake this one. So the
+    /// owner is asked (journal/4028).
+    fn check_may_be_arriving(&mut self, lane: LaneId, owner: NodeId, map: &ClusterMap) -> bool {
         let lowest = map.stripe(lane.stripe).layers_of(lane.place).next();
         let is_returning = lowest.is_some_and(|layer| layer.node == self.node.id)
             && (self.stop_phase == StopPhase::Serving);
+        let is_arriving = is_returning || self.node.lanes.is_incoming(lane);
         let (transport, outbox) = (self.node.transport, self.node.lanes.outbox_mut());
         // A node that has just woken asks no peer until it has heard from a controller, or has given that up.
-        is_returning
+        is_arriving
             && !(transport.may_ask_for_map()
-                && outbox.check_has_no_later_map(heir, map.version(), self.terms.arrived))
+                && outbox.check_has_no_later_map(owner, map.version(), self.terms.arrived))
     }
 }
 

@@ -95,6 +95,9 @@ final class Call {
   /** How many of its tries were cut off for taking too long. */
   volatile int slowTries;
 
+  /** Whether a call with one try follows this try on its connection, and would end with it. Only Jedis sets this. */
+  boolean mustLast;
+
   // What a node has said of a number that it would not take.
   long hint;
   boolean isAhead;
@@ -191,7 +194,16 @@ final class Call {
     if (isSettling || !mayBlock) {
       return TRY_TIMEOUT.toMillis() * (slowness() - 1);
     }
-    return Double.isInfinite(blocksForMillis) && !isRead ? LONGEST_WAIT.toMillis() : blocksForMillis;
+    return waitsForEver() && !isRead && !mustLast ? LONGEST_WAIT.toMillis() : blocksForMillis;
+  }
+
+  boolean waitsForEver() {
+    return Double.isInfinite(blocksForMillis) && !isSettling;
+  }
+
+  /** Whether it has no second try, and is more than a probe. */
+  boolean hasOneTry() {
+    return !hasTicket && (mayPublish || phase == Phase.KEYLESS_COMMAND);
   }
 
   /** A slow request gets longer in each try. */

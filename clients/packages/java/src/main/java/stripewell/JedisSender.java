@@ -225,6 +225,11 @@ final class JedisSender implements CommandExecutor {
     }
 
     void receive() {
+      var mustLast = false;
+      for (var index = requests.size() - 1; index >= 0; index--) {
+        requests.get(index).call.mustLast = mustLast;
+        mustLast |= requests.get(index).call.hasOneTry();
+      }
       try {
         for (; !hasFailed && answered < requests.size(); answered++) {
           requests.get(answered).receive(connection);

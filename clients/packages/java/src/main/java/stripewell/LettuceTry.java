@@ -10,6 +10,7 @@ import io.lettuce.core.protocol.ProtocolKeyword;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.Timeout;
 import io.netty.util.Timer;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -118,6 +119,11 @@ final class LettuceTry extends AsyncCommand<byte[], byte[], Void> {
 
   boolean mayBlock() {
     return request.call.mayBlock;
+  }
+
+  /** Whether this is a pop that waits in good order, and to send it again would end the only try of one of those. */
+  boolean mustLastFor(Collection<LettuceTry> later) {
+    return request.call.waitsForEver() && later.stream().anyMatch(it -> it.request.call.hasOneTry());
   }
 
   boolean isOnWire() {

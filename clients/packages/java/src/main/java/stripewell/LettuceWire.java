@@ -130,7 +130,7 @@ final class LettuceWire extends ChannelOutboundHandlerAdapter {
       silentSince = System.nanoTime();
     }
     unwrittenBytes = unwritten;
-    if ((System.nanoTime() - silentSince) / 1e6 > oldest.allowanceMillis) {
+    if ((System.nanoTime() - silentSince) / 1e6 > oldest.allowanceMillis && !oldest.mustLastFor(unanswered)) {
       oldest.noteSilence();
       resetNow();
     } else {
