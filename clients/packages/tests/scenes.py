@@ -191,6 +191,19 @@ def the_map_comes_from_any_node_once_the_seed_is_dead(table: Table) -> None:
 
 
 @scene(at="nodes")
+def no_pipeline_goes_to_a_node_that_other_calls_have_seen_leave(table: Table) -> None:
+    """Its message would have no second try. valkey-go closes such a node's client after 5 s."""
+    table.servers.owner = 1
+    table.warm_up()
+    table.servers.owner = 2
+    table.servers.departed.add(1)
+    table.servers.dead.add(1)
+    expect(table.send("INCR gold"), ["1"])
+    time.sleep(7)
+    expect(table.send("INCR gold; INCR gold; PUBLISH news rich"), ["2", "3", "1"])
+
+
+@scene(at="nodes")
 def a_call_needs_no_node_but_its_keys_owner(table: Table) -> None:
     table.warm_up()
     table.servers.dead.update({0, 2})

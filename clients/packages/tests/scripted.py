@@ -125,6 +125,8 @@ class Servers:
         # These nodes read nothing, and these close every connection.
         self.frozen: set[int] = set()
         self.dead: set[int] = set()
+        # These have left the map, and the `owner` has their slots.
+        self.departed: set[int] = set()
         self.bytes_per_second = 0
         self.stand_in_error = ""
         self.changed = threading.Condition()
@@ -333,7 +335,7 @@ class Servers:
             case ["cluster", "slots"]:
                 return [[*run, ["127.0.0.1", self.ports[node], f"{node:040}"]] for node, run in self._runs()]
             case ["cluster", "nodes"]:
-                return "".join(self._line_of(node, connection) for node in range(3))
+                return "".join(self._line_of(node, connection) for node in {0, 1, 2} - self.departed)
             case ["client", "setinfo" | "setname" | "tracking", *_]:
                 pass
             case _:
@@ -344,7 +346,8 @@ class Servers:
         edges = itertools.pairwise([-1, *sorted(KEPT_SLOTS), 16384])
         owners = itertools.cycle(range(3) if self._is_spread else [self.owner])
         common = [(next(owners), (low + 1, high - 1)) for low, high in edges]
-        return common + [(node, (slot, slot)) for slot, node in KEPT_SLOTS.items()]
+        kept = {slot: self.owner if node in self.departed else node for slot, node in KEPT_SLOTS.items()}
+        return common + [(node, (slot, slot)) for slot, node in kept.items()]
 
     def _line_of(self, node: int, connection: Connection) -> str:
         flags = "myself,master" if node == connection.node else "master"

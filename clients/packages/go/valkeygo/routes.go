@@ -15,20 +15,32 @@ import (
 	"stripewell/clients/packages/go/internal/tickets"
 )
 
-const refreshPause = 100 * time.Millisecond
+const (
+	refreshPause = 100 * time.Millisecond
+	// valkey-go closes a node's client 5 s after that node has left its map.
+	nodesLifetime = time.Second
+)
 
 // routes is the package's own map of slots. valkey-go shows nobody its map, and follows each command's redirection by
 // itself. So a write that a node had sent away could run behind a later one, which that node had taken.
 type routes struct {
-	owners       [slotCount]atomic.Pointer[valkey.Client]
+	// The address of each slot's owner.
+	owners       [slotCount]atomic.Pointer[string]
+	nodes        atomic.Pointer[knownNodes]
 	isRefreshing atomic.Bool
+}
+
+// knownNodes has the clients of the nodes in valkey-go's map, which it makes anew whenever it is asked.
+type knownNodes struct {
+	byAddress map[string]valkey.Client
+	listedAt  time.Time
 }
 
 // A pipeline sends the tries of one call of DoMulti.
 type pipeline struct {
 	*client
 	// The nodes that have answered the last try with ASK, by slot.
-	asked map[uint16]*valkey.Client
+	asked map[uint16]*string
 }
 
 func (it *pipeline) send(ctx context.Context, cmds []valkey.Completed) []valkey.ValkeyResult {
@@ -71,14 +83,16 @@ func (it *pipeline) sendToOwners(ctx context.Context, cmds []valkey.Completed) [
 	slots := make([]uint16, len(cmds))
 	// A slot's commands keep their order only on one connection, and another caller may change the map meanwhile.
 	ways := make(map[uint16]*share, len(cmds))
-	shares := map[*valkey.Client]*share{}
+	shares := map[string]*share{}
 	for position, cmd := range cmds {
 		slot := cmd.Slot() % slotCount
 		slots[position] = slot
 		if ways[slot] == nil {
-			node := cmp.Or(it.asked[slot], it.routes.owners[slot].Load())
-			shares[node] = cmp.Or(shares[node], &share{})
-			ways[slot] = shares[node]
+			address := *cmp.Or(it.asked[slot], it.routes.owners[slot].Load(), new(string))
+			if shares[address] == nil {
+				shares[address] = &share{}
+			}
+			ways[slot] = shares[address]
 		}
 		if it.asked[slot] != nil {
 			ways[slot].add(it.B().Asking().Build(), -1)
@@ -86,19 +100,20 @@ func (it *pipeline) sendToOwners(ctx context.Context, cmds []valkey.Completed) [
 		ways[slot].add(cmd, position)
 	}
 	var sending sync.WaitGroup
-	for node, share := range shares {
-		sending.Go(func() { share.send(ctx, node, results) })
+	nodes := it.recentNodes()
+	for address, share := range shares {
+		sending.Go(func() { share.send(ctx, nodes[address], results) })
 	}
 	sending.Wait()
 	it.learnFrom(results, slots)
 	return results
 }
 
-// send puts each reply among the results. The node is nil if the slots have no known owner.
-func (it *share) send(ctx context.Context, node *valkey.Client, results []valkey.ValkeyResult) {
+// send puts each reply among the results. The node is nil if valkey-go knows of no such owner.
+func (it *share) send(ctx context.Context, node valkey.Client, results []valkey.ValkeyResult) {
 	var replies []valkey.ValkeyResult
 	if node != nil {
-		replies = (*node).DoMulti(ctx, it.cmds...)
+		replies = node.DoMulti(ctx, it.cmds...)
 	} else {
 		replies = slices.Repeat([]valkey.ValkeyResult{valkey.NewErrorResult(valkey.ErrNoSlot)}, len(it.cmds))
 	}
@@ -111,7 +126,6 @@ func (it *share) send(ctx context.Context, node *valkey.Client, results []valkey
 
 func (it *pipeline) learnFrom(results []valkey.ValkeyResult, slots []uint16) {
 	it.asked = nil
-	nodes := sync.OnceValue(it.nodesByAddress)
 	for position, result := range results {
 		reply, isReply := valkey.IsValkeyErr(result.Error())
 		if result.NonValkeyError() == nil && !(isReply && tickets.IsPassingRefusal(reply)) {
@@ -122,26 +136,28 @@ func (it *pipeline) learnFrom(results []valkey.ValkeyResult, slots []uint16) {
 			continue
 		}
 		if address, isMoved := reply.IsMoved(); isMoved {
-			it.routes.owners[slots[position]].Store(nodes()[address])
+			it.routes.owners[slots[position]].Store(&address)
 		} else if address, isAsked := reply.IsAsk(); isAsked {
 			if it.asked == nil {
-				it.asked = map[uint16]*valkey.Client{}
+				it.asked = map[uint16]*string{}
 			}
-			it.asked[slots[position]] = nodes()[address]
+			it.asked[slots[position]] = &address
 		}
 	}
 }
 
-func (it *client) nodesByAddress() map[string]*valkey.Client {
-	nodes := map[string]*valkey.Client{}
-	for address, node := range it.Nodes() {
-		nodes[address] = &node
+func (it *client) recentNodes() map[string]valkey.Client {
+	nodes := it.routes.nodes.Load()
+	if nodes == nil || time.Since(nodes.listedAt) > nodesLifetime {
+		nodes = &knownNodes{it.Nodes(), time.Now()}
+		it.routes.nodes.Store(nodes)
 	}
-	return nodes
+	return nodes.byAddress
 }
 
 // refreshRoutes reads the map in the background, after a try of this slot has failed.
 func (it *client) refreshRoutes(slot uint16) {
+	it.routes.nodes.Store(nil)
 	if !it.routes.isRefreshing.CompareAndSwap(false, true) {
 		return
 	}
@@ -151,12 +167,10 @@ func (it *client) refreshRoutes(slot uint16) {
 		defer it.routes.isRefreshing.Store(false)
 		// If this fails, so does a later try, which asks again.
 		ranges, _ := it.Client.Do(context.Background(), it.B().ClusterSlots().Build()).ToArray()
-		nodes := it.nodesByAddress()
 		for _, reply := range ranges {
 			first, last, address := parseRange(reply)
-			owner := nodes[address]
 			for slot := max(first, 0); slot <= min(last, slotCount-1); slot++ {
-				it.routes.owners[slot].Store(owner)
+				it.routes.owners[slot].Store(&address)
 			}
 		}
 		time.Sleep(refreshPause)
