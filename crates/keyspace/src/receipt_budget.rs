@@ -80,6 +80,11 @@ impl ReceiptBudget {
         self.reports.extract_if(.., is_old).for_each(|(_, (old, _))| self.total.subtract(old));
     }
 
+    /// What the receipts of all lanes take.
+    pub fn taken_bytes(&self) -> u64 {
+        self.total.taken.buckets + self.total.taken.replies
+    }
+
     /// Returns what the lane may take: whatever the others leave, and at least an equal share. So all lanes together
     /// can take up to twice the budget for a while.
     pub(crate) fn report(&mut self, slots: (u16, u16), report: LaneReport) -> ReceiptBytes {

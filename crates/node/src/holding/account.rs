@@ -22,6 +22,10 @@ impl Holding {
             let stripe = map.and_then(|map| map.stripes.get(usize::from(lane.stripe.0)));
             stripe.map_or(0, |it| bytes * u64::from(it.code.m) / u64::from(it.code.k.max(1)))
         };
+        let receipt_bytes = lanes.receipt_budget().taken_bytes();
+        let any_lane = lanes.data_lanes().next();
+        account.charged_receipt_bytes =
+            receipt_bytes + any_lane.map_or(0, |(id, _)| parity_of(id, receipt_bytes));
         for (id, lane) in lanes.iter() {
             match lane.role() {
                 LaneRole::Data(data) => {

@@ -52,6 +52,10 @@ impl LaneTable {
         &self.txn_buffers.compressor
     }
 
+    pub fn receipt_budget(&self) -> &keyspace::ReceiptBudget {
+        &self.txn_buffers.receipt_budget
+    }
+
     pub fn receipt_budget_mut(&mut self) -> &mut keyspace::ReceiptBudget {
         &mut self.txn_buffers.receipt_budget
     }

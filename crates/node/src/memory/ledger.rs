@@ -48,6 +48,8 @@ pub struct MemoryAccount {
     pub charged_bytes: u64,
     /// The part of that which is for holes in its data lanes.
     pub charged_hole_bytes: u64,
+    /// The part that is for receipts.
+    pub charged_receipt_bytes: u64,
     /// How many lanes it has, even those that are dormant.
     pub lanes: u64,
     /// Its open client connections.
@@ -125,8 +127,10 @@ impl MemoryBudget {
         let links = (allowance / 2).min(LINK_BYTES_PER_BACKLOG_BYTE * limits.backlog_bytes);
         let mut backup = allowance - links - clients - caches;
         let (frugal_bytes, usual_bytes) = likely_charges(account, needed_bytes);
-        // A smaller node is over the promise either way, and does not waste the time.
-        let is_frugal = (frugal_bytes..usual_bytes).contains(&credit_bytes);
+        // A smaller node is over the promise either way, and does not waste the time. Receipts do not count towards that,
+        // since a frugal node has fewer.
+        let least_bytes = frugal_bytes.saturating_sub(account.charged_receipt_bytes);
+        let is_frugal = (least_bytes..usual_bytes).contains(&credit_bytes);
         let links = if is_frugal { links / FRUGALITY as usize } else { links };
         // A parity node has the busiest logs, and no data to earn it a surplus. But it has little to back up
         // (journal/144).
@@ -305,6 +309,14 @@ mod tests {
             let queue_bytes = (link_bytes + backup_bytes + client_bytes + budget.tracking_bytes) as u64;
             prop_assert!(lane_bytes + lane_bytes / 100 + 24 * MIB + queue_bytes <= budget.bound_bytes);
         }
+    }
+
+    #[test]
+    fn receipts_that_take_a_node_past_the_promise_leave_it_frugal() {
+        let (bare, charged_receipt_bytes) = (account(180 * MIB, 1.48, 600), 16 * MIB);
+        let charged_bytes = bare.charged_bytes + charged_receipt_bytes;
+        assert!(!budget(&MemoryAccount { charged_bytes, ..bare }).is_frugal);
+        assert!(budget(&MemoryAccount { charged_bytes, charged_receipt_bytes, ..bare }).is_frugal);
     }
 
     #[test]
