@@ -44,7 +44,7 @@ A recorder is the follower that a planned move already has, with its fill left o
 |Copy the whole layer to the holder's node first.|It needs the room twice, and a second kind of merge that survives a crash.|
 |**Keep the first recorder's seams in the holder's log, and align each part with the other recorder.**|Built. The log already has slots for a seam, so no file changes its format. To begin a recording is the same step, with no page taken.|
 
-**What is weaker than waiting.** A stripe now also depends on two hosts that had nothing of it. Three or more hosts in two zones could destroy a stripe that waiting would have kept, as they destroy others that it would not. A copy that is lost is not made again.
+**What is weaker than waiting.** A stripe now also depends on two hosts that had nothing of it. Three or more hosts in two zones could destroy a stripe that waiting would have kept, as they destroy others that it would not. A copy that is lost is [made again](5000-a-recording-is-copied-again.md).
 
 ## Details that were not obvious
 

@@ -19,8 +19,8 @@ The planner asks it in `used_domains`, which every choice of a holder goes throu
 **The rule binds a step, and not a state.** The first idea was to put it in `ClusterMap::validate`. But a sound history can break it: hosts are given other labels, or a recording loses a copy. Maps of 0.4.0 may break it too, and must open. So `validate_step` asks whether the new pages could have been added one by one.
 Nodes do not check it, since they must follow controllers of 0.4.0 and may be sent many steps as one.
 
-A stripe that already breaks the rule is mended when its recordings are taken in or rebuilt. If its holders are all whole, the lane on the recorder's host also counts as misplaced and is moved. Any other stays exposed through an upgrade, for as long as the hosts are away (zones9-5). So the changelog asks for a protected cluster before the upgrade.
+A stripe that already breaks the rule is mended when its recordings are taken in or rebuilt. If its holders are all whole, the lane on the recorder's host also counts as misplaced and is moved. [5002](5002-an-exposed-map-is-mended.md) does that for the others.
 
-**Cost** (zones9-4). The rule cannot tell a holder that is away from one that is gone. So recordings that will never be used can bar the only free host, and a later death is then not rebuilt. Five deaths, one by one, lost keys that 0.4.0 kept. The next step is to let such an heir fill, and switch to it if that leaves the stripe no worse off. `known_bug_recordings_for_a_host_that_is_gone_keep_another_hosts_lanes_from_being_rebuilt` shows it.
+**Cost** (zones9-4). The rule cannot tell a holder that is away from one that is gone. So recordings that will never be used can bar the only free host, and a later death is then not rebuilt. Five deaths, one by one, lost keys that 0.4.0 kept. [5001](5001-wide-recordings.md) mends that.
 
 **Tests.** The simulator tries every set of m hosts in every stored map that has recordings (`check_recorders`). `no_pair_of_hosts_does_after_a_long_pause_in_each_living_zone` and `no_pair_of_hosts_does_after_a_drain_in_the_outage` destroy each pair after those histories. `only_one_of_two_recorders_hosts_is_given_a_place` is the controller's.

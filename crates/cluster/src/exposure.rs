@@ -1,13 +1,13 @@
 //! What the loss of some hosts would cost a stripe: the rule that n hosts take at most n places with them.
 //!
-//! A place consists of *parts*: its holder and its layers, each on one host, and its recordings, each on two. It is lost
+//! A place consists of *parts*: its holder and its layers, each on one host, and its recordings, each on several. It is lost
 //! once any part has lost all its hosts. Without recordings, the rule is that a host has parts of one place only. With
 //! them, two hosts that share a recording may have one more place between them, and no more (`journal/4301`).
 //!
 //! The rule binds the version that adds a part. A map may break it all the same, since hosts can be given other labels,
 //! a recording can lose a copy, and release 0.4.0 did not keep it.
 
-use crate::{ClusterMap, Layer, MapVersion, NodeId, Recording, Stripe};
+use crate::{ClusterMap, Layer, MAX_RECORDING_COPIES, MapVersion, NodeId, Recording, Stripe};
 
 /// Pages that a place cannot do without. A stand-in's are none, since the place's other parts have all that it saved.
 #[derive(Clone, Copy)]
@@ -15,15 +15,16 @@ struct Part {
     place: u8,
     /// Names the pages, on whichever nodes they are.
     origin: MapVersion,
-    /// The nodes that have a copy. Both are the same if there is one copy.
-    nodes: [NodeId; 2],
+    /// The nodes that have a copy. The first is repeated if there are too few.
+    nodes: [NodeId; MAX_RECORDING_COPIES],
 }
 
 impl Part {
     fn of_layer(layer: Layer) -> Self {
         let origin = layer.recorded.map_or(layer.origin, |it| it.began);
-        let twin = layer.twin().unwrap_or(layer);
-        Self { place: layer.place, origin, nodes: [layer.node, twin.node] }
+        let mut nodes = layer.keepers().map(|it| it.node).fuse();
+        let nodes = std::array::from_fn(|_| nodes.next().unwrap_or(layer.node));
+        Self { place: layer.place, origin, nodes }
     }
 
     fn continues(self, former: Self) -> bool {
@@ -33,7 +34,7 @@ impl Part {
 
 /// The hosts of the parts of a stripe's places, but for one place. `H` names a host.
 pub struct Exposure<H> {
-    parts: Vec<(u8, [H; 2])>,
+    parts: Vec<(u8, [H; MAX_RECORDING_COPIES])>,
     /// How many hosts the stripe must be able to lose.
     m: usize,
 }
@@ -50,9 +51,11 @@ impl<H: Copy + Ord> Exposure<H> {
         Self { parts, m: m.into() }
     }
 
-    /// Whether the place that is left out may have a part on these hosts. Give one host twice for a part with one copy.
-    pub fn admits(&self, [one, other]: [H; 2]) -> bool {
-        let mut failed = if one == other { vec![one] } else { vec![one, other] };
+    /// Whether the place that is left out may have a part with copies on these hosts.
+    pub fn admits(&self, hosts: impl IntoIterator<Item = H>) -> bool {
+        let mut failed = Vec::from_iter(hosts);
+        failed.sort_unstable();
+        failed.dedup();
         !self.costs_too_much(&mut failed)
     }
 
@@ -64,11 +67,11 @@ impl<H: Copy + Ord> Exposure<H> {
         }
         let (mut lost_places, mut twins) = (0_u16, Vec::new());
         for &(place, hosts) in &self.parts {
-            match hosts.map(|host| failed.contains(&host)) {
-                [true, true] => lost_places |= 1 << place,
-                [true, false] => twins.push(hosts[1]),
-                [false, true] => twins.push(hosts[0]),
-                [false, false] => {}
+            let mut left = hosts.into_iter().filter(|host| !failed.contains(host)).peekable();
+            if left.peek().is_none() {
+                lost_places |= 1 << place;
+            } else if hosts.iter().any(|host| failed.contains(host)) {
+                twins.extend(left);
             }
         }
         twins.sort_unstable();
@@ -98,7 +101,7 @@ impl Stripe {
         let layers = self.layers.iter().copied().filter(|layer| !layer.stand_in);
         let recordings = self.recordings.iter().filter_map(Recording::layer);
         holders
-            .map(|(place, it)| Part { place, origin: it.origin, nodes: [it.node; 2] })
+            .map(|(place, it)| Part { place, origin: it.origin, nodes: [it.node; _] })
             .chain(layers.chain(recordings).map(Part::of_layer))
     }
 }
@@ -128,7 +131,8 @@ mod tests {
     use super::*;
 
     fn exposure(m: usize, parts: &[[char; 2]]) -> Exposure<char> {
-        Exposure { parts: (0..).zip(parts.iter().copied()).collect(), m }
+        let parts = parts.iter().map(|&[one, other]| [one, other, one, one]);
+        Exposure { parts: (0..).zip(parts).collect(), m }
     }
 
     #[test]
@@ -142,6 +146,13 @@ mod tests {
             );
             assert!(full.admits(['d', 'd']) && full.admits(['c', 'd']));
         }
+    }
+
+    #[test]
+    fn a_recording_on_more_than_m_hosts_bars_none_of_them() {
+        let parts = vec![(0, ['a', 'b', 'c', 'a']), (1, ['a'; 4]), (2, ['b'; 4])];
+        assert!(Exposure { parts: parts.clone(), m: 2 }.admits(['c']));
+        assert!(!Exposure { parts, m: 3 }.admits(['c']));
     }
 
     #[test]

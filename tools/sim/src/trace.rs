@@ -89,8 +89,10 @@ fn describe(stripe: &Stripe, map: &ClusterMap) -> String {
         let bar = if place == usize::from(stripe.code.k) { " |" } else { "" };
         let _ = write!(text, "{bar} {}", holder.map_or("-".into(), name));
         let address = |node| format!("{:?}", NodeAddress::of(node, map));
-        let copies =
-            |layer: Layer| Vec::from_iter(layer.copies().map(|it| address(it.node))).join("/");
+        let copies = |layer: Layer| {
+            let planned = layer.planned_copy().map(|it| format!("+{}", address(it.target.node)));
+            Vec::from_iter(layer.copies().map(|it| address(it.node)).chain(planned)).join("/")
+        };
         let layers = Vec::from_iter(stripe.layers_of(place as u8).map(copies));
         if !layers.is_empty() {
             let _ = write!(text, "[{}]", layers.join(", "));

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cluster::{ClusterMap, RecordingLimit};
+use cluster::{ClusterMap, MemberState, Recording, RecordingLimit};
 use controller::AdminRequest;
 use tracing::info;
 
 use crate::actor::{ActorId, NodeAddress};
-use crate::checks::{Op, Violation, is_short};
+use crate::checks::{Op, Violation, check_recordings_renewed, is_short};
 use crate::clients::{KeyId, LoadLevel};
 use crate::faults::{Fault, ZoneAbsence};
 use crate::network::MachineState;
@@ -18,6 +18,9 @@ use crate::world::World;
 /// What docs/promises.md allows the loss of a zone, in a pod that has been calm.
 const TIME_TO_ADAPT: Duration = millis(3000);
 const TIME_TO_RETURN: Duration = millis(3000);
+/// How many hosts fail one by one in an outage, and the time that the recordings get to be copied after each.
+const SPACED_FAILURES: u32 = 4;
+const TIME_TO_RENEW: Duration = millis(8000);
 const REQUEST_TIMEOUT: Duration = millis(1000);
 
 /// What else fails for good before the absent zone has its lanes back.
@@ -28,6 +31,8 @@ pub enum FurtherLoss {
     TheZone,
     /// Any m hosts.
     Hosts,
+    /// Any number of hosts, with time in between, as far as each stripe keeps k places.
+    HostsOneByOne,
     SecondZone,
     /// The second zone, while the first is taking in what it has missed.
     SecondZoneInTheReturn,
@@ -42,7 +47,14 @@ impl World {
         self.start_nodes(1.0);
         self.await_recovery()?;
         self.run_until(self.network.now + cluster::timeouts::HOST_HICCUP_MEMORY)?;
-        let loss = self.rng.pick(&[Nothing, TheZone, Hosts, SecondZone, SecondZoneInTheReturn]);
+        let loss = self.rng.pick(&[
+            Nothing,
+            TheZone,
+            Hosts,
+            HostsOneByOne,
+            SecondZone,
+            SecondZoneInTheReturn,
+        ]);
         self.lose_a_zone_and(loss, TIME_TO_ADAPT)
     }
 
@@ -59,7 +71,10 @@ impl World {
         // Some miniature nodes have a budget of a few pages.
         self.repeat_admin_request(&AdminRequest::RecordLostRacks(RecordingLimit::Room))?;
         self.set_load_level(LoadLevel::Steady);
-        let returns_at = self.network.now + time_to_adapt + REQUEST_TIMEOUT + millis(500);
+        let mut returns_at = self.network.now + time_to_adapt + REQUEST_TIMEOUT + millis(500);
+        if loss == FurtherLoss::HostsOneByOne {
+            returns_at += (TIME_TO_RENEW + millis(500)) * SPACED_FAILURES;
+        }
         self.nemesis.postpone_all_clear(returns_at);
 
         let first = self.rng.between(0, 2);
@@ -78,6 +93,10 @@ impl World {
         let second = (first + self.rng.between(1, 2)) % 3;
         let doomed = match loss {
             FurtherLoss::Nothing => Vec::new(),
+            FurtherLoss::HostsOneByOne => {
+                (0..SPACED_FAILURES).try_for_each(|_| self.destroy_a_host_and_wait(&zone))?;
+                Vec::new()
+            }
             FurtherLoss::TheZone => zone.clone(),
             FurtherLoss::Hosts => {
                 let layout = self.scenario.layout;
@@ -111,6 +130,35 @@ impl World {
         self.start_nodes(1.0);
         self.await_recovery()?;
         self.audit()
+    }
+
+    /// Destroys a host that the stripes can spare, beside the `absent` nodes, and checks that its recordings are replaced.
+    fn destroy_a_host_and_wait(&mut self, absent: &[NodeAddress]) -> Result<(), Violation> {
+        let (layout, map) = (self.scenario.layout, self.map());
+        let mut present =
+            Vec::from_iter(self.processes.nodes.keys().filter(|it| !absent.contains(it)).copied());
+        self.rng.shuffle(&mut present);
+        let mut hosts = present.iter().map(|&it| layout.host(it));
+        let can_spare =
+            |host: &_| self.processes.failures.are_covered(&map, |&it| layout.host(it) != *host);
+        let Some(host) = hosts.find(can_spare) else { return Ok(()) };
+        let doomed = self.running_nodes(|_, it| layout.host(it) == host);
+        self.set_load_level(LoadLevel::Steady);
+        self.destroy_under_load(&doomed)?;
+        if self.rng.pick(&[true, true, false]) {
+            doomed.iter().for_each(|&it| self.inject(Fault::Start(ActorId::Node(it))));
+        }
+        self.set_load_level(LoadLevel::Trickle);
+        self.run_until(self.network.now + TIME_TO_RENEW)?;
+        // With no quorum, the map cannot even say that the host is gone.
+        let map = self.map();
+        let mut up = map.members.iter().filter(|(_, it)| it.state == MemberState::Up);
+        if map.settings.cluster_version >= Recording::COPIED_SINCE
+            && up.all(|(&node, _)| self.processes.address_of(node).is_some())
+        {
+            check_recordings_renewed(&map, &self.processes.failures)?;
+        }
+        Ok(())
     }
 
     /// Whether the promise applies: every stripe is whole within three zones, each with the hosts to record another.

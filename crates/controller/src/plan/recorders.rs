@@ -4,6 +4,10 @@
 //! stripe at most, and only if it has no place of it. Every pair, and every later heir, must also keep the map's
 //! [rule](cluster::Exposure) that to lose some hosts costs no more than as many places. The two are in different racks,
 //! so to lose a rack costs none of the changes (`journal/2550`).
+//!
+//! A wide recording has copies on m+1 hosts, in two racks or more. It is no part of any host's share, and any host will do.
+
+use std::collections::BTreeSet;
 
 use cluster::{LaneId, NodeId, Stripe, stable_hash};
 use itertools::Itertools;
@@ -26,9 +30,7 @@ impl Placement {
     ) -> Option<[NodeId; 2]> {
         let is_free = self.recorder_test(lane, stripe);
         let may_record = |it: &MemberLoad| {
-            it.living
-                && !it.stopping
-                && !it.is_drained
+            it.may_record()
                 && Some(it.node) != stand_in
                 && is_free(it)
                 && self.halves_on_host(it, lane, stripe) < MAX_HALVES_PER_HOST
@@ -36,6 +38,81 @@ impl Placement {
         self.search(stripe.pod, may_record, |candidates| {
             self.best_pair(candidates, chosen, lane, stripe)
         })
+    }
+
+    /// All m+1 recorders of a wide recording, from those that have been `chosen`.
+    pub(super) fn wide_recorders(
+        &self,
+        lane: LaneId,
+        stripe: &Stripe,
+        stand_in: Option<NodeId>,
+        mut chosen: Vec<NodeId>,
+    ) -> Option<Vec<NodeId>> {
+        while chosen.len() <= stripe.code.m.into() {
+            let is_fit = |it: &MemberLoad| Some(it.node) != stand_in;
+            chosen.push(self.next_keeper(lane, stripe, &chosen, is_fit)?);
+        }
+        Some(chosen)
+    }
+
+    /// The node for a further copy of a recording of `bytes`, beside those on the `present` nodes.
+    pub(super) fn copy_target(
+        &self,
+        lane: LaneId,
+        stripe: &Stripe,
+        present: &[NodeId],
+        bytes: u64,
+        must_be_wide: bool,
+    ) -> Option<NodeId> {
+        let exposure = self.exposure(lane, stripe);
+        let has_room = |it: &MemberLoad| it.room_bytes > bytes;
+        let is_the_last = |it: &MemberLoad| {
+            let hosts = present.iter().map(|&node| self.member_load(node).host);
+            !must_be_wide && exposure.admits(hosts.chain([it.host]))
+        };
+        self.next_keeper(lane, stripe, present, |it| has_room(it) && is_the_last(it))
+            .or_else(|| self.next_keeper(lane, stripe, present, has_room))
+    }
+
+    /// The best node to have a place's changes beside some `others`: on another host, and in another rack if they share one.
+    fn next_keeper(
+        &self,
+        lane: LaneId,
+        stripe: &Stripe,
+        others: &[NodeId],
+        is_fit: impl Fn(&MemberLoad) -> bool,
+    ) -> Option<NodeId> {
+        let others = Vec::from_iter(others.iter().map(|&node| self.member_load(node)));
+        let only_rack = others.iter().map(|it| it.rack).all_equal_value().ok();
+        let may_keep = |it: &MemberLoad| {
+            it.may_record()
+                && Some(it.rack) != only_rack
+                && others.iter().all(|other| other.host != it.host)
+                && is_fit(it)
+        };
+        let has_a_place = |host| {
+            stripe.placed().any(|(_, it)| !it.stand_in && self.member_load(it.node).host == host)
+        };
+        // A node's budget follows its running recorders, and the hosts of a pair are known to keep the rule.
+        let is_recorder =
+            |node| stripe.recorders().any(|(place, it)| (place, it.node) == (lane.place, node));
+        let rank = |it: &&MemberLoad| {
+            let flaws = (it.sheds_lanes, it.pod != stripe.pod, !is_recorder(it.node));
+            let shares = (has_a_place(it.host), self.halves_on_host(it, lane, stripe));
+            (flaws, shares, it.recorded_load, stable_hash((lane.stripe, it.node)), it.node)
+        };
+        self.search(stripe.pod, may_keep, |nodes| Some(nodes.into_iter().min_by_key(rank)?.node))
+    }
+
+    /// Whether `lane` could have an heir but for recordings, and those of `place` are on a host that would do.
+    pub(super) fn is_barred_by(&self, lane: LaneId, stripe: &Stripe, place: u8) -> bool {
+        let hosts = BTreeSet::from_iter(
+            self.heirs_but_for_recordings(lane, stripe).iter().map(|it| it.host),
+        );
+        let mut halves = halves_beside(lane, stripe).filter(|it| it.0 == place);
+        halves.any(|(_, node)| hosts.contains(&self.member_load(node).host))
+            && BTreeSet::from_iter(self.hosts_barred_by_recordings(lane, stripe))
+                .is_superset(&hosts)
     }
 
     fn best_pair(
@@ -110,17 +187,23 @@ impl Placement {
             let exposure = self.exposure(lane, stripe);
             hosts.sort_unstable();
             hosts.dedup();
-            hosts.retain(|&host| {
-                !exposure.admits([host; 2]) && follows_rule(Rule::RecordingsBarHosts)
-            });
+            hosts
+                .retain(|&host| !exposure.admits([host]) && follows_rule(Rule::RecordingsBarHosts));
         }
         hosts
     }
 }
 
-/// The place and the node of each copy of a recording, running or ended, of the stripe's other places.
+/// The place and the node of each copy of a recording, running or ended, of the stripe's other places. Wide ones are
+/// left out.
 fn halves_beside(lane: LaneId, stripe: &Stripe) -> impl Iterator<Item = (u8, NodeId)> {
-    let running = stripe.recorders().map(|(place, it)| (place, it.node));
-    let ended = stripe.layer_copies().filter(|it| it.recorded.is_some());
-    running.chain(ended.map(|it| (it.place, it.node))).filter(move |it| it.0 != lane.place)
+    let running = stripe.recordings.iter().filter(|it| it.extra_recorders == 0);
+    let running = running.flat_map(|it| it.recorders.iter().map(|copy| (it.place, copy.node)));
+    let most = usize::from(stripe.code.m).max(2);
+    let ended = stripe
+        .layers
+        .iter()
+        .filter(move |it| it.recorded.is_some() && it.keepers().count() <= most);
+    let ended = ended.flat_map(|it| it.keepers().map(|copy| (it.place, copy.node)));
+    running.chain(ended).filter(move |it| it.0 != lane.place)
 }

@@ -43,7 +43,8 @@ fn assert_recorders_are_half_places(map: &ClusterMap) {
         let halves = Vec::from_iter(stripe.recorders().map(|(_, it)| &profile(it.node).host));
         let count = |host| halves.iter().filter(|&it| it == host).count();
         assert!(halves.iter().all(|host| !whole.contains(host) && count(host) <= 2), "{stripe:?}");
-        for [one, other] in stripe.recordings.iter().filter_map(Recording::pair) {
+        for recording in &stripe.recordings {
+            let [one, other] = recording.recorders[..] else { panic!("{recording:?} is no pair") };
             assert_ne!(profile(one.node).rack, profile(other.node).rack);
         }
     }
@@ -143,7 +144,7 @@ fn has_heirs_on_both_recorders(map: &ClusterMap) -> bool {
     map.stripes.iter().any(|stripe| {
         let has_place = |node| stripe.placed().any(|(_, it)| it.node == node && !it.stand_in);
         let mut layers = (0..6).flat_map(|place| stripe.stack(place));
-        layers.any(|it| it.twin().is_some_and(|twin| has_place(it.node) && has_place(twin.node)))
+        layers.any(|it| it.keepers().count() == 2 && it.keepers().all(|it| has_place(it.node)))
     })
 }
 
@@ -250,8 +251,7 @@ fn no_host_becomes_the_source_of_two_places_through_restarts_in_an_outage() {
 
 /// The first two hosts never come back, so their recordings protect nothing.
 #[test]
-#[should_panic(expected = "are not rebuilt")]
-fn known_bug_recordings_for_a_host_that_is_gone_keep_another_hosts_lanes_from_being_rebuilt() {
+fn recordings_for_a_host_that_is_gone_keep_no_other_hosts_lanes_from_being_rebuilt() {
     let mut cluster = nine_hosts_in_three_zones();
     for host in [3, 6, 1, 2] {
         cluster.set([host], Killed);
@@ -262,5 +262,37 @@ fn known_bug_recordings_for_a_host_that_is_gone_keep_another_hosts_lanes_from_be
     assert!(
         !layers.any(|it| it.recorded.is_none() && it.node.0 == 2),
         "some lanes are not rebuilt"
+    );
+    let is_wide = |it: &&Stripe| it.recorders().count() == 3;
+    let wide = Vec::from_iter(map.stripes.iter().filter(is_wide));
+    assert!(!wide.is_empty() && wide.iter().all(|it| (0..4).all(|place| it.takes_writes(place))));
+}
+
+/// The cluster cannot go to version 5 while hosts of that release are away, so no recording can be copied.
+#[test]
+fn lanes_that_release_0_4_0_has_put_on_both_recorders_hosts_are_moved() {
+    let old = |n| NodeProfile { versions: VersionRange::new(3, 4), ..profile(n, 1, Some(3)) };
+    let mut cluster = TestCluster::formed(FOUR_TWO, (0..9).map(old));
+    cluster.set([3, 6], Paused);
+    cluster.run(ms(3000));
+    let mut map = ClusterMap::clone(&cluster.map());
+    assert!(map.settings.cluster_version < Recording::COPIED_SINCE);
+    let version = MapVersion(map.version().0 + 1);
+    map.history = map.history.continued(&[], version).unwrap();
+    for stripe in &mut map.stripes {
+        stripe.epoch = version;
+        for (_, recorder) in Vec::from_iter(stripe.recorders()) {
+            let in_rack = |it: &&mut Holder| it.whole && it.node.0 % 3 == recorder.node.0 % 3;
+            let holder = stripe.places.iter_mut().flatten().find(in_rack).unwrap();
+            *holder = Holder { whole: true, incarnation: version, origin: version, ..recorder };
+        }
+    }
+    assert!(has_heirs_on_both_recorders(&map));
+    cluster.store = Some(map.into());
+    cluster.restart_controllers();
+    cluster.run(ms(10_000));
+    let map = cluster.map();
+    assert!(
+        map.version() > version && !has_heirs_on_both_recorders(&map) && takes_all_writes(&map)
     );
 }

@@ -24,7 +24,7 @@ pub struct KeptLane {
     pub lane: DormantLane,
     /// Whether the lane has been crashing the node, and so is used only if it cannot be rebuilt.
     pub is_suspect: bool,
-    /// Set while the lane has been given back, and is taking the later layers in.
+    /// Set while the lane has been given back, and is taking the later layers in, or is copying a recording.
     pub returning: Option<Return>,
     pub sent_ahead: SentAhead,
     /// The epoch of its stripe in which the map was first seen not to count on the lane.
@@ -107,6 +107,7 @@ impl DormantLanes {
                 let mut holders =
                     stripe.holders_and_recorders().filter(|(_, it)| !it.is_returning());
                 !stripe.has_layer(id.place, origin)
+                    && !stripe.has_planned_copy(id.place, origin)
                     && !holders.any(|(place, holder)| (place, holder.origin) == (id.place, origin))
             } else {
                 // The store is being brought up to date, or these pages are of a timeline that it lost.

@@ -6,6 +6,7 @@
 
 mod account;
 mod cache_guard;
+mod copying;
 mod dormant;
 mod leases;
 mod reconcile;
@@ -249,6 +250,7 @@ impl Holding {
             }
             self.retry_waiting(lanes, None, map, now);
             self.watch_returns(now);
+            self.copy_next_recording(lanes, map);
         }
     }
 

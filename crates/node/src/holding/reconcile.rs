@@ -54,6 +54,7 @@ pub fn apply_map(
             }
             reconcile_lane(holding, table, map, LaneId { stripe: id, place }, now);
         }
+        begin_planned_copies(holding, table, StripeView::of(map, id, node));
     }
     holding.tenancy.advance_to(map.version());
     holding.followed = Some(map.version());
@@ -140,6 +141,18 @@ fn begin_missed_layers(
                 false => lane.begin(place, is_whole, &view.config()),
             };
             holding.dormant.insert(id, origin, lane);
+        }
+    }
+}
+
+/// Begins the copies of recordings that this node is to make. [`Holding::copy_next_recording`] fills them.
+fn begin_planned_copies(holding: &mut Holding, table: &LaneTable, view: StripeView<'_>) {
+    for (target, Layer { place, .. }) in view.stripe.planned_copies() {
+        let id = LaneId { stripe: view.id, place };
+        if target.node == view.me && holding.dormant.get_mut(id, target.origin).is_none() {
+            let lane = holding.create_lane(table, view.map.cluster, id, target.origin);
+            let lane = lane.begin_copy_of_recording(place, &view.config());
+            holding.dormant.insert(id, target.origin, lane);
         }
     }
 }
@@ -362,9 +375,9 @@ impl<'a> StripeView<'a> {
             self.stripe.placed().map(member).partition(|m| m.id.place < self.k);
         let (incoming, recordings) = (self.stripe.incoming, &self.stripe.recordings);
         // Either recorder may be all that is left of a place's changes. [both-recorders]
-        let followed_count = if follows_rule(Rule::BothRecorders) { 2 } else { 1 };
+        let followed_count = if follows_rule(Rule::BothRecorders) { usize::MAX } else { 1 };
         let recorders = recordings.iter().flat_map(|it| {
-            let followed = it.holders().take(if it.pair().is_some() { followed_count } else { 0 });
+            let followed = it.holders().take(if it.is_complete() { followed_count } else { 0 });
             followed.map(|recorder| holder_id(it.place, recorder))
         });
         StripeConfig {
@@ -391,11 +404,7 @@ impl<'a> StripeView<'a> {
 
     /// The layers of a place that lie above its lowest.
     fn later_layers(self, place: u8) -> Vec<LayerSource> {
-        let source = |Layer { node, origin, recorded, .. }| LayerSource {
-            keeper: HolderId { node: node.0, place, incarnation: Incarnation(origin.0) },
-            recording: recorded.map(|it| Incarnation(it.began.0)),
-        };
-        self.stripe.layers_of(place).skip(1).map(source).collect()
+        self.stripe.layers_of(place).skip(1).map(layer_source).collect()
     }
 
     fn slack(self) -> u8 {
@@ -457,6 +466,14 @@ impl<'a> StripeView<'a> {
             data.confirm_epoch(&mut table.io(envelope));
         }
         true
+    }
+}
+
+/// Where the copy that a layer names can be read.
+pub fn layer_source(Layer { place, node, origin, recorded, .. }: Layer) -> LayerSource {
+    LayerSource {
+        keeper: HolderId { node: node.0, place, incarnation: Incarnation(origin.0) },
+        recording: recorded.map(|it| Incarnation(it.began.0)),
     }
 }
 

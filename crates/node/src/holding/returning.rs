@@ -29,7 +29,7 @@ impl Holding {
         }
         let stripe = |id: LaneId| map.and_then(|map| map.stripes.get(usize::from(id.stripe.0)));
         let dormant = (self.dormant.iter())
-            .filter(|(.., it)| it.dropped_in.is_none())
+            .filter(|(.., it)| it.dropped_in.is_none() && !it.lane.is_unfinished_copy())
             .filter(|&(id, _, it)| !it.is_suspect || stripe(id).is_some_and(|it| it.halted));
         // A layer is still held while it saves its last writes, or until the map knows that it has returned.
         let held = lanes.iter().map(|(id, lane)| (id, lane.origin()));
@@ -89,13 +89,17 @@ impl Holding {
             let last = map.stripe(id.stripe).layers_of(id.place).last();
             let is_last = last
                 .is_some_and(|it| (it.node.0, it.incarnation.0) == (from.node, from.incarnation.0));
-            return if message.is_handover() && is_last {
+            return if message.is_handover() && is_last && !lane.is_recorder() {
                 self.leases.handle_handover(id, now)
             };
         };
         lanes.note_active(id);
         let io = &mut lanes.io(returning.envelope);
-        match lane.take_in(from, reply, &returning.layers, io) {
+        let state = lane.take_in(from, reply, &returning.layers, io);
+        if lane.is_recorder() {
+            return self.note_copy_step(lanes, map, (id, origin), state);
+        }
+        match state {
             CatchUp::Pending => return,
             CatchUp::Finished => {
                 reconcile::reconcile_lane(self, lanes, map, id, now);

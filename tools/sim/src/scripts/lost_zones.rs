@@ -1,10 +1,11 @@
 //! One zone of three is away, and the other two record what it misses (`journal/2550`).
 
-use cluster::{ClusterMap, RecordingLimit};
+use cluster::{ClusterMap, Recorder, RecordingLimit};
 use controller::AdminRequest;
+use itertools::Itertools;
 
 use super::{CONTROLLERS, cluster, play_seeds};
-use crate::actor::ActorId;
+use crate::actor::{ActorId, NodeAddress};
 use crate::checks::{CallOutcome, Op};
 use crate::clients::LoadLevel;
 use crate::direct_client::DirectClient;
@@ -31,7 +32,7 @@ fn zone(world: &World, rack: usize) -> Vec<ActorId> {
 }
 
 fn is_recorded(map: &ClusterMap) -> bool {
-    map.stripes.iter().all(|it| it.recordings.iter().filter_map(|it| it.pair()).count() == 2)
+    map.stripes.iter().all(|it| it.recordings.iter().filter(|it| it.is_complete()).count() == 2)
 }
 
 /// Stops the first zone under load, and returns it once its places are recorded.
@@ -79,6 +80,18 @@ fn two_zones_serve_every_key_and_the_third_makes_up_for_a_second_zone_or_two_hos
 }
 
 #[test]
+fn recordings_are_renewed_after_each_of_several_failures_in_an_outage() {
+    play_seeds(0..9, |seed| {
+        let (code, hosts) = [("4+2", 9), ("4+2", 18), ("6+3", 18)][seed as usize % 3];
+        let mut world = cluster(code, hosts, |it| {
+            (it.layout.racks, it.layout.stripes, it.keeps_lanes) = (Some(3), 6, seed % 2 == 0);
+        });
+        world.rng = SimRng::new(seed);
+        world.lose_a_zone_and(FurtherLoss::HostsOneByOne, millis(1500)).unwrap();
+    });
+}
+
+#[test]
 fn five_hosts_in_each_zone_do_the_same_at_six_and_three() {
     for loss in [FurtherLoss::Hosts, FurtherLoss::SecondZoneInTheReturn] {
         let mut world = cluster("6+3", 15, |it| it.layout.racks = Some(3));
@@ -90,7 +103,7 @@ fn five_hosts_in_each_zone_do_the_same_at_six_and_three() {
 /// Plays a `history`, which returns the hosts that are away. Then destroys two others, and has the absent ones return.
 /// It does so for every pair.
 fn try_every_pair_of_hosts(history: impl Fn(&mut World) -> Vec<ActorId>) {
-    let others = [1, 2, 4, 5, 7, 8].map(|it| ActorId::Node(crate::actor::NodeAddress(it)));
+    let others = [1, 2, 4, 5, 7, 8].map(|it| ActorId::Node(NodeAddress(it)));
     for (index, &one) in others.iter().enumerate() {
         for &other in &others[..index] {
             let mut world = in_three_zones(|_| ());
@@ -137,7 +150,7 @@ fn no_pair_of_hosts_does_after_a_long_pause_in_each_living_zone() {
 fn no_pair_of_hosts_does_after_a_drain_in_the_outage() {
     for drained in [1, 4, 7] {
         try_every_pair_of_hosts(|world| {
-            world.begin_drain(ActorId::Node(crate::actor::NodeAddress(drained)));
+            world.begin_drain(ActorId::Node(NodeAddress(drained)));
             world.wait_until(|it| it.map().stripes.iter().any(|it| it.incoming.is_some()));
             let absent = stop_a_zone(world);
             world.wait(2000);
@@ -333,23 +346,171 @@ fn every_lane_takes_writes_whichever_version_of_a_zones_return_is_the_last() {
     }
 }
 
-/// With no recorders, the outage would have taken no write, and these hosts would have had nothing of the stripe.
-#[test]
-#[should_panic(expected = "a stripe stays halted")]
-fn known_bug_a_recording_that_has_lost_one_copy_is_not_copied_again() {
-    let mut world = in_three_zones(|_| ());
+/// Destroys a host, has an empty one take its address if it `is_replaced`, and leaves time for all repairs.
+fn destroy(world: &mut World, host: ActorId, is_replaced: bool) {
+    world.end_all(&[host], MachineState::PoweredOff);
+    if is_replaced {
+        world.start_all(&[host]);
+    }
+    world.wait(6000);
+}
+
+/// The hosts that record the first stripe's absent places.
+fn recorders(world: &World) -> [ActorId; 2] {
+    let map = world.map();
+    let address = |it: &Recorder| ActorId::Node(NodeAddress::of(it.node, &map));
+    [0, 1].map(|index| address(&map.stripes[0].recordings[0].recorders[index]))
+}
+
+/// An outage of one stripe, so that its recorders' hosts hold nothing else.
+fn outage_of_one_stripe() -> (World, Vec<ActorId>) {
+    let mut world = in_three_zones(|it| it.layout.stripes = 1);
     let absent = stop_a_zone(&mut world);
     write_all_lanes(&mut world, "outage");
-    let map = world.map();
-    let recorders = map.stripes[0].recordings[0].pair().unwrap();
-    for recorder in recorders {
-        let address = crate::actor::NodeAddress::of(recorder.node, &map);
-        world.end_all(&[ActorId::Node(address)], MachineState::PoweredOff);
-        world.start_all(&[ActorId::Node(address)]);
-        world.wait(10_000);
-    }
-    let (place, _) = map.stripes[0].placed().find(|(_, it)| it.whole).unwrap();
-    world.end_all(&[world.holder(place)], MachineState::PoweredOff);
-    world.start_all(&absent);
+    (world, absent)
+}
+
+/// Any two hosts of the living zones, and either zone.
+fn further_losses() -> Vec<Vec<ActorId>> {
+    let pairs = [1, 2, 4, 5, 7, 8].into_iter().combinations(2);
+    let losses = pairs.chain([vec![1, 4, 7], vec![2, 5, 8]]);
+    losses.map(|it| it.into_iter().map(|it| ActorId::Node(NodeAddress(it))).collect()).collect()
+}
+
+fn assert_outlasts(mut world: World, absent: &[ActorId], loss: &[ActorId], value: &str) {
+    world.end_all(loss, MachineState::PoweredOff);
+    world.start_all(absent);
     world.assert_heals();
+    assert_all_lanes_have(&mut world, value);
+}
+
+#[test]
+fn recorders_that_fail_one_after_another_leave_the_protection_whole() {
+    for loss in further_losses() {
+        let (mut world, absent) = outage_of_one_stripe();
+        for host in recorders(&world).into_iter().cycle().take(3) {
+            destroy(&mut world, host, true);
+            assert_eq!(ask(&mut world, &["SET", "{a}later", "x"]), "+OK\r\n");
+        }
+        let map = world.map();
+        assert!(map.stripes[0].layers.iter().all(|it| it.keepers().count() <= 2), "no surplus");
+        assert_outlasts(world, &absent, &loss, "outage");
+    }
+}
+
+/// Only hosts that have places are left for the copies.
+#[test]
+fn recorders_that_fail_and_are_not_replaced_leave_the_protection_whole() {
+    for (count, loss) in [1, 2].into_iter().cartesian_product(further_losses()) {
+        let (mut world, absent) = outage_of_one_stripe();
+        for host in recorders(&world).into_iter().take(count) {
+            destroy(&mut world, host, false);
+        }
+        assert_outlasts(world, &absent, &loss, "outage");
+    }
+}
+
+/// The holder's failure counts until the zone is back, so its stripe can bear only one more. The other stripes' nodes
+/// make up the quorum.
+#[test]
+fn a_halted_stripes_recordings_are_copied_too() {
+    let mut world = cluster("4+2", 18, |it| {
+        (it.layout.racks, it.layout.stripes, it.keeps_lanes) = (Some(3), 9, true);
+    });
+    let absent = stop_a_zone(&mut world);
+    write_all_lanes(&mut world, "outage");
+    let (recorders, map) = (recorders(&world), world.map());
+    let (place, _) = map.stripes[0].placed().find(|(_, it)| it.whole).unwrap();
+    for host in [world.holder(place)].into_iter().chain(recorders) {
+        destroy(&mut world, host, true);
+        assert!(world.map().stripes[0].halted);
+    }
+    world.start_all(&absent);
+    world.wait(3000);
+    assert_all_lanes_have(&mut world, "outage");
+    let returned = world.map().stripes[0].placed().filter(|(_, it)| it.has_returned()).count();
+    assert_eq!(returned, 2, "a place of the zone had to be rebuilt");
+}
+
+#[test]
+fn a_copy_of_a_recording_outlasts_restarts_and_pauses() {
+    play_seeds(0..24, |seed| {
+        let (mut world, absent) = outage_of_one_stripe();
+        world.rng = SimRng::new(seed);
+        let [lost, left] = recorders(&world);
+        world.inject(Fault::LoadBurst(millis(300)));
+        world.wait(200);
+        world.end_all(&[lost], MachineState::PoweredOff);
+        world.start_all(&[lost]);
+        world.wait_until(|it| it.map().stripes[0].planned_copies().next().is_some());
+        for _ in 0..3 {
+            let (delay_ms, victim) = (world.rng.between(0, 120), world.rng.pick(&[lost, left]));
+            world.wait(delay_ms as u64);
+            match seed % 2 {
+                0 => world.restart_all(&[victim]),
+                _ => world.inject(Fault::Pause(vec![victim], millis(700))),
+            }
+        }
+        world.wait(8000);
+        assert!(world.reached[probes::RarePath::RecordingCopied as usize] > 0);
+        let second = (1..3).map(|rack| zone(&world, rack)).find(|it| it.contains(&left)).unwrap();
+        assert_outlasts(world, &absent, &second, "outage");
+    });
+}
+
+/// The copies that are made meanwhile are dropped again.
+#[test]
+fn a_long_pause_of_a_recorder_adds_no_layer() {
+    let (mut world, absent) = outage_of_one_stripe();
+    let [paused, other] = recorders(&world);
+    world.inject(Fault::Pause(vec![paused], millis(6000)));
+    world.wait(8000);
+    assert!(world.reached[probes::RarePath::RecordingCopied as usize] > 0);
+    assert!(is_recorded(&world.map()) && world.map().stripes[0].layers.len() == 2);
+    write_all_lanes(&mut world, "later");
+    assert_outlasts(world, &absent, &[other], "later");
+}
+
+/// Two hosts of one zone are away, and then a holder of each other zone. The recorders' hosts inherit from both.
+fn heirs_on_both_recorders(world: &mut World, state: MachineState) -> Vec<ActorId> {
+    let holders = world.holders(0..6);
+    let holder_in = |world: &World, rack| {
+        zone(world, rack).into_iter().find(|it| holders.contains(it)).unwrap()
+    };
+    let (mut absent, staying) = (zone(world, 0), holder_in(world, 0));
+    absent.retain(|&it| it != staying);
+    world.set_load_level(LoadLevel::Steady);
+    world.end_all(&absent, state);
+    world.wait_until(|it| it.map().stripes[0].recorders().count() == 2);
+    for rack in [1, 2] {
+        write_all_lanes(world, "early");
+        absent.push(holder_in(world, rack));
+        world.end_all(&absent[absent.len() - 1..], state);
+        world.wait(8000);
+    }
+    assert_eq!(world.map().stripes[0].placed().filter(|(_, it)| it.whole).count(), 5);
+    assert_all_lanes_have(world, "early");
+    write_all_lanes(world, "outage");
+    absent
+}
+
+#[test]
+fn hosts_that_are_destroyed_one_by_one_are_rebuilt_beside_recordings() {
+    for last in 0..5 {
+        let mut world = in_three_zones(|_| ());
+        let absent = heirs_on_both_recorders(&mut world, MachineState::PoweredOff);
+        let last = world.nodes_except(&absent)[last];
+        destroy(&mut world, last, false);
+        assert_all_lanes_have(&mut world, "outage");
+    }
+}
+
+#[test]
+fn no_pair_of_hosts_takes_keys_with_it_after_heirs_on_both_recorders() {
+    for pair in (0..5).combinations(2) {
+        let mut world = in_three_zones(|_| ());
+        let absent = heirs_on_both_recorders(&mut world, MachineState::Stopped);
+        let living = world.nodes_except(&absent);
+        assert_outlasts(world, &absent, &[living[pair[0]], living[pair[1]]], "outage");
+    }
 }

@@ -4,12 +4,16 @@
 //! two versions each add a recorder. It ends, and becomes a layer, when either recorder is gone or the place changes
 //! hands. The two recorders always end together, so that either one has the whole layer. If both are back before
 //! anything else has saved a write of the place, they go on with that layer (`journal/4306`).
+//!
+//! A pair that keeps an heir off its hosts gives way to m+1 recorders, which need no hosts of their own (`journal/5001`).
 
 use cluster::{LaneId, Layer, NodeId, Recorder, Recording, RecordingLimit, StripeId};
+use itertools::Itertools;
 use probes::{RarePath, reach};
 
 use super::PlacePlanner;
 use crate::plan::Liveness;
+use crate::plan::domains::RackId;
 
 /// A place whose recorders keep failing is given no new ones after this many layers, which every map must carry.
 const MAX_LAYERS: usize = 32;
@@ -21,20 +25,21 @@ impl PlacePlanner<'_> {
         if let Some(recording) = stripe.recording(lane.place)
             && (self.builder.map.settings.recording_limit == RecordingLimit::Nothing
                 || recording.recorders.iter().any(|it| self.is_recorder_gone(it.node))
-                || self.has_quicker_pair(lane, &recording.recorders.clone()))
+                || recording.is_complete()
+                    && self.has_better_recorders(lane, &recording.recorders.clone()))
         {
             reach(RarePath::RecordingBrokenOff);
             self.builder.end_recording(lane);
         }
         let stripe = self.stripe(lane.stripe);
-        let is_complete = stripe.recording(lane.place).is_some_and(|it| it.pair().is_some());
+        let is_complete = stripe.recording(lane.place).is_some_and(|it| it.is_complete());
         if is_complete || !stripe.is_provisional(lane.place) {
             return;
         }
         let stand_in = self.builder.map.holder(lane);
         if let Some(recorders) = self.resumable_recorders(lane, stand_in.map(|it| it.node)) {
             reach(RarePath::RecordingResumed);
-            for recorder in recorders {
+            for recorder in &recorders {
                 self.placement().0.count_recorder(recorder.node, lane);
             }
             return self.builder.resume_recording(lane, recorders);
@@ -51,12 +56,13 @@ impl PlacePlanner<'_> {
             Some(_) if stand_in.is_some_and(|it| it.origin == self.builder.version()) => {
                 self.builder.begin_recording(lane);
             }
-            Some(pair) => self.add_recorder(lane, pair),
+            Some(nodes) => self.add_recorder(lane, &nodes),
             None => {
                 self.builder.end_recording(lane);
                 if stand_in.is_some_and(|it| it.origin != self.builder.version())
                     && (self.resumable_recorders(lane, None).is_some()
                         || self.choose_recorders(lane, None).is_some())
+                    && self.stand_in_beside_recorders(lane).is_some()
                 {
                     self.add_stand_in(lane);
                 }
@@ -69,15 +75,48 @@ impl PlacePlanner<'_> {
         &mut self,
         lane: LaneId,
         stand_in: Option<NodeId>,
-    ) -> Option<[NodeId; 2]> {
-        let layer_count = self.stripe(lane.stripe).layers_of(lane.place).count();
-        if !self.may_record(lane) || layer_count >= MAX_LAYERS {
+    ) -> Option<Vec<NodeId>> {
+        if !self.may_record(lane)
+            || self.stripe(lane.stripe).layers_of(lane.place).count() >= MAX_LAYERS
+        {
             return None;
         }
+        let recording = self.stripe(lane.stripe).recording(lane.place);
+        let Some(recording) = recording.filter(|it| !it.recorders.is_empty()) else {
+            let last = self.finder.last_recorders(lane, &self.builder.map).into_iter().flatten();
+            return self.new_recorders(lane, stand_in, &Vec::from_iter(last.map(|it| it.node)));
+        };
+        let chosen = Vec::from_iter(recording.recorders.iter().map(|it| it.node));
+        let is_wide = recording.extra_recorders > 0;
         let (placement, builder) = self.placement();
         let stripe = builder.map.stripe(lane.stripe);
-        let chosen = stripe.recording(lane.place).and_then(|it| it.recorders.first());
-        placement.recorders(lane, stripe, stand_in, chosen.map(|it| it.node))
+        match is_wide {
+            true => placement.wide_recorders(lane, stripe, stand_in, chosen),
+            false => placement.recorders(lane, stripe, stand_in, Some(chosen[0])).map(Vec::from),
+        }
+    }
+
+    /// The nodes that would begin a recording after the `last` ones. A pair takes less memory, so there are more only
+    /// if heirs want a pair's hosts, or have them already.
+    fn new_recorders(
+        &mut self,
+        lane: LaneId,
+        stand_in: Option<NodeId>,
+        last: &[NodeId],
+    ) -> Option<Vec<NodeId>> {
+        let must_be_wide = self.bars_an_heir(lane);
+        let mut ended = self.stripe(lane.stripe).layers_of(lane.place).filter_map(|it| it.recorded);
+        let was_wide = ended.any(|it| it.extra_recorders > 0) || last.len() > 2;
+        drop(ended);
+        let may_be_wide = was_wide || self.is_exposed(lane, last);
+        let (placement, builder) = self.placement();
+        let stripe = builder.map.stripe(lane.stripe);
+        let pair = || placement.recorders(lane, stripe, stand_in, None).map(Vec::from);
+        let wide = || placement.wide_recorders(lane, stripe, stand_in, Vec::new());
+        match must_be_wide {
+            true => wide().or_else(pair),
+            false => pair().or_else(|| may_be_wide.then(wide).flatten()),
+        }
     }
 
     fn may_record(&self, lane: LaneId) -> bool {
@@ -93,7 +132,7 @@ impl PlacePlanner<'_> {
         &mut self,
         lane: LaneId,
         stand_in: Option<NodeId>,
-    ) -> Option<[Recorder; 2]> {
+    ) -> Option<Vec<Recorder>> {
         let map = &self.builder.map;
         let copies = self.finder.last_recorders(lane, map)?;
         let is_ready = |copy: &Layer| {
@@ -102,11 +141,18 @@ impl PlacePlanner<'_> {
                 && Some(copy.node) != stand_in
         };
         // A restarted node may have been given another host or rack.
-        let [one, other] = copies.map(|it| &map.members[&it.node].profile);
-        let are_apart = (one.host != other.host) && (one.rack.is_none() || one.rack != other.rack);
+        let profiles = || copies.iter().map(|it| &map.members[&it.node].profile);
+        let are_apart =
+            profiles().map(|it| &it.host).all_unique() && !profiles().map(RackId::of).all_equal();
         let may_go_on = self.may_record(lane) && copies.iter().all(is_ready) && are_apart;
-        let recorders = copies.map(|Layer { node, origin, .. }| Recorder { node, origin });
-        (may_go_on && !self.has_quicker_pair(lane, &recorders)).then_some(recorders)
+        let recorders = copies.iter().map(|&Layer { node, origin, .. }| Recorder { node, origin });
+        let recorders = Vec::from_iter(recorders);
+        // The copies that have been made since may be all that lets these hosts have places.
+        let nodes = Vec::from_iter(recorders.iter().map(|it| it.node));
+        (may_go_on
+            && !self.is_exposed(lane, &nodes)
+            && !self.has_better_recorders(lane, &recorders))
+        .then_some(recorders)
     }
 
     /// Whether the place's last recorders could go on, but for one that has just ended and may be restarting. It gets as
@@ -129,34 +175,60 @@ impl PlacePlanner<'_> {
             })
     }
 
-    /// Whether some of a place's `recorders` are slow, and it could have a pair with fewer. Every write of the stripe
-    /// waits for its recorders, and to end a recording costs no protection. But a slow recorder is better than none.
-    fn has_quicker_pair(&mut self, lane: LaneId, recorders: &[Recorder]) -> bool {
-        let slow_count = recorders.iter().filter(|it| self.is_slow(it.node)).count();
-        if slow_count == 0 || self.stripe(lane.stripe).stack(lane.place).len() >= MAX_LAYERS {
+    /// Whether a place could have recorders that lack a flaw of these. To end a recording costs no protection.
+    ///
+    /// Every write of the stripe waits for a slow recorder, though it is better than none. A pair may be in the way of
+    /// an heir, or may be [exposed](Self::is_exposed).
+    fn has_better_recorders(&mut self, lane: LaneId, recorders: &[Recorder]) -> bool {
+        let nodes = Vec::from_iter(recorders.iter().map(|it| it.node));
+        let slow_count = self.count_slow(&nodes);
+        // Another place's recording may be exposed too while it is being copied, and then seem to expose this one.
+        let is_copying = self.stripe(lane.stripe).planned_copies().next().is_some();
+        let is_exposed = !is_copying && self.is_exposed(lane, &nodes);
+        let is_in_the_way =
+            nodes.len() <= self.stripe(lane.stripe).code.m.into() && self.bars_an_heir(lane);
+        if (slow_count == 0 && !is_exposed && !is_in_the_way)
+            || !self.may_record(lane)
+            || self.stripe(lane.stripe).stack(lane.place).len() >= MAX_LAYERS
+        {
             return false;
         }
-        let (placement, builder) = self.placement();
-        let stand_in = builder.map.holder(lane).map(|it| it.node);
-        let pair = placement.recorders(lane, builder.map.stripe(lane.stripe), stand_in, None);
-        pair.is_some_and(|pair| pair.iter().filter(|&&it| self.is_slow(it)).count() < slow_count)
+        let stand_in = self.builder.map.holder(lane).map(|it| it.node);
+        self.new_recorders(lane, stand_in, &nodes).is_some_and(|new| {
+            is_exposed
+                || (is_in_the_way && new.len() > nodes.len())
+                || self.count_slow(&new) < slow_count
+        })
     }
 
-    fn is_slow(&self, node: NodeId) -> bool {
-        self.builder.map.members[&node].slowness.is_some()
+    /// Whether a recording on these nodes alone would let some hosts take more places than their number, and something
+    /// can be done about that.
+    fn is_exposed(&self, lane: LaneId, nodes: &[NodeId]) -> bool {
+        self.may_copy_recordings() && !nodes.is_empty() && !self.admits(lane, nodes)
+    }
+
+    /// Whether the map's [rule](cluster::Exposure) lets a place have a part with copies on these nodes.
+    fn admits(&self, lane: LaneId, nodes: &[NodeId]) -> bool {
+        let host_of = |node| &self.builder.map.members[&node].profile.host;
+        let exposure = self.stripe(lane.stripe).exposure_beside(lane.place, host_of);
+        exposure.admits(nodes.iter().copied().map(host_of))
+    }
+
+    fn count_slow(&self, nodes: &[NodeId]) -> usize {
+        nodes.iter().filter(|it| self.builder.map.members[it].slowness.is_some()).count()
     }
 
     /// Whether the host of `node` has too much of other places to hold `lane`. Since a move to that node began, a
     /// recording there may have lost its other copy, or a layer may have come back under that host's label.
     pub(super) fn is_host_taken(&self, node: NodeId, lane: LaneId) -> bool {
-        let host_of = |node| &self.builder.map.members[&node].profile.host;
-        !self.stripe(lane.stripe).exposure_beside(lane.place, host_of).admits([host_of(node); 2])
+        !self.admits(lane, &[node])
     }
 
-    fn add_recorder(&mut self, lane: LaneId, pair: [NodeId; 2]) {
+    fn add_recorder(&mut self, lane: LaneId, nodes: &[NodeId]) {
         let origin = self.builder.version();
         let recording = self.builder.begin_recording(lane);
-        let node = pair[recording.recorders.len()];
+        let node = nodes[recording.recorders.len()];
+        recording.extra_recorders = nodes.len() as u8 - 2;
         recording.recorders.push(Recorder { node, origin });
         reach(RarePath::RecorderChosen);
         self.placement().0.count_recorder(node, lane);

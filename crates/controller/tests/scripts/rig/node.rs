@@ -264,6 +264,9 @@ impl FakeNode {
             for (place, recorder) in stripe.recorders().filter(|(_, it)| it.node == self.id) {
                 self.pages.insert((LaneId { stripe: id, place }, recorder.origin));
             }
+            for (copy, source) in stripe.planned_copies().filter(|(it, _)| it.node == self.id) {
+                self.pages.insert((LaneId { stripe: id, place: source.place }, copy.origin));
+            }
             for (place, holder) in stripe.holders().filter(|(_, it)| it.node == self.id) {
                 let lane = LaneId { stripe: id, place };
                 self.pages.insert((lane, holder.origin));
