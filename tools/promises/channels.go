@@ -75,17 +75,17 @@ func (c *client) subscribe(node int16, isOver chan bool) {
 		case <-hasEnded:
 		}
 	}()
-	it.Span = Span{now(), forever}
-	for unconfirmed := len(commands); !it.HasLasted; {
+	it.Start = now()
+	for !it.HasLasted {
 		r, err := link.read()
 		if _, isRefused := r.(failure); err != nil || isRefused {
 			break
 		}
 		switch dig(r, 0) {
-		case "subscribe", "psubscribe":
-			if unconfirmed--; unconfirmed == 0 {
-				it.End = now()
-			}
+		case "subscribe":
+			it.Answers = append(it.Answers, now())
+		case "psubscribe":
+			it.Answers = slices.Repeat([]int64{now()}, channelCount)
 		case "message":
 			it.Heard = append(it.Heard, c.hear(node, dig(r, 2)))
 		case "pmessage":

@@ -16,10 +16,11 @@ type Publication struct {
 	Node           int16
 }
 
-// A Subscription is one connection's. Its span ends when all its channels were confirmed.
+// A Subscription is one connection's. The promise holds for each channel from its own answer on.
 type Subscription struct {
-	Span
+	Start     int64
 	Channels  []int
+	Answers   []int64 // When each of the first channels was confirmed.
 	Heard     []uint64
 	HasLasted bool // It answered a PING after the last message.
 	Node      int16
@@ -65,9 +66,8 @@ func (r *Record) judgeSubscription(s Subscription, byID map[uint64]Publication) 
 	for _, it := range r.Publications {
 		// A connection that has ended may have lost its last messages, but none from the middle.
 		isDue := s.HasLasted || it.ID < latest[it.Connection]
-		switch {
-		case heard[it.ID] || !isDue || it.Out != done || it.Start < s.End || !slices.Contains(s.Channels, it.Channel):
-		default:
+		index := slices.Index(s.Channels[:len(s.Answers)], it.Channel)
+		if isDue && !heard[it.ID] && it.Out == done && index >= 0 && it.Start >= s.Answers[index] {
 			return missedMessage, it
 		}
 	}

@@ -95,7 +95,8 @@ func testMessages() (code int) {
 		{"one that stays deaf after it", "P77 " + missedMessage, []uint64{3}, true, []Fault{fault(away, 2, 0, 11)}},
 	} {
 		r := &Record{Layout: "4+2/6", Publications: published, Faults: test.faults, Notes: map[string]int{}}
-		r.Subscriptions = []Subscription{{Span{second, second}, []int{0}, test.heard, test.hasLasted, 1}}
+		// The first channel is owed its messages, though the second is never confirmed.
+		r.Subscriptions = []Subscription{{second, []int{0, channelCount - 1}, []int64{second}, test.heard, test.hasLasted, 1}}
 		code |= expectBreaches(test.name, test.broken, r.judgeMessages())
 	}
 	return code

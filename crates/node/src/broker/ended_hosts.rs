@@ -11,6 +11,7 @@
 //! which in a large cluster would only meet the next stalled link (journal/4900).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use cluster::timeouts::MAX_REPLACEMENT_TIMEOUT;
 use cluster::{MemberState, MonoTime, NodeId};
@@ -19,6 +20,9 @@ use super::peers::Peers;
 use super::questions::{PROBE, Questioner};
 use super::timers::{DOUBT_TIMEOUT, SENDER_PROBE_INTERVAL};
 use super::witnesses::needed_hosts;
+
+/// How long the barrier after an end may wait for further ends.
+const BARRIER_DELAY: Duration = Duration::from_millis(500);
 
 /// The one name by which all drained hosts are counted.
 const DRAINED_HOSTS: &str = "";
@@ -37,6 +41,8 @@ pub struct EndedHosts {
     /// The members that have yet to answer the latest barrier.
     awaited: BTreeSet<NodeId>,
     latest_serial: u64,
+    /// When the first member has ended that no barrier has followed.
+    unasked_since: Option<MonoTime>,
     /// Whether the map calls a member up whose silence counts as an end.
     hides_ends: bool,
     /// The fewest hosts of witnesses that any map has asked of a sender.
@@ -136,18 +142,29 @@ impl EndedHosts {
             self.silent.extend(long_silent.into_iter().map(|node| (node, None)));
             self.hosts.clear();
             self.awaited.clear();
+            self.unasked_since = None;
             return has_gap;
         }
-        if !has_ends {
-            return false;
+        if has_ends {
+            self.awaited.clear();
+            self.unasked_since.get_or_insert(peers.now);
         }
+        // A host's nodes end one by one, and one barrier will do for them all, unless the next host would be one too many.
+        let is_urgent = hides_ends || Some(count) >= self.fewest_witnesses;
+        if self.unasked_since.take_if(|at| is_urgent || peers.now - *at >= BARRIER_DELAY).is_some()
+        {
+            self.ask_all(peers);
+        }
+        false
+    }
+
+    fn ask_all(&mut self, peers: &mut Peers<'_>) {
         self.latest_serial += 1;
         self.awaited =
             self.members.keys().copied().filter(|&node| !peers.has_ended(node)).collect();
         for &node in &self.awaited {
             peers.send_barrier(node, Questioner::EndedHosts.number(self.latest_serial));
         }
-        false
     }
 
     pub fn handle_answer(&mut self, node: NodeId, question: u64) {

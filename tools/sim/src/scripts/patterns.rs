@@ -128,6 +128,31 @@ fn subscribers_to_patterns_stay_open_though_some_node_is_always_called_silent() 
     assert_eq!(closings, 0);
 }
 
+/// Each end has every node with subscribers ask all the others whether they owe it anything.
+#[test]
+fn the_nodes_of_a_host_that_stop_one_by_one_cost_the_subscribers_one_round_of_questions() {
+    let [without, with] = [0, 36].map(|count| {
+        let mut world = large_cluster();
+        let nodes = world.nodes_except(&[]);
+        let (host, others) = nodes.split_at(4);
+        for &node in &others[..count] {
+            let subscriber = DirectClient::connect_to(&mut world, node);
+            subscriber.send_and_forget(&mut world, &["PSUBSCRIBE", "news:*"]);
+        }
+        world.wait(2000);
+        let before = world.network.peer_writes;
+        for node in host {
+            world.end_all(&[*node], MachineState::Stopped);
+            world.wait(100);
+        }
+        world.wait(2000);
+        world.network.peer_writes - before
+    });
+    // A question, its answer and an acknowledgement take up to two hops each.
+    let round = 36 * 140 * 6;
+    assert!(with - without < round, "{without} packets have become {with}");
+}
+
 /// Subscribes to `news:*` while a node that has published before is out of reach for two seconds. That node then
 /// publishes on `channel`. Returns what the subscriber has heard, unless it is closed.
 fn subscribe_behind_a_stall(channel: &str) -> Option<String> {
