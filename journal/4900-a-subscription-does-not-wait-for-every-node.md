@@ -52,7 +52,7 @@ The drill has 192 publishers, about 170 homes of their channels, and so about 33
 |the start: 330 censuses, and 192 first subscriptions|3 million, once|12,000, once|
 |one subscriber moves to another node|3,300|14|
 |all 192 do, as after a rack's death|630,000|2,600|
-|a member is called dead or leaves the map, and [each node with subscribers asks all](1341-a-sender-ended-with-all-its-witnesses.md)|1.1 million|4,600|
+|a host is called dead or leaves the map, and [each node with subscribers asks all](1341-a-sender-ended-with-all-its-witnesses.md)|1.1 million|4,600|
 |the worst case: some publisher is always out of reach for over 4.2 s, and is never called silent|145,000 a second|600 a second|
 
 The storm took about 4,400 a second at each server. None of this table has been measured at that size.
@@ -64,4 +64,4 @@ The storm took about 4,400 a second at each server. None of this table has been 
 - Messages go on to a node for 5 s after its last subscriber to a pattern has left.
 - `Barrier` and `Answer` have one more field each. Below cluster version 5, a pattern still waits for every home.
 
-**Left.** The round after a member's end still asks every member, since any may be a witness.
+**Left.** The round after a member's end still asks every member, since any may be a witness. A host's nodes now share one round if they end within half a second, unless another host has just ended.

@@ -14,7 +14,7 @@ A stalled node no longer closes subscribers that have missed nothing, and no clo
 
 The log also had a line for each doubt about a connection that was closed already. By arithmetic, the real closings were about 110 a second.
 
-**Fix.** [4900](4900-a-subscription-does-not-wait-for-every-node.md) ends the first two. For the third, a silent host counts only while it is silent, since one that comes back has forgotten nothing. Silence starts a round only if the map does not show it. While a controller is heard, a node's own link must be silent for 10 s, and not 3.
+**Fix.** [4900](4900-a-subscription-does-not-wait-for-every-node.md) ends the first two. For the third, a silent host counts only while it is silent, since one that comes back has forgotten nothing. Silence starts a round only if the map does not show it. While a controller is heard, a node's own link must be silent for 10 s, and not 3. The round after a real end waits half a second for the host's other nodes. With 36 subscribers among 144 simulated nodes, four ends had taken 74,000 packets, and now take under 30,000.
 
 **Measured** on 72 real nodes with 16 of the drill's loaders for 22 s. Some node was always paused for 2.9 s, and the controller gave no verdict. Each row is one run.
 
