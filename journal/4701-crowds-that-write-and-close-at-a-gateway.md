@@ -1,6 +1,6 @@
 # 4701 Crowds that write and close at a gateway
 
-Subject: clients. Kind: bug. State: open.
+Subject: clients. Kind: bug. State: current.
 
 Since [4020](4020-one-rule-at-every-hangup.md), a gateway drops unconfirmed writes of such crowds with no fault. Release 0.4.0 passes both loads.
 
@@ -12,3 +12,5 @@ Since [4020](4020-one-rule-at-every-hangup.md), a gateway drops unconfirmed writ
 |500 clients a second write and close, half of them with 12 small transactions. They share no key.|151 to 387 of 2,000 pipelines never finished, in 4 of 4 runs. A bystander's write took up to 3.1 s.|A wait in `await_claims` makes a pipeline count as slow, so others then wait for it.|
 
 **Why the fixes stay.** Without them, a left write undoes a later one that was confirmed, which is worse.
+
+Both are mended: see [5051](5051-a-crowd-that-closed-held-up-itself.md) and [5052](5052-a-crowd-behind-one-claim-lost-writes.md).

@@ -290,6 +290,16 @@ impl CommandEngine {
             .is_some_and(|session| session.uses_tickets && session.gateway_link.is_none())
     }
 
+    /// Whether all of a client's watches are those of one `WATCH`.
+    pub fn has_lone_watch(&self, client: ClientId) -> bool {
+        self.shared.sessions[&client].watches.requests == 1
+    }
+
+    /// Drops a client's queue and its watches.
+    pub fn end_transaction(&mut self, client: ClientId) {
+        self.shared.end_transaction(client);
+    }
+
     /// Whether a client is between `MULTI` and `EXEC`.
     pub fn is_queueing(&self, client: ClientId) -> bool {
         self.shared.sessions.get(&client).is_some_and(|session| session.queue.is_some())

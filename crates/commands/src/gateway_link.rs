@@ -18,14 +18,15 @@
 //!   otherwise run in a second, behind them (journal/2253).
 //! - A read with a ticket gets a receipt too. If its reply is long, that receipt is the refusal [`UNKEPT`].
 //! - `TICKETS` asks for the node's time in microseconds.
+//! - `BUSY` asks whether the node's requests wait for nothing but their turn.
 //! - `VERSION` asks for the version of the node's map. The reply is null if the routes could change without it.
 //! - `SETTLE` gives a ticket's receipt in a slot. If there is none it saves [`UNRUN`], so that no try can run later.
 //! - `SHARE` says that the next request with some ticket is one slot's share of a divided request. It gets a receipt of
 //!   its own, and yet obeys and raises its client's `oldest` and `fence`.
 //! - `OPTIONAL` says that the next request with a ticket needs no receipt if it changes nothing. A stripe that takes no
 //!   writes can then answer it.
-//! - `CLAIM` makes the link the [agent](crate::key_locks) of a client that has hung up, and claims some keys until the
-//!   link ends. It gives the client's rank, and the reply is the agent's ticket. `FOR` says that a link's next requests
+//! - `CLAIM` makes the link the [agent](crate::key_locks) of a client that has hung up, and claims some keys until
+//!   `RELEASE`, or the link's end. It gives the client's rank, and the reply is the agent's ticket. `FOR` says that a link's next requests
 //!   are that client's.
 //! - `OWED` asks which nodes have yet to get a message that this one has answered. `GAP` has such nodes close their
 //!   subscribers to the user's channels, before they get any later message of this one (journal/2250).

@@ -10,21 +10,28 @@
 //!
 //! A gateway's client leaves its writes at the gateway, which claims their keys at each node on a link that does nothing
 //! else. That link is the client's *agent*. The writes then come on other links, and take the agent's place in line
-//! (journal/2801).
+//! (journal/2801). Such clients take turns at the pace of their gateway's round trips, which a crowd would outrun. So
+//! those of a crowd on one key do not wait for each other, and all other writes still wait for them all (journal/5050).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cluster::MonoTime;
+use cluster::{HashSlot, MonoTime};
 use probes::{Rule, follows_rule};
 use rustc_hash::FxHashSet;
 
 use crate::client_id::ClientId;
+use crate::left_keys::LeftKeys;
 use crate::watch::WatchTable;
-use crate::wide_claims::{WideClaim, WriteReach};
+use crate::wide_claims::{GIVE_WAY_TIME, PassingWrites, WideClaim, WriteReach};
 
 /// How often a request that waits for a lock looks whether that is free.
-pub const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(4);
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(4);
+/// If many wait, each looks less often. Their looks would otherwise starve the requests that they wait for.
+const RETRY_INTERVAL_PER_CLAIMANT: Duration = Duration::from_micros(100);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// More agents than this in the line of one key are a crowd.
+const MAX_AGENTS_IN_TURN: usize = 16;
 /// A request that has not run for this long, as when its client has stopped reading, loses its locks and claims.
 pub const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 /// A client's further left keys go in a set of its own, which is dropped in one step.
@@ -36,7 +43,7 @@ const UNLISTED_KEY_BYTES: usize = 10;
 const MAX_RANK: Ticket = 1 << 62;
 
 /// Requests are numbered as they begin to wait, or take their locks.
-type Ticket = u64;
+pub(crate) type Ticket = u64;
 
 /// Invariant: each key is held by one request at most, which took all its keys at once. A request waits only for
 /// holders and for earlier tickets. So none can deadlock. An agent's client may wait at another node, but never for an
@@ -55,8 +62,12 @@ pub struct KeyLocks {
     unread_claimants: BTreeMap<Ticket, ClientId>,
     /// The agent of each of the gateways' clients that has one.
     agents: BTreeMap<GatewayClient, Agent>,
+    /// The keys whose lines have had a crowd of agents since they were last empty.
+    crowded_keys: BTreeSet<u64>,
     /// Whose requests each link has said that it carries.
     senders: BTreeMap<ClientId, GatewayClient>,
+    /// It is kept while some claim has given way.
+    passing_writes: Option<PassingWrites>,
     /// What the keys of the clients that have hung up take.
     held_bytes: usize,
     last_ticket: Ticket,
@@ -81,6 +92,19 @@ struct Agent {
     rank: Ticket,
 }
 
+/// Where a client's requests stand in every line.
+#[derive(Clone, Copy)]
+struct Place {
+    /// They wait only for the claims with lower tickets than this.
+    ticket: Ticket,
+    /// Whether they may pass a crowd of agents.
+    has_agent: bool,
+}
+
+impl Place {
+    const LAST: Self = Self { ticket: Ticket::MAX, has_agent: false };
+}
+
 struct LockHolder {
     keys: Vec<u64>,
     ran_at: MonoTime,
@@ -99,8 +123,9 @@ struct Claimant {
     unlisted_keys: FxHashSet<u64>,
     held_bytes: usize,
     ran_at: MonoTime,
-    /// Whether its client has hung up, so that the claims are for all its remaining requests.
-    has_left: bool,
+    /// Since when the claims have been for all the remaining requests of a client that has hung up.
+    left_at: Option<MonoTime>,
+    is_agent: bool,
 }
 
 impl KeyLocks {
@@ -128,7 +153,8 @@ impl KeyLocks {
     }
 
     fn stands(&mut self, refusal: LockRefusal, client: ClientId, now: MonoTime) -> bool {
-        self.by_key.contains_key(&refusal.0) || self.has_earlier_claim(refusal.0, client, now)
+        self.by_key.contains_key(&refusal.0)
+            || self.has_earlier_claim(refusal.0, self.place_of(client), now)
     }
 
     /// The refusal for which `client` waits, if to run its request would only meet that again.
@@ -144,12 +170,32 @@ impl KeyLocks {
         {
             self.drop_claims(first);
         }
+        self.give_way(now);
         let refusal = self.claimants.get_mut(&client)?.refusal.take()?;
         self.stands(refusal, client, now).then_some(refusal)
     }
 
-    fn has_earlier_claim(&mut self, key: u64, client: ClientId, now: MonoTime) -> bool {
-        while let Some(earlier) = self.claimant_before(key, self.place_of(client)) {
+    /// Lets writes pass the claims on all keys that have held them up for long enough.
+    fn give_way(&mut self, now: MonoTime) {
+        let all_keys = WideClaim::ALL_KEYS.hash();
+        while let Some(first) = self.claimant_before(all_keys, Place::LAST)
+            && let Claimant { ticket, left_at: Some(left_at), .. } = self.claimants[&first]
+            && (now - left_at >= GIVE_WAY_TIME)
+        {
+            self.claims.remove(&(all_keys, ticket));
+            self.add_claim(first, WideClaim::GivenWay.hash());
+            self.passing_writes.get_or_insert_default();
+        }
+    }
+
+    /// How soon a request that waits should look again.
+    pub fn retry_interval(&self) -> Duration {
+        (RETRY_INTERVAL_PER_CLAIMANT * self.claimants.len() as u32)
+            .clamp(LOCK_RETRY_INTERVAL, MAX_RETRY_INTERVAL)
+    }
+
+    fn has_earlier_claim(&mut self, key: u64, place: Place, now: MonoTime) -> bool {
+        while let Some(earlier) = self.claimant_before(key, place) {
             if !self.has_lapsed(earlier, now) {
                 return true;
             }
@@ -162,13 +208,12 @@ impl KeyLocks {
         now - self.claimants[&claimant].ran_at > LOCK_TIMEOUT
     }
 
-    /// The requests of `client` wait only for the claims with lower tickets than this.
-    fn place_of(&self, client: ClientId) -> Ticket {
+    fn place_of(&self, client: ClientId) -> Place {
         let own = self.claimants.get(&client).map_or(Ticket::MAX, |own| own.ticket);
         let Some((name, agent)) =
             self.senders.get(&client).and_then(|name| self.agents.get_key_value(name))
         else {
-            return own;
+            return Place { ticket: own, has_agent: false };
         };
         // Two clients that left at once may have come to two nodes in different orders. [agents-have-one-order]
         let is_not_ahead = |(other_name, other): &(&GatewayClient, &Agent)| {
@@ -176,15 +221,22 @@ impl KeyLocks {
                 || (follows_rule(Rule::AgentsHaveOneOrder)
                     && ((other.rank, *other_name) > (agent.rank, name)))
         };
-        self.agents.iter().filter(is_not_ahead).map(|(_, it)| it.ticket).fold(own, Ticket::min)
+        let tickets = self.agents.iter().filter(is_not_ahead).map(|(_, it)| it.ticket);
+        Place { ticket: tickets.fold(own, Ticket::min), has_agent: true }
     }
 
-    /// Some claimant of `key` whose ticket is lower than `place`.
-    fn claimant_before(&self, key: u64, place: Ticket) -> Option<ClientId> {
-        let listed = self.claims.range((key, 0)..(key, place)).map(|(_, client)| client);
-        let bulk = self.bulk_claimants.range(..place).map(|(_, client)| client);
+    /// Some claimant of `key` that a request at `place` must wait for.
+    fn claimant_before(&self, key: u64, place: Place) -> Option<ClientId> {
+        let bulk = self.bulk_claimants.range(..place.ticket).map(|(_, client)| client);
         let unlisted = bulk.filter(|client| self.claimants[client].unlisted_keys.contains(&key));
-        listed.chain(unlisted).next().copied()
+        let passes_agents = place.has_agent && self.crowded_keys.contains(&key);
+        let mut earlier = self.line_of(key, place.ticket).chain(unlisted);
+        earlier.find(|it| !(passes_agents && self.claimants[it].is_agent)).copied()
+    }
+
+    /// The listed claimants of `key` whose tickets are lower than `end`.
+    fn line_of(&self, key: u64, end: Ticket) -> impl Iterator<Item = &ClientId> {
+        self.claims.range((key, 0)..(key, end)).map(|(_, client)| client)
     }
 
     /// Keeps later requests from the key for which `client` waits.
@@ -204,9 +256,10 @@ impl KeyLocks {
         client: ClientId,
         now: MonoTime,
     ) -> Option<LockRefusal> {
-        let has_unread = self.unread_claimants.range(..self.place_of(client)).next().is_some();
+        let place = Place { has_agent: false, ..self.place_of(client) };
+        let has_unread = self.unread_claimants.range(..place.ticket).next().is_some();
         let mut claims = WideClaim::overlapping(reach).into_iter();
-        claims.find(|&it| has_unread || self.has_earlier_claim(it, client, now)).map(LockRefusal)
+        claims.find(|&it| has_unread || self.has_earlier_claim(it, place, now)).map(LockRefusal)
     }
 
     /// The same, but `client` may run again whenever it likes, and waits for no earlier claim.
@@ -216,10 +269,14 @@ impl KeyLocks {
     }
 
     /// Keeps later requests from `keys`, which a client that has hung up has yet to write.
-    pub fn claim_left_keys(&mut self, client: ClientId, keys: &[u64], now: MonoTime) {
+    pub(crate) fn claim_left_keys(&mut self, client: ClientId, keys: LeftKeys, now: MonoTime) {
         let claimant = self.claimant(client, now);
-        claimant.has_left = true;
+        claimant.left_at.get_or_insert(now);
         let room = MAX_LISTED_KEYS.saturating_sub(claimant.keys.len());
+        if keys.has_all_keys() {
+            self.add_claim(client, WideClaim::ALL_KEYS.hash());
+        }
+        let keys = keys.into_hashes();
         let (listed, unlisted) = keys.split_at(room.min(keys.len()));
         listed.iter().for_each(|&key| self.add_claim(client, key));
         let claimant = self.claimants.get_mut(&client).expect("it has a ticket");
@@ -245,7 +302,15 @@ impl KeyLocks {
 
     /// Makes `link`, which has claimed left keys, the agent of a gateway's client. Returns its ticket.
     pub fn appoint_agent(&mut self, link: ClientId, name: GatewayClient, rank: u64) -> u64 {
-        let ticket = self.claimants[&link].ticket;
+        let claimant = self.claimants.get_mut(&link).expect("it has claimed keys");
+        claimant.is_agent = true;
+        let ticket = claimant.ticket;
+        for &key in &self.claimants[&link].keys {
+            let agents = || self.line_of(key, Ticket::MAX).filter(|it| self.claimants[it].is_agent);
+            if !self.crowded_keys.contains(&key) && agents().nth(MAX_AGENTS_IN_TURN).is_some() {
+                self.crowded_keys.insert(key);
+            }
+        }
         let rank = rank.min(MAX_RANK).max(ticket);
         // A client that leaves later must get a higher rank.
         self.last_ticket = self.last_ticket.max(rank);
@@ -294,7 +359,7 @@ impl KeyLocks {
 
     /// Whether the key with this hash is locked or claimed.
     pub fn is_wanted(&self, key: u64) -> bool {
-        self.is_locked(key) || self.claimant_before(key, Ticket::MAX).is_some()
+        self.is_locked(key) || self.claimant_before(key, Place::LAST).is_some()
     }
 
     /// The earliest claimant whose turn may have come.
@@ -310,13 +375,16 @@ impl KeyLocks {
 
     fn call_first_claimant(&mut self, key: u64) {
         let first = self.claims.range((key, 0)..=(key, Ticket::MAX)).next();
-        self.called.extend(first.map(|(&(_, ticket), &client)| (ticket, client)));
+        match first {
+            Some((&(_, ticket), &client)) => _ = self.called.insert(ticket, client),
+            None => _ = self.crowded_keys.remove(&key),
+        }
     }
 
     /// The client's request has been answered, or has blocked.
     pub fn end_request(&mut self, client: ClientId) {
         match self.claimants.get_mut(&client) {
-            Some(claimant) if claimant.has_left => claimant.refusal = None,
+            Some(claimant) if claimant.left_at.is_some() => claimant.refusal = None,
             _ => self.drop_claims(client),
         }
     }
@@ -327,12 +395,12 @@ impl KeyLocks {
     }
 
     pub fn drop_claims(&mut self, client: ClientId) {
-        let Some(Claimant { ticket, keys, has_left, held_bytes, .. }) =
+        let Some(Claimant { ticket, keys, left_at, held_bytes, .. }) =
             self.claimants.remove(&client)
         else {
             return;
         };
-        if has_left {
+        if left_at.is_some() {
             self.held_bytes -= held_bytes;
             self.bulk_claimants.remove(&ticket);
             self.unread_claimants.remove(&ticket);
@@ -342,6 +410,9 @@ impl KeyLocks {
         for key in keys {
             self.claims.remove(&(key, ticket));
             self.call_first_claimant(key);
+        }
+        if self.passing_writes.is_some() && !self.is_wanted(WideClaim::GivenWay.hash()) {
+            self.passing_writes = None;
         }
     }
 
@@ -397,20 +468,59 @@ impl KeyLocks {
         !is_locked
     }
 
-    /// Whether no earlier write waits for the key with this hash. A write that would change nothing must ask too: the
-    /// `DEL` of an absent key would be undone by a `SET` that waits. A holder had no claim ahead of it when it began.
+    /// Whether no earlier write waits for any of `keys`, which are hashes, or for all of their `slot`. A write that would
+    /// change nothing must ask too: the `DEL` of an absent key would be undone by a `SET` that waits. A holder had no claim
+    /// ahead of it when it began.
     #[cold]
-    pub fn admit_in_order(&mut self, key: u64) -> bool {
+    pub fn admit_in_order(&mut self, keys: &[u64], slot: Option<HashSlot>) -> bool {
         if !follows_rule(Rule::WritesInOrder) || self.running.is_some() {
             return true;
         }
-        let place = self.caller.map_or(Ticket::MAX, |client| self.place_of(client));
-        if self.claimant_before(key, place).is_some() {
+        let place = self.caller.map_or(Place::LAST, |client| self.place_of(client));
+        let is_claimed = |key: &u64| self.claimant_before(*key, place).is_some();
+        // A write that waits for a wide claim joins the line of its own key, so that no later one gets ahead of it.
+        let behind_wide_claim = || {
+            let claim = WideClaim::covering(slot).find(is_claimed)?;
+            Some(keys.last().copied().unwrap_or(claim))
+        };
+        if let Some(key) = keys.iter().copied().find(is_claimed).or_else(behind_wide_claim) {
             self.refusal = Some(LockRefusal(key));
             return false;
         }
+        let own_ticket = self.running_claimant().map(|own| own.ticket);
+        if let Some(passing) = &mut self.passing_writes {
+            let ticket = own_ticket.unwrap_or(self.last_ticket + 1);
+            let written = keys.iter().copied().chain(WideClaim::covering(slot));
+            written.for_each(|key| passing.record(key, ticket));
+        }
         // That takes only a few turns, so the write merely yields, and claims nothing.
-        self.unread_claimants.range(..place).next().is_none()
+        self.unread_claimants.range(..place.ticket).next().is_none()
+    }
+
+    /// Whether the running request's claim on all keys has given way to a write of `key` in `slot`. That hash may be a
+    /// [`WideClaim::AllOf`].
+    #[cold]
+    pub fn is_overtaken(&self, key: u64, slot: Option<HashSlot>) -> bool {
+        let (Some(passing), Some(own)) = (&self.passing_writes, self.running_claimant()) else {
+            return false;
+        };
+        let has =
+            |key| self.claims.contains_key(&(key, own.ticket)) || own.unlisted_keys.contains(&key);
+        has(WideClaim::GivenWay.hash())
+            && !WideClaim::covering(slot).chain([key]).any(has)
+            && passing.has_passed(key, own.ticket)
+    }
+
+    /// The same for any key within `reach`.
+    pub fn is_overtaken_within(&self, reach: WriteReach) -> bool {
+        self.is_overtaken(WideClaim::AllOf(reach).hash(), None)
+    }
+
+    /// Whose claims are those of the running request: its agent's, or its own.
+    fn running_claimant(&self) -> Option<&Claimant> {
+        let client = self.caller?;
+        let agent = self.senders.get(&client).and_then(|name| self.agents.get(name));
+        self.claimants.get(&agent.map_or(client, |agent| agent.link))
     }
 
     /// The latest refusal, if there has been one since the last call.

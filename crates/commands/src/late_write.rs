@@ -70,6 +70,12 @@ impl CommandEngine {
         self.shared.observers.long.locks.has_called()
     }
 
+    /// Whether any write may have to wait for an earlier one.
+    #[inline]
+    pub fn has_claims(&self) -> bool {
+        self.shared.observers.long.locks.has_claims()
+    }
+
     /// Claims the keys of the writes in `input`, which a client has left, and with `is_first` those
     /// of its open transaction. The claims lapse unless this is called every second or so. `has_more` says that the rest
     /// of the input is about to be read.
@@ -121,7 +127,7 @@ impl CommandEngine {
                 add_keys(command, args);
             }
         }
-        long.locks.claim_left_keys(client, &keys.into_hashes(), now);
+        long.locks.claim_left_keys(client, keys, now);
         let has_unread = has_more || (used >= MAX_CLAIMED_BYTES_PER_CALL);
         long.locks.set_has_unread_input(client, has_unread);
         ClaimedInput { bytes: used, has_write, has_unread }

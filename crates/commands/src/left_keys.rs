@@ -17,6 +17,7 @@ use crate::wide_claims::{WideClaim, WriteReach};
 pub(crate) struct LeftKeys {
     hashes: Vec<u64>,
     slots: FxHashSet<HashSlot>,
+    has_all_keys: bool,
 }
 
 /// What a request that may write could change, unless it names all its keys.
@@ -43,12 +44,18 @@ impl LeftKeys {
     }
 
     pub fn add_reach(&mut self, reach: WriteReach, user: &AclUser, table: &CommandTable) {
-        if may_claim(user, reach, table) {
-            self.hashes.push(WideClaim::AllOf(reach).hash());
-            if let WriteReach::Slot(slot) = reach {
+        match reach {
+            _ if !may_claim(user, reach, table) => {}
+            WriteReach::Slot(slot) => {
+                self.hashes.push(WideClaim::AllOf(reach).hash());
                 self.slots.insert(slot);
             }
+            WriteReach::Everything => self.has_all_keys = true,
         }
+    }
+
+    pub fn has_all_keys(&self) -> bool {
+        self.has_all_keys
     }
 
     pub fn into_hashes(mut self) -> Vec<u64> {

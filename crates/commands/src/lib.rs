@@ -133,7 +133,7 @@ pub use pubsub::{
     InterestChange, KEYEVENT_PREFIX, ListedTopics, Message, MessageOrigin, PubSubAction,
     Subscriptions, TopicKind, TopicMatch, TopicName, TopicTable, write_change,
 };
-pub use refusal::RefusalTerms;
+pub use refusal::{Refusable, RefusalTerms};
 pub use relayed_reads::{ReaderPlace, RelayedRead};
 pub use route::{Route, route, written_keys};
 pub use screening::ScreeningResult;

@@ -35,6 +35,8 @@ pub struct SessionWatches {
     marks: SessionMarks,
     /// The numbers of the tickets of the `WATCH`es.
     pub tickets: BTreeSet<u64>,
+    /// How many `WATCH`es have made these.
+    pub requests: u64,
 }
 
 impl SessionWatches {

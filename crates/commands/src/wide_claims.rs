@@ -2,8 +2,22 @@
 //!
 //! A flush or a script that a client has left could write keys that it does not name. A later flush or long script cannot
 //! ask key by key either (journal/4020).
+//!
+//! A claim on all keys holds up every writer, so it soon *gives way*. Later writes then pass it, and the request that
+//! it was for is refused if it would undo one of them (journal/5053).
+
+use std::time::Duration;
 
 use cluster::HashSlot;
+
+use crate::key_locks::Ticket;
+
+/// How long a claim on all keys holds up other writes.
+pub const GIVE_WAY_TIME: Duration = Duration::from_millis(500);
+/// The error of a request that a client has left, if it would undo a write that has passed it.
+pub const OVERTAKEN: &str = "ERR this client hung up long before this request's turn, and it would undo a later \
+                             write; nothing was changed";
+const PASSED_KEY_GROUPS: usize = 1 << 16;
 
 /// What a write could change besides the keys that it names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,14 +35,39 @@ pub(crate) enum WideClaim {
     AllOf(WriteReach),
     /// At least one is.
     SomeOf(WriteReach),
+    /// Every key was claimed, and that claim has given way.
+    GivenWay,
+}
+
+/// For each group of keys, the latest place in line of a write that has passed a claim which has given way. Keys that
+/// share a group can only have a request refused needlessly.
+pub(crate) struct PassingWrites(Box<[Ticket]>);
+
+impl Default for PassingWrites {
+    fn default() -> Self {
+        Self(vec![0; PASSED_KEY_GROUPS].into())
+    }
+}
+
+impl PassingWrites {
+    pub fn record(&mut self, key: u64, place: Ticket) {
+        let latest = &mut self.0[key as usize % PASSED_KEY_GROUPS];
+        *latest = place.max(*latest);
+    }
+
+    /// Whether the key with this hash may have been written from a later place than `ticket`.
+    pub fn has_passed(&self, key: u64, ticket: Ticket) -> bool {
+        self.0[key as usize % PASSED_KEY_GROUPS] > ticket
+    }
 }
 
 impl WideClaim {
+    pub const ALL_KEYS: Self = Self::AllOf(WriteReach::Everything);
     /// No wide claim has a higher hash. A key that happened to have such a low one would only wait more often.
     const MAX_HASH: u64 = (1 << 16) - 1;
 
     pub fn hash(self) -> u64 {
-        let (Self::AllOf(reach) | Self::SomeOf(reach)) = self;
+        let (Self::AllOf(reach) | Self::SomeOf(reach)) = self else { return Self::MAX_HASH };
         let number = match reach {
             WriteReach::Slot(HashSlot(slot)) => slot,
             WriteReach::Everything => HashSlot::COUNT,
@@ -47,7 +86,7 @@ impl WideClaim {
     }
 
     /// The hashes of the claims that have some key in common with `reach`.
-    pub fn overlapping(reach: WriteReach) -> [u64; 2] {
-        [Self::SomeOf(reach).hash(), Self::AllOf(WriteReach::Everything).hash()]
+    pub fn overlapping(reach: WriteReach) -> [u64; 3] {
+        [Self::SomeOf(reach), Self::ALL_KEYS, Self::GivenWay].map(Self::hash)
     }
 }

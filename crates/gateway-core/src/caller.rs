@@ -1,11 +1,12 @@
 //! Sends one client's requests to their nodes, and follows redirections and failovers for it. `part` and `retries`
 //! decide what is sent again, and when.
 
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::atomic::Ordering;
-use std::task::Poll;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,7 +20,7 @@ use crate::budget::{Account, Holding};
 use crate::deliveries::AnsweredMessages;
 use crate::frames;
 use crate::hangup::{ClientStatus, MIN_WAIT, Presence};
-use crate::left_writes::{LeftClaims, SLOW_TIME};
+use crate::left_writes::{Claims, LeftClaims};
 use crate::link::{Link, LinkFailure, LinkUse, PendingReplies, Replies};
 use crate::nodes::{Address, LinkPool, Nodes};
 use crate::pacing::{Pace, choose_parts};
@@ -38,7 +39,7 @@ use crate::tickets::TicketIssuer;
 const MAP_AGE_AFTER_MOVE: Duration = Duration::from_millis(100);
 /// A write whose client has given up is stopped only once it has been unanswered for this long. That resets its link,
 /// which must not happen to a sound one that is full of other clients' writes.
-pub const WRITE_PATIENCE: Duration = Duration::from_millis(100);
+const WRITE_PATIENCE: Duration = Duration::from_millis(100);
 /// The same for a blocking pop, whose element would be lost if it has been popped already.
 const POP_PATIENCE: Duration = Duration::from_secs(1);
 /// A try that has ended within this time need not be taken off a blocking command's timeout.
@@ -82,6 +83,8 @@ pub struct Caller {
     pub later_shares: Vec<Bytes>,
     /// When the running call was first tried, if it has had to be tried again.
     first_tried_at: Option<MonoTime>,
+    /// Whether the running call has been refused, or one of its links has stalled.
+    has_met_fault: Cell<bool>,
     has_written: bool,
     must_close: bool,
 }
@@ -119,6 +122,7 @@ impl Caller {
             blocking_link: None,
             later_shares: Vec::new(),
             first_tried_at: None,
+            has_met_fault: Cell::default(),
             has_written: false,
             must_close: false,
         }
@@ -165,20 +169,39 @@ impl Caller {
 
     /// Call this before each try. A left write that has lost its claim could undo later ones.
     fn check_claims(&self, parts: &[Part]) {
-        let Some(claims) = &*self.status.claims.borrow() else { return };
-        if parts.iter().any(|part| part.is_open() && !claims.cover(part, &self.nodes)) {
-            self.status.presence.set(Presence::GivenUp);
+        let has_lost_claim = matches!(&*self.status.claims.borrow(), Claims::Made(claims)
+            if parts.iter().any(|part| part.is_open() && !claims.cover(part)));
+        if has_lost_claim {
+            self.handle_setback();
+        }
+    }
+
+    /// A fault or a move has met the writes of a client that has hung up. No claim outlasts that, and the client may have
+    /// gone on long ago. But one that has only just written and closed must get through a slot's move.
+    fn handle_setback(&self) {
+        let (status, now) = (&self.status, self.nodes.clock.now());
+        if status.has_waited.get() || status.sent_at.get().is_none_or(|at| now - at >= MIN_WAIT) {
+            status.presence.set(Presence::GivenUp);
+        } else if status.has_claims() {
+            status.claims.replace(Claims::Unmade);
         }
     }
 
     /// The connection may stand in for one that has just been closed on slow requests, on another thread.
-    async fn follow_leavers(&mut self, parts: &[Part]) {
+    async fn begin_call(&mut self, parts: &[Part]) {
+        let Nodes { gateway, clock, .. } = &*self.nodes;
         if !self.has_written && parts.iter().any(|part| !part.is_repeatable) {
             self.has_written = true;
-            let (waiters, own) =
-                (&self.nodes.gateway.long_waiters, self.status.listing_number.get());
-            Box::pin(waiters.await_claims(own, &self.nodes.clock)).await;
+            let closed = gateway.long_waiters.closed();
+            // A client that has claims has its place behind those already.
+            if !closed.is_empty() && !self.status.has_claims() {
+                // That also takes this client off the list, so that none waits for one that waits.
+                self.status.sent_at.set(None);
+                Box::pin(gateway.long_waiters.await_claims(&closed, clock)).await;
+                self.status.excused_at.set(clock.now());
+            }
         }
+        self.status.handle_send(clock.now());
     }
 
     pub fn home(&mut self) -> Address {
@@ -205,7 +228,7 @@ impl Caller {
     /// Sends `part` over one link and no other, once. It stays open if it has not run, and could elsewhere.
     pub async fn call_over(&mut self, (node, link): &(Address, Rc<Link>), part: Part) -> Part {
         let mut parts = [part];
-        self.follow_leavers(&parts).await;
+        self.begin_call(&parts).await;
         self.check_claims(&parts);
         if self.has_given_up() && !parts[0].is_repeatable {
             let [part] = parts;
@@ -231,7 +254,7 @@ impl Caller {
 
     /// Gives each of `parts` its reply. Those of one slot run in their order.
     pub async fn call_all(&mut self, parts: &mut [Part], via: Via) {
-        self.follow_leavers(parts).await;
+        self.begin_call(parts).await;
         // A worker that has timed out in a wait asks for its next job in the same words.
         if via == Via::Shared
             && !self.has_given_up()
@@ -297,6 +320,7 @@ impl Caller {
             self.try_until_answered(parts, via).await;
         }
         self.first_tried_at = None;
+        self.has_met_fault.set(false);
         parts.iter_mut().for_each(Part::conclude);
         self.set_awaits_long_request(false);
     }
@@ -313,16 +337,15 @@ impl Caller {
         let (mut retry, mut tried_at, mut pace) = (Retry::Now, None, Pace::Batched);
         while retry != Retry::Never {
             if retry == Retry::AfterRefresh {
-                let has_waited = self.status.awaits_long_request.get() || self.status.has_claims();
                 self.set_awaits_long_request(false);
+                self.note_fault();
                 self.nodes.overload.handle_trouble(self.nodes.clock.now());
                 self.nodes.refresh(&self.pool).await;
-                // No claim outlasts a fault, and a client that has hung up may have gone on long ago. But one that
-                // writes and closes at once must get through a slot's move.
-                let now = self.nodes.clock.now();
-                let is_held_up = self.first_tried_at.is_none_or(|at| now - at >= MIN_WAIT);
-                if self.has_hung_up() && (has_waited || is_held_up) {
-                    self.status.presence.set(Presence::GivenUp);
+                match self.first_tried_at {
+                    _ if !self.has_hung_up() => {}
+                    Some(_) => self.handle_setback(),
+                    // It is a pop, whose element might reach nobody.
+                    None => self.status.presence.set(Presence::GivenUp),
                 }
             }
             self.check_claims(parts);
@@ -479,82 +502,93 @@ impl Caller {
         self.account.set(Holding::ScriptBodies, 0);
     }
 
-    /// Whether the client has hung up, and what it has left will run but has no claims.
+    /// Whether the client has hung up, and what it has left will run but has yet to make claims.
     #[inline]
     fn needs_claims(&self) -> bool {
-        self.has_hung_up()
-            && !self.has_given_up()
-            && !self.status.has_claims()
-            && self.status.socket.whole_input().is_some()
+        self.has_hung_up() && self.status.may_claim() && self.status.socket.whole_input().is_some()
+    }
+
+    fn note_fault(&self) {
+        self.has_met_fault.set(true);
+        self.status.excused_at.set(MonoTime(0));
+    }
+
+    /// Gives the replies, or nothing once `must_stop`. Meanwhile it tells the session for how long the wait has been no
+    /// fault. The session always polls this before it judges a hangup, and again after that.
+    #[inline]
+    fn poll_parts(
+        &self,
+        pending: &mut PendingReplies,
+        context: &mut Context<'_>,
+        must_stop: impl FnOnce() -> bool,
+    ) -> Poll<Option<Replies>> {
+        match pending.advanced_at() {
+            _ if self.status.awaits_long_request.get() => {
+                self.status.excused_at.set(self.nodes.clock.now())
+            }
+            Some(at) if !self.has_met_fault.get() => self.status.excused_at.set(at),
+            _ => self.note_fault(),
+        }
+        match pending.poll_receive(context) {
+            Poll::Pending if self.has_given_up() || must_stop() => Poll::Ready(None),
+            outcome => outcome.map(Some),
+        }
     }
 
     /// Returns the replies to some of `parts`. If they take long and the client hangs up, all that it has left claims its keys.
     /// [gateway-claims-left-keys]
-    async fn await_parts(
+    pub async fn await_parts(
         &self,
         parts: &[Part],
         mut pending: PendingReplies,
         later: impl Iterator<Item = &PendingReplies> + Clone,
     ) -> Replies {
-        let was_present = !self.has_hung_up();
-        // The session notices a hangup, and then polls this again.
-        let unless_left = poll_fn(|context| match pending.poll_receive(context) {
-            Poll::Pending if self.needs_claims() || self.has_given_up() => Poll::Ready(None),
-            outcome => outcome.map(Some),
-        });
-        match unless_left.await {
+        self.status.handle_send(pending.sent_at());
+        match poll_fn(|it| self.poll_parts(&mut pending, it, || self.needs_claims())).await {
             Some(replies) => replies,
-            None => Box::pin(self.await_left_parts(parts, was_present, pending, later)).await,
+            None => Box::pin(self.await_left_parts(parts, pending, later)).await,
         }
     }
 
-    /// A claim sends its key's other writers to links of their own, where those that have left would claim it in turn. So
-    /// claims are made only where they are needed, or one would start an avalanche (journal/4020).
     async fn await_left_parts(
         &self,
         parts: &[Part],
-        was_present: bool,
         mut pending: PendingReplies,
         later: impl Iterator<Item = &PendingReplies> + Clone,
     ) -> Replies {
-        let (clock, waiters) = (&self.nodes.clock, &self.nodes.gateway.long_waiters);
-        let is_long = self.status.awaits_long_request.get();
-        let began = self.first_tried_at.filter(|_| !is_long).unwrap_or(pending.sent_at());
-        let has_waited = was_present && (clock.now() - began >= SLOW_TIME);
-        let has_more = (self.status.socket.unconsumed().1 > 0) || !self.later_shares.is_empty();
-        let is_urgent = has_waited || is_long || has_more || self.has_given_up();
-        let (_leaver, slow_at) =
-            (waiters.add_leaver(), began + if is_urgent { SLOW_TIME } else { MIN_WAIT });
-        if let Some(replies) =
-            clock.until(slow_at, poll_fn(|context| pending.poll_receive(context))).await
-        {
+        let slow_at = self.status.slow_at().expect("the parts have been sent");
+        let while_quick = poll_fn(|it| self.poll_parts(&mut pending, it, || false));
+        if let Some(Some(replies)) = self.nodes.clock.until(slow_at, while_quick).await {
             return replies;
         }
-        if self.needs_claims() && (is_long || waiters.has_room_for_claims(has_waited)) {
-            self.claim_left_writes(parts).await;
-            self.check_claims(parts);
+        self.claim_left_writes(parts).await;
+        self.check_claims(parts);
+        match poll_fn(|it| self.poll_parts(&mut pending, it, || false)).await {
+            Some(replies) => replies,
+            None => self.await_replies(pending, later, WRITE_PATIENCE).await,
         }
-        self.await_replies(pending, later, WRITE_PATIENCE).await
     }
 
     /// The client has hung up. Claims the keys of the open `parts`, and those of all its input.
     pub async fn claim_left_writes(&self, parts: &[Part]) {
-        if !follows_rule(Rule::GatewayClaimsLeftKeys) {
+        if !self.nodes.gateway.long_waiters.has_room_for_claims()
+            || !follows_rule(Rule::GatewayClaimsLeftKeys)
+        {
+            self.status.claims.replace(Claims::Forgone);
             return;
         }
         let open = parts.iter().filter(|part| part.is_open()).map(|part| &part.request);
         let running = Vec::from_iter(open.chain(&self.later_shares).cloned());
-        let mut claims =
-            LeftClaims::new(self.name(), self.pool.clone(), &self.nodes.gateway.long_waiters);
+        let mut claims = LeftClaims::new(self.name(), self.nodes.clone(), self.pool.clone());
         // A silent node must not keep the writes from being stopped.
         let given_up =
             poll_fn(|_| if self.has_given_up() { Poll::Ready(()) } else { Poll::Pending });
         tokio::select! {
             biased;
             () = given_up => return,
-            () = claims.make(&running, &self.status.socket, &self.nodes) => {}
+            () = claims.make(&running, &self.status.socket) => {}
         }
-        self.status.claims.replace(Some(claims.into()));
+        self.status.claims.replace(Claims::Made(claims.into()));
     }
 
     /// The request that gives those behind it on an unshared link the place of the client's claims.
@@ -564,7 +598,7 @@ impl Caller {
 
     /// If the client gives up meanwhile, the writes among `pending` and the `later` ones are stopped once they have
     /// been unanswered for `patience`.
-    pub async fn await_replies(
+    async fn await_replies(
         &self,
         mut pending: PendingReplies,
         later: impl Iterator<Item = &PendingReplies> + Clone,

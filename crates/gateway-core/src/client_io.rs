@@ -16,7 +16,7 @@ use crate::budget::{Account, Holding};
 use crate::client_path::{ClientPath, ClientSocket, HangupTimes, PeerState};
 use crate::clock::{Clock, Sleep};
 use crate::hangup::{ClientStatus, Hangup, MIN_WAIT, Presence};
-use crate::left_writes::{LongWaiters, SLOW_TIME, WaiterListing};
+use crate::left_writes::{Claims, Leaver, LongWaiters, WaiterListing};
 use crate::nodes::Nodes;
 use crate::process::Pauses;
 use crate::resends::ForwardedWrites;
@@ -75,19 +75,9 @@ pub struct ClientIo {
     waiters: Arc<LongWaiters>,
     /// Its entry there, while its requests are slow and have no claims.
     listing: Option<WaiterListing>,
-    pipeline: PipelineStage,
-}
-
-/// How far the requests are that have come since the input last ran out.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum PipelineStage {
-    Idle,
-    /// Some have waited behind others since then.
-    Running(MonoTime),
-    /// They take long. The kernel was last asked for a hangup then.
-    Slow(MonoTime),
-    /// Their client has hung up, and they have had their claims.
-    Left,
+    leaver: Option<Leaver>,
+    /// When the kernel was last asked for a hangup behind a slow pipeline.
+    asked_at: MonoTime,
 }
 
 /// Why more input is read.
@@ -136,7 +126,8 @@ impl ClientIo {
             forwarded,
             waiters: nodes.gateway.long_waiters.clone(),
             listing: None,
-            pipeline: PipelineStage::Idle,
+            leaver: None,
+            asked_at: now,
         }
     }
 
@@ -205,64 +196,55 @@ impl ClientIo {
 
     /// Says whether requests are waiting for the cluster.
     pub fn set_working(&mut self, is_working: bool) {
-        if self.hangup.held_up_at().is_some_and(|at| at <= self.clock.now()) {
+        let now = self.clock.now();
+        if self.hangup.has_long_wait(now) {
             self.has_left_a_wait |= self.has_hung_up();
-            self.hangup.handle_held_up_answer();
-        }
-        // A whole crowd waits for one login, and would then all make claims.
-        if is_working
-            && self.is_logged_in
-            && self.has_input()
-            && (self.pipeline == PipelineStage::Idle)
-        {
-            self.pipeline = PipelineStage::Running(self.clock.now());
+            if self.hangup.is_held_up(&self.status, now) {
+                self.hangup.handle_held_up_answer();
+            }
         }
         self.update_listing();
-        self.hangup.set_working_since(is_working.then(|| self.clock.now()));
+        self.hangup.set_working_since(is_working.then_some(now));
     }
 
     /// Every request that has arrived has been answered.
     pub fn handle_input_drained(&mut self) {
         self.hangup.handle_input_drained();
-        self.pipeline = PipelineStage::Idle;
+        self.status.sent_at.set(None);
         self.update_listing();
     }
 
+    #[inline]
+    fn is_slow(&self) -> bool {
+        self.status.slow_at().is_some_and(|at| at <= self.clock.now())
+    }
+
     fn update_listing(&mut self) {
-        if let PipelineStage::Running(since) = self.pipeline
-            && (self.clock.now() - since >= SLOW_TIME)
-        {
-            self.pipeline = PipelineStage::Slow(since);
-        }
         let awaits_long_request = self.status.awaits_long_request.get();
-        let is_slow = matches!(self.pipeline, PipelineStage::Slow(_))
-            && (self.status.presence.get() != Presence::GivenUp);
-        if !(awaits_long_request || is_slow) || self.status.has_claims() {
-            if self.listing.take().is_some() {
-                self.status.listing_number.set(None);
-            }
-        } else if self.listing.is_none() && (awaits_long_request || self.waiters.has_room()) {
+        if !(awaits_long_request || self.is_slow()) || !self.status.may_claim() {
+            self.listing = None;
+        } else if self.listing.is_none()
+            && (awaits_long_request || (self.has_input() && self.waiters.has_room()))
+        {
             self.listing = self.shared_socket().map(|socket| self.waiters.list(socket));
-            self.status.listing_number.set(self.listing.as_ref().map(WaiterListing::number));
         }
     }
 
-    /// Whether the client has hung up on a slow pipeline that has no claims. The hangup may be behind unread input.
+    /// Whether the client has hung up on a slow pipeline that has yet to make claims. The hangup may be behind unread input.
     #[inline]
     pub fn has_left_slow_pipeline(&mut self) -> bool {
-        let (PipelineStage::Slow(asked_at), now) = (self.pipeline, self.clock.now()) else {
+        if !self.is_slow() || !self.has_input() || !self.status.may_claim() {
             return false;
-        };
-        match self.status.presence.get() {
-            _ if self.status.has_claims() || !self.has_input() => false,
-            Presence::GivenUp => false,
-            Presence::HungUp | Presence::HungUpLate => true,
-            Presence::Present if now - asked_at < ACKNOWLEDGEMENT_INTERVAL => false,
-            Presence::Present => {
-                self.pipeline = PipelineStage::Slow(now);
-                self.path.hangup().is_some()
-            }
         }
+        if self.status.presence.get() != Presence::Present {
+            return true;
+        }
+        let now = self.clock.now();
+        if now - self.asked_at < ACKNOWLEDGEMENT_INTERVAL {
+            return false;
+        }
+        self.asked_at = now;
+        self.path.hangup().is_some()
     }
 
     /// Reads the rest of what a client that has hung up has sent. Returns whether all of it fits.
@@ -306,7 +288,7 @@ impl ClientIo {
             (self.status.presence.get(), self.input_bytes >= READ_AHEAD_BYTES);
         let deadline = match presence {
             Presence::Present if is_backed_up && !self.must_read_on() => self.hangup.read_on_at(),
-            Presence::HungUpLate => self.hangup.held_up_at(),
+            Presence::HungUpLate => self.hangup.held_up_at(&self.status),
             _ => None,
         };
         let mut alarm = deadline.map(|deadline| self.clock.sleep_until(deadline));
@@ -318,7 +300,9 @@ impl ClientIo {
         if let Some(outcome) = transfer.await {
             return outcome;
         }
-        if presence == Presence::HungUpLate {
+        if (presence == Presence::HungUpLate)
+            && self.hangup.is_held_up(&self.status, self.clock.now())
+        {
             self.give_up();
         }
         Ok(())
@@ -345,8 +329,8 @@ impl ClientIo {
     }
 
     pub fn drop_claims(&mut self) {
-        self.status.claims.take();
-        self.pipeline = PipelineStage::Left;
+        self.status.claims.replace(Claims::Forgone);
+        self.leaver = None;
         self.update_listing();
     }
 
@@ -567,13 +551,10 @@ impl ClientIo {
             // The counts of packets mean something only from one look to the next.
             let follows_delay =
                 follows_pause || (self.next_look.is_some() && self.path.has_repeated_input());
-            let presence = self.hangup.judge(
-                now,
-                follows_delay,
-                self.status.awaits_long_request.get(),
-                matches!(self.pipeline, PipelineStage::Slow(_)),
-            );
+            let presence = self.hangup.judge(&self.status, follows_delay, now);
             self.status.presence.set(presence);
+            self.status.has_waited.set(self.is_slow());
+            self.leaver = Some(self.waiters.add_leaver());
             self.has_left_in_calm =
                 presence != Presence::GivenUp && !self.hangup.is_path_in_doubt(now);
         }

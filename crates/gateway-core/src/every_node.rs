@@ -7,7 +7,7 @@ use bytes::Bytes;
 use commands::{GatewayLinkId, Refusal, plain_cursor, slot_of};
 use resp::{RequestArgs, RespReply};
 
-use crate::caller::{Caller, Via, WRITE_PATIENCE};
+use crate::caller::{Caller, Via};
 use crate::frames::{self, error_in};
 use crate::link::{LinkFailure, Replies};
 use crate::nodes::{Address, NO_NODE};
@@ -46,11 +46,11 @@ async fn send_to_masters(
         (node, link, pending.without_first(preface.len()).closing_if_dropped(is_write))
     }));
     let mut answers = Vec::from_iter(sent.is_empty().then(|| frames::error(NO_NODE)));
-    let mut sent = sent.into_iter();
+    let (mut sent, parts) =
+        (sent.into_iter(), [Part::new(None, request.to_vec().into(), !is_write)]);
     while let Some((node, link, pending)) = sent.next() {
-        let Replies { mut replies, failure } = caller
-            .await_replies(pending, sent.as_slice().iter().map(|it| &it.2), WRITE_PATIENCE)
-            .await;
+        let Replies { mut replies, failure } =
+            caller.await_parts(&parts, pending, sent.as_slice().iter().map(|it| &it.2)).await;
         let error = match (&mut lost_links, failure) {
             (Some(lost_links), Some(LinkFailure::Lost)) => {
                 lost_links.push((node.clone(), link.id()));

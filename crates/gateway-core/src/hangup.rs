@@ -11,8 +11,9 @@
 //! So has one whose hangup comes just behind *suspect* input, which the network may have held up. The evidence is a
 //! node's: a broken path, or copies of a request.
 //!
-//! Any other hangup is no fault, and nor is a wait for a long request. Whatever such a client has sent still runs, and
-//! `left_writes` keeps that in order.
+//! A request is held up once its link has stood still for [`MIN_WAIT`], or its node has refused it for so long. Slowness
+//! is no fault, and nor is a wait for a long request. After any other hangup, whatever the client has sent still runs,
+//! and `left_writes` keeps that in order.
 //!
 //! A node also sends a byte of urgent data, to spare a half-closed client. That does not work through a load balancer
 //! (journal/1336).
@@ -24,7 +25,7 @@ use std::time::Duration;
 use cluster::MonoTime;
 use cluster::timeouts::PAUSE_THRESHOLD;
 
-use crate::left_writes::LeftClaims;
+use crate::left_writes::{Claims, SLOW_TIME};
 use crate::socket::SocketState;
 
 /// A request that takes this long is held up.
@@ -45,23 +46,47 @@ pub struct ClientStatus {
     pub presence: Cell<Presence>,
     /// Whether all its running requests are long ones, or wait for one. Such a wait is no fault.
     pub awaits_long_request: Cell<bool>,
-    /// Those of the writes that it has left.
-    pub claims: RefCell<Option<Box<LeftClaims>>>,
-    /// Its number among the [`LongWaiters`](crate::left_writes::LongWaiters), if it is listed.
-    pub listing_number: Cell<Option<u64>>,
+    /// Until when its running requests are known to have waited with no fault.
+    pub excused_at: Cell<MonoTime>,
+    /// When its pipeline was first sent to a node. A wait for a login or for others' claims comes before that. A whole
+    /// crowd has such waits together, and must not all count as slow for them.
+    pub sent_at: Cell<Option<MonoTime>>,
+    /// Whether it has hung up only once its pipeline was slow, as a client does that times out.
+    pub has_waited: Cell<bool>,
+    pub claims: RefCell<Claims>,
     /// Its socket. During a call, the input has just the requests behind that call.
     pub socket: Rc<SocketState>,
 }
 
 impl ClientStatus {
     pub fn new(socket: Rc<SocketState>) -> Self {
-        let (presence, awaits_long_request, claims, listing_number) = Default::default();
-        Self { presence, awaits_long_request, claims, listing_number, socket }
+        let (presence, awaits_long_request, excused_at, sent_at, has_waited, claims) =
+            Default::default();
+        Self { presence, awaits_long_request, excused_at, sent_at, has_waited, claims, socket }
     }
 
     #[inline]
     pub fn has_claims(&self) -> bool {
-        self.claims.borrow().is_some()
+        matches!(*self.claims.borrow(), Claims::Made(_))
+    }
+
+    /// Whether its writes will run and may yet make claims.
+    #[inline]
+    pub fn may_claim(&self) -> bool {
+        matches!(*self.claims.borrow(), Claims::Unmade)
+            && (self.presence.get() != Presence::GivenUp)
+    }
+
+    /// Some of its requests go to a node.
+    #[inline]
+    pub fn handle_send(&self, now: MonoTime) {
+        self.sent_at.update(|at| at.or(Some(now)));
+    }
+
+    /// From when its pipeline counts as slow.
+    #[inline]
+    pub fn slow_at(&self) -> Option<MonoTime> {
+        self.sent_at.get().map(|at| at + SLOW_TIME)
     }
 }
 
@@ -168,9 +193,18 @@ impl Hangup {
         self.heard_at = time;
     }
 
+    /// Whether the running requests have taken long, for whatever reason.
+    pub fn has_long_wait(&self, now: MonoTime) -> bool {
+        self.working_since.is_some_and(|since| now - since >= MIN_WAIT)
+    }
+
     /// From when the running requests count as held up.
-    pub fn held_up_at(&self) -> Option<MonoTime> {
-        self.working_since.map(|since| since + MIN_WAIT)
+    pub fn held_up_at(&self, status: &ClientStatus) -> Option<MonoTime> {
+        self.working_since.map(|since| since.max(status.excused_at.get()) + MIN_WAIT)
+    }
+
+    pub fn is_held_up(&self, status: &ClientStatus, now: MonoTime) -> bool {
+        self.held_up_at(status).is_some_and(|at| at <= now)
     }
 
     /// From when a long pipeline must be read to its end. A hangup that is already there is then found in time not to
@@ -179,22 +213,15 @@ impl Hangup {
         self.working_since.map(|since| since + MIN_WAIT / 4)
     }
 
-    /// Judges a hangup that has just been read. It `follows_delay` if the gateway or the network has held its input up. If
-    /// it `follows_slow_pipeline`, the client's silence may have been a wait only for its own requests.
-    pub fn judge(
-        &self,
-        now: MonoTime,
-        follows_delay: bool,
-        awaits_long_request: bool,
-        follows_slow_pipeline: bool,
-    ) -> Presence {
-        let is_held_up = !awaits_long_request && self.held_up_at().is_some_and(|at| at <= now);
+    /// Judges a hangup that has just been read. It `follows_delay` if the gateway or the network has held its input up.
+    pub fn judge(&self, status: &ClientStatus, follows_delay: bool, now: MonoTime) -> Presence {
+        let awaits_long_request = status.awaits_long_request.get();
+        let is_held_up = !awaits_long_request && self.is_held_up(status, now);
+        // The client's silence may have been a wait only for its own requests.
+        let has_only_been_slow = status.sent_at.get().is_some() && !self.has_been_held_up;
         if follows_delay || self.stale_until.is_some() || is_held_up || self.is_suspect {
             Presence::GivenUp
-        } else if awaits_long_request
-            || self.is_talking(now)
-            || (follows_slow_pipeline && !self.has_been_held_up)
-        {
+        } else if awaits_long_request || self.is_talking(now) || has_only_been_slow {
             Presence::HungUp
         } else {
             Presence::HungUpLate

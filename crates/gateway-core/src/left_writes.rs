@@ -2,7 +2,9 @@
 //!
 //! The gateway still holds most of a slow pipeline when its client hangs up. So it has the nodes claim all the keys that
 //! the pipeline writes, as they would for a client of their own, and then goes on with it as usual. Each node's claims
-//! belong to one link, the client's *agent*, and end with that.
+//! belong to one link, the client's *agent*.
+//!
+//! Claims only keep an order, so a client that can get none still has its writes run (journal/5050).
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,8 +22,8 @@ use rustc_hash::FxHashMap;
 use crate::client_path::{ClientSocket, PeerState};
 use crate::clock::Clock;
 use crate::frames;
-use crate::link::{Link, LinkUse};
-use crate::nodes::{Address, LinkPool, Nodes};
+use crate::link::{Link, LinkFailure, Replies};
+use crate::nodes::{ASK_VERSION, Address, LinkPool, Nodes};
 use crate::part::{LIMITS, NextTry, Part};
 use crate::socket::SocketState;
 use crate::tasks::OwnedTask;
@@ -40,20 +42,28 @@ const MAX_PASSES: usize = 3;
 /// Each new connection that writes asks the kernel about every listed client. So beyond this many, a client is listed
 /// only if it waits for a long request.
 const MAX_LISTED_PIPELINES: usize = 256;
-/// Claims take connections at the nodes, and send every other writer of their keys to a link of its own. A crowd would run
-/// out of those, and its writes would be stopped. So a client makes no claims while more than so many have left slow
-/// requests, unless it waits for a long one. The bound is lower for one that has not waited, and whose writes must run.
-/// A client with claims may count twice.
+/// Claims take connections at the nodes, and send every other writer of their keys to a link of its own. A larger crowd
+/// could run out of those. So a client makes no claims while more than so many have hung up and have requests left.
 const MAX_LEAVERS: usize = 512;
-const MAX_LEAVERS_WITH_NO_WAIT: usize = 32;
 /// How often a new connection looks whether a closed one has its claims.
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
+
+/// Whether the writes that a client has left have claims.
+#[derive(Default)]
+pub enum Claims {
+    /// They will have, if the client hangs up and they take long.
+    #[default]
+    Unmade,
+    Made(Box<LeftClaims>),
+    /// They run with none.
+    Forgone,
+}
 
 /// One client's claims at all nodes. To drop this ends them.
 pub struct LeftClaims {
     name: i64,
+    nodes: Rc<Nodes>,
     pool: Rc<LinkPool>,
-    _leaver: Leaver,
     /// Where each slot's keys have been claimed.
     owners: FxHashMap<HashSlot, Option<Address>>,
     /// Each has a task that renews its claims.
@@ -63,11 +73,13 @@ pub struct LeftClaims {
 struct Agent {
     name: i64,
     link: Rc<Link>,
-    clock: Clock,
+    nodes: Rc<Nodes>,
     /// Its place in its node's line, and the highest that its client has at any node.
     ticket: Cell<Option<i64>>,
     rank: Cell<i64>,
     trusted_until: Cell<MonoTime>,
+    /// Whether the node or the gateway has had no room for its link, which is no fault.
+    is_turned_away: Cell<bool>,
 }
 
 type KeysByNode = BTreeMap<Address, NodeKeys>;
@@ -81,33 +93,27 @@ struct NodeKeys {
 }
 
 impl LeftClaims {
-    pub fn new(name: i64, pool: Rc<LinkPool>, waiters: &LongWaiters) -> Self {
-        Self {
-            name,
-            pool,
-            _leaver: waiters.add_leaver(),
-            owners: FxHashMap::default(),
-            agents: BTreeMap::new(),
-        }
+    pub fn new(name: i64, nodes: Rc<Nodes>, pool: Rc<LinkPool>) -> Self {
+        Self { name, nodes, pool, owners: FxHashMap::default(), agents: BTreeMap::new() }
     }
 
     /// Claims the keys that `requests` write, and those of the client's whole input.
-    pub async fn make(&mut self, requests: &[Bytes], client: &SocketState, nodes: &Rc<Nodes>) {
+    pub async fn make(&mut self, requests: &[Bytes], client: &SocketState) {
         for _ in 0..MAX_PASSES {
             self.owners.clear();
             let mut keys = KeysByNode::new();
             for request in requests {
-                frames::for_each_request(request, |args| self.add_keys(args, &mut keys, nodes));
+                frames::for_each_request(request, |args| self.add_keys(args, &mut keys));
             }
-            let mut start = Some(0);
+            let (mut start, mut is_map_current) = (Some(0), true);
             while let Some(offset) = start {
-                start = self.add_input(client, offset, &mut keys, nodes);
-                self.send(std::mem::take(&mut keys), nodes).await;
+                start = self.add_input(client, offset, &mut keys);
+                is_map_current &= self.send(std::mem::take(&mut keys)).await;
             }
-            if !self.owners.is_empty() {
-                nodes.refresh(&self.pool).await;
+            if !is_map_current {
+                self.nodes.refresh(&self.pool).await;
             }
-            if self.owners.iter().all(|(slot, owner)| nodes.owner(*slot) == *owner) {
+            if self.owners.iter().all(|(slot, owner)| self.nodes.owner(*slot) == *owner) {
                 break;
             }
         }
@@ -115,11 +121,12 @@ impl LeftClaims {
         let agents = || self.agents.values().map(|(agent, _)| agent);
         let rank = agents().filter_map(|agent| agent.ticket.get()).max().unwrap_or(0);
         agents().for_each(|agent| agent.rank.set(rank));
-        join_all(agents().map(|agent| agent.renew())).await;
+        let outranked = agents().filter(|agent| agent.ticket.get().is_some_and(|it| it < rank));
+        join_all(outranked.map(|agent| agent.renew())).await;
     }
 
-    /// Whether `part` may be sent, since it is no write, or its node keeps later writes behind it.
-    pub fn cover(&self, part: &Part, nodes: &Nodes) -> bool {
+    /// Whether `part` is no write, or has lost no claim through a fault or a move.
+    pub fn cover(&self, part: &Part) -> bool {
         let slot = part.slot.filter(|_| !part.is_repeatable);
         let Some((slot, claimed_at)) = slot.and_then(|slot| self.owners.get_key_value(&slot))
         else {
@@ -127,10 +134,10 @@ impl LeftClaims {
         };
         let node = match &part.next {
             NextTry::At(node) | NextTry::Asking(node) => Some(node.clone()),
-            _ => nodes.owner(*slot),
+            _ => self.nodes.owner(*slot),
         };
         let agent = node.as_ref().and_then(|node| self.agents.get(node));
-        (node == *claimed_at) && agent.is_some_and(|(agent, _)| agent.has_claims())
+        (node == *claimed_at) && agent.is_some_and(|(agent, _)| agent.is_sound())
     }
 
     /// Adds the keys of one turn's share of the input from `start` on. Returns where the next share begins.
@@ -139,7 +146,6 @@ impl LeftClaims {
         client: &SocketState,
         start: usize,
         keys: &mut KeysByNode,
-        nodes: &Nodes,
     ) -> Option<usize> {
         let (input, mut parser) = (client.whole_input()?, RequestParser::default());
         let mut end = start;
@@ -147,13 +153,13 @@ impl LeftClaims {
             let request =
                 parser.parse(&input[end..], &mut ParseProgress::default(), LIMITS).ok()??;
             end += request.length;
-            self.add_keys(request.args, keys, nodes);
+            self.add_keys(request.args, keys);
         }
         Some(end)
     }
 
-    fn add_keys(&mut self, request: RequestArgs<'_>, keys: &mut KeysByNode, nodes: &Nodes) {
-        let (_, args) = request.split_ticket();
+    fn add_keys(&mut self, request: RequestArgs<'_>, keys: &mut KeysByNode) {
+        let (nodes, (_, args)) = (&self.nodes, request.split_ticket());
         let Some((named, reach)) = Some(args).filter(|it| !it.is_empty()).and_then(written_keys)
         else {
             return;
@@ -181,35 +187,55 @@ impl LeftClaims {
         }
     }
 
-    /// It takes at least until the next turn.
-    async fn send(&mut self, keys: KeysByNode, nodes: &Rc<Nodes>) {
+    /// Returns whether all those nodes have the gateway's map. It takes at least until the next turn.
+    async fn send(&mut self, keys: KeysByNode) -> bool {
+        let nodes = &self.nodes;
         let claim = |(node, keys): (Address, NodeKeys)| {
             let (agent, _) = self.agents.entry(node).or_insert_with_key(|node| {
-                let link = nodes.open_link(node, &self.pool, LinkUse::Own);
-                let agent = Rc::new(Agent::new(self.name, link, nodes.clock.clone()));
+                let link = nodes.unshared_link(node, &self.pool);
+                let agent = Rc::new(Agent::new(self.name, link, nodes.clone()));
                 (agent.clone(), nodes.spawner.spawn_owned(agent.keep_renewing()))
             });
             let agent = agent.clone();
             async move { agent.claim(keys).await }
         };
         let next_turn = nodes.clock.sleep(Duration::from_micros(1));
-        tokio::join!(biased; join_all(keys.into_iter().map(claim)), next_turn);
+        let (outcomes, ()) = tokio::join!(biased; join_all(keys.into_iter().map(claim)), next_turn);
+        !outcomes.contains(&false)
+    }
+}
+
+impl Drop for LeftClaims {
+    /// A link costs far more than its claims, so it is kept for the next client. A node of release 0.4.0 refuses
+    /// `RELEASE`, and ends the claims with their link.
+    fn drop(&mut self) {
+        for (node, (agent, _)) in std::mem::take(&mut self.agents) {
+            let (clock, pool) = (self.nodes.clock.clone(), self.pool.clone());
+            self.nodes.spawner.spawn(async move {
+                let release = agent.link.ask(&["STRIPEWELL", "GATEWAY", "RELEASE"]);
+                let outcome = clock.within(RENEWAL_INTERVAL, release).await;
+                if outcome.is_some_and(|it| it.replies.first() == Some(&frames::OK)) {
+                    pool.keep_spare(&node, agent.link.clone());
+                }
+            });
+        }
     }
 }
 
 impl Agent {
-    fn new(name: i64, link: Rc<Link>, clock: Clock) -> Self {
-        let (ticket, rank, trusted_until) = Default::default();
-        Self { name, link, clock, ticket, rank, trusted_until }
+    fn new(name: i64, link: Rc<Link>, nodes: Rc<Nodes>) -> Self {
+        let (ticket, rank, trusted_until, is_turned_away) = Default::default();
+        Self { name, link, nodes, ticket, rank, trusted_until, is_turned_away }
     }
 
-    fn has_claims(&self) -> bool {
-        self.link.is_usable() && (self.clock.now() < self.trusted_until.get())
+    fn is_sound(&self) -> bool {
+        self.is_turned_away.get()
+            || (self.link.is_usable() && (self.nodes.clock.now() < self.trusted_until.get()))
     }
 
     async fn keep_renewing(self: Rc<Self>) {
         while self.link.is_usable() {
-            self.clock.sleep(RENEWAL_INTERVAL).await;
+            self.nodes.clock.sleep(RENEWAL_INTERVAL).await;
             self.renew().await;
         }
     }
@@ -218,8 +244,9 @@ impl Agent {
         self.claim(NodeKeys::default()).await;
     }
 
-    /// Sends one request for each group of keys. If any fails, the agent ends.
-    async fn claim(&self, NodeKeys { mut groups, reaches }: NodeKeys) {
+    /// Sends one request for each group of keys. If any fails, the agent ends. Returns whether the node has the
+    /// gateway's map.
+    async fn claim(&self, NodeKeys { mut groups, reaches }: NodeKeys) -> bool {
         if groups.is_empty() {
             groups.push(OwnedArgs::default());
         }
@@ -237,24 +264,34 @@ impl Agent {
                 let words = words.into_iter().chain(keys.as_args().iter());
                 resp::encode_request(out, &Vec::from_iter(words));
             }
+            resp::encode_request(out, ASK_VERSION);
         };
-        let until = self.clock.now() + TRUSTED_TIME;
+        let (clock, was_usable) = (&self.nodes.clock, self.link.is_usable());
+        let until = clock.now() + TRUSTED_TIME;
         // A node of release 0.4.0 refuses `WIDEN`, and claims only the keys that are named.
-        let pending =
-            self.link.send(write, reaches.len() + groups.len(), None).without_first(reaches.len());
-        let outcome = self.clock.until(until, pending.receive()).await;
+        let pending = self.link.send(write, reaches.len() + groups.len() + 1, None);
         // Another ticket would show that the claims have lapsed in between.
         let has_same_ticket = |reply: &Bytes| {
             let ticket = frames::parse(reply).as_integer();
             self.ticket.update(|known| known.or(ticket));
             ticket.is_some() && (ticket == self.ticket.get())
         };
-        if outcome.is_some_and(|it| it.failure.is_none() && it.replies.iter().all(has_same_ticket))
-        {
-            self.trusted_until.update(|known| known.max(until));
-        } else {
-            self.link.reset();
+        match &clock.until(until, pending.without_first(reaches.len()).receive()).await {
+            Some(Replies { replies, failure: None })
+                if let [tickets @ .., version] = &replies[..]
+                    && tickets.iter().all(has_same_ticket) =>
+            {
+                self.trusted_until.update(|known| known.max(until));
+                return self.nodes.has_map_of(version);
+            }
+            Some(Replies {
+                failure: Some(LinkFailure::NotSent | LinkFailure::LoginRefused(_)),
+                ..
+            }) if was_usable && self.ticket.get().is_none() => self.is_turned_away.set(true),
+            _ => {}
         }
+        self.link.reset();
+        false
     }
 }
 
@@ -267,7 +304,7 @@ pub struct LongWaiters {
     leavers: Arc<()>,
 }
 
-/// Counts a client that has hung up on slow requests, until it is dropped.
+/// Counts a client that has hung up, until it is dropped.
 pub struct Leaver {
     _reference: Arc<()>,
 }
@@ -297,24 +334,25 @@ impl LongWaiters {
         Leaver { _reference: self.leavers.clone() }
     }
 
-    /// Whether a client may make claims. It `has_waited` if it stayed until its requests were slow.
-    pub fn has_room_for_claims(&self, has_waited: bool) -> bool {
-        let most = if has_waited { MAX_LEAVERS } else { MAX_LEAVERS_WITH_NO_WAIT };
-        Arc::strong_count(&self.leavers) <= most
+    pub fn has_room_for_claims(&self) -> bool {
+        Arc::strong_count(&self.leavers) <= MAX_LEAVERS
     }
 
     pub fn has_room(&self) -> bool {
         self.lock().sockets.len() < MAX_LISTED_PIPELINES
     }
 
-    /// Returns once those that the kernel now shows as closed have made their claims, but for the caller's `own` listing.
-    pub async fn await_claims(&self, own: Option<u64>, clock: &Clock) {
+    /// The listed clients that the kernel shows as closed.
+    pub fn closed(&self) -> Vec<u64> {
         let mut sockets = self.lock().sockets.clone();
-        sockets.retain(|&number, it| {
-            (Some(number) != own)
-                && matches!(it.peer_state(), PeerState::Finished { .. } | PeerState::Reset)
+        sockets.retain(|_, it| {
+            matches!(it.peer_state(), PeerState::Finished { .. } | PeerState::Reset)
         });
-        let closed = Vec::from_iter(sockets.into_keys());
+        sockets.into_keys().collect()
+    }
+
+    /// Returns once the `closed` clients have made their claims, or need none.
+    pub async fn await_claims(&self, closed: &[u64], clock: &Clock) {
         let deadline = clock.now() + LOCK_TIMEOUT;
         let is_listed = |number| self.lock().sockets.contains_key(number);
         while closed.iter().any(is_listed) && (clock.now() < deadline) {
@@ -324,12 +362,6 @@ impl LongWaiters {
 
     fn lock(&self) -> MutexGuard<'_, WaiterList> {
         self.list.lock().expect("a panic ends the process")
-    }
-}
-
-impl WaiterListing {
-    pub fn number(&self) -> u64 {
-        self.number
     }
 }
 

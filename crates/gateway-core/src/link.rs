@@ -18,6 +18,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use crate::budget::{Account, Holding};
 use crate::clock::Clock;
 use crate::frames::{self, OwnPing};
+use crate::hangup::MIN_WAIT;
 use crate::nodes::Nodes;
 use crate::process::Pauses;
 use crate::socket::{COPIED_BYTES, InputEnd, KEPT_BUFFER_BYTES, Socket};
@@ -138,6 +139,8 @@ struct LinkState {
     has_unsent: Notify,
     /// Since when somebody has waited without the node sending a byte.
     silent_since: Cell<Option<MonoTime>>,
+    /// When a silence of [`MIN_WAIT`] last ended.
+    stalled_until: Cell<Option<MonoTime>>,
     has_waiters: Notify,
     phase: Cell<Phase>,
     /// Whether it shuts down its sending side, once its requests have left.
@@ -336,6 +339,13 @@ impl PendingReplies {
         self.sent_at
     }
 
+    /// When the link last advanced. There is no such time if it has come out of a stall since the requests were sent.
+    pub fn advanced_at(&self) -> Option<MonoTime> {
+        let LinkState { silent_since, stalled_until, clock, .. } = &*self.link;
+        (stalled_until.get() <= Some(self.sent_at))
+            .then(|| silent_since.get().unwrap_or_else(|| clock.now()))
+    }
+
     /// Resets the link now, if that would be done for dropping these replies.
     pub fn give_up(&self) {
         if self.closes_if_dropped && self.replies.is_empty() && !self.replies.is_terminated() {
@@ -372,6 +382,7 @@ impl LinkState {
             unsent_waiters: Cell::default(),
             has_unsent: Notify::new(),
             silent_since: Cell::default(),
+            stalled_until: Cell::default(),
             has_waiters: Notify::new(),
             phase: Cell::default(),
             is_shut_down: Cell::default(),
@@ -577,7 +588,12 @@ impl LinkState {
 
     /// Returns whether to read on. A reply that is too large to hold can only be escaped by closing the link.
     fn handle_progress(&self, partial_bytes: usize) -> bool {
-        self.silent_since.update(|since| since.map(|_| self.clock.now()));
+        if let (Some(since), now) = (self.silent_since.get(), self.clock.now()) {
+            if now - since >= MIN_WAIT {
+                self.stalled_until.set(Some(now));
+            }
+            self.silent_since.set(Some(now));
+        }
         let mut waiting = self.waiting.borrow_mut();
         let Some(waiter) = waiting.front_mut().filter(|_| partial_bytes > 2 * LONG_REPLY_BYTES)
         else {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cluster::{HashSlot, MonoTime};
+use futures_util::future::select_ok;
 use rustc_hash::FxHashMap;
 
 use crate::Gateway;
@@ -15,7 +16,7 @@ use crate::clock::Clock;
 use crate::deliveries::Deliveries;
 use crate::frames;
 use crate::link::{Identity, Link, LinkFailure, LinkPlan, LinkUse, Replies};
-use crate::overload::{Overload, TROUBLED_SILENCE};
+use crate::overload::{BUSY_QUESTION_INTERVAL, Overload};
 use crate::process::{Pauses, Stop};
 use crate::random::RandomNumbers;
 use crate::shared_question::SharedQuestion;
@@ -50,7 +51,8 @@ const LOGIN_LIFETIME: Duration = Duration::from_secs(1);
 /// How often a gateway that writes asks for the time.
 const CLOCK_INTERVAL: Duration = Duration::from_secs(60);
 
-const ASK_VERSION: &[&str] = &["STRIPEWELL", "GATEWAY", "VERSION"];
+pub const ASK_VERSION: &[&str] = &["STRIPEWELL", "GATEWAY", "VERSION"];
+const ASK_BUSY: &[&str] = &["STRIPEWELL", "GATEWAY", "BUSY"];
 const ASK_TIME: &[&str] = &["STRIPEWELL", "GATEWAY", "TICKETS"];
 
 /// A node's address for clients.
@@ -83,6 +85,8 @@ pub struct Nodes {
     silent_nodes: SilentNodes,
     deliveries: RefCell<FxHashMap<Address, Weak<Deliveries>>>,
     pools: RefCell<BTreeMap<Identity, Rc<LinkPool>>>,
+    /// The login with which the gateway's last question was answered.
+    asking_pool: RefCell<Weak<LinkPool>>,
     /// When a node last refused a link that had no password.
     needed_password_at: Cell<Option<MonoTime>>,
     turn: Cell<usize>,
@@ -101,8 +105,6 @@ pub struct LinkPool {
     /// When the identity was last tried on a new link, and with what outcome.
     last_check: RefCell<Option<(MonoTime, Result<(), LinkFailure>)>>,
     check: SharedQuestion,
-    /// Whether the login was refused when it was last used for the gateway's questions.
-    is_withdrawn: Cell<bool>,
     corrections: Corrections,
 }
 
@@ -151,6 +153,7 @@ impl Nodes {
             silent_nodes: SilentNodes::default(),
             deliveries: RefCell::default(),
             pools: RefCell::default(),
+            asking_pool: RefCell::default(),
             needed_password_at: Cell::default(),
             turn: Cell::new(random.draw() as u32 as usize),
             random,
@@ -178,6 +181,11 @@ impl Nodes {
     /// Whether the map has shown `node` as an owner.
     pub fn is_known(&self, node: &Address) -> bool {
         self.masters.borrow().binary_search(node).is_ok()
+    }
+
+    /// Whether a node's reply to [`ASK_VERSION`] names the map that this thread has.
+    pub fn has_map_of(&self, version: &[u8]) -> bool {
+        self.map_version.get().is_some_and(|it| frames::parse(version).as_integer() == Some(it))
     }
 
     pub fn moves(&self) -> u64 {
@@ -268,7 +276,6 @@ impl Nodes {
                 is_open_user: Cell::default(),
                 last_check: RefCell::default(),
                 check: SharedQuestion::default(),
-                is_withdrawn: Cell::default(),
                 corrections: Corrections::default(),
             })
         });
@@ -357,8 +364,8 @@ impl Nodes {
             if nodes.has_frozen(&node, &pool, silence) {
                 return true;
             }
-            if is_shared && (silence >= TROUBLED_SILENCE) {
-                nodes.overload.handle_trouble(nodes.clock.now());
+            if is_shared && nodes.overload.handle_silence(&node, silence, nodes.clock.now()) {
+                nodes.ask_if_busy(&node, &pool);
             }
             // A blocked client's node is silent for as long as it waits, so the suspicion fades.
             nodes.check_in_background(&pool, SUSPICIOUS_REFRESH_INTERVAL.max(silence / 4));
@@ -378,6 +385,19 @@ impl Nodes {
                 on_silence: Box::new(on_silence),
             },
         ))
+    }
+
+    /// A busy node can keep a shared link waiting for as long as a failover does. One of release 0.4.0 does not say which.
+    fn ask_if_busy(self: &Rc<Self>, node: &Address, pool: &Rc<LinkPool>) {
+        let (nodes, node, pool) = (self.clone(), node.clone(), pool.clone());
+        self.spawner.spawn(async move {
+            let link = nodes.question_link(&node, &pool);
+            let outcome = nodes.clock.within(BUSY_QUESTION_INTERVAL, link.ask(ASK_BUSY)).await;
+            if let Some(Replies { replies, failure: None }) = outcome {
+                let is_busy = replies[0] == frames::integer(1);
+                nodes.overload.handle_answer(&node, is_busy, nodes.clock.now());
+            }
+        });
     }
 
     fn has_frozen(self: &Rc<Self>, node: &Address, pool: &Rc<LinkPool>, silence: Duration) -> bool {
@@ -434,11 +454,13 @@ impl Nodes {
     }
 
     async fn has_current_map(self: &Rc<Self>, pool: &Rc<LinkPool>) -> bool {
-        let Some(known) = self.map_version.get() else { return false };
+        if self.map_version.get().is_none() {
+            return false;
+        }
         let questions = [ASK_VERSION, ASK_TIME];
         let replies = self.ask_for_all(&questions, pool).await;
         let Ok([version, time]) = replies.as_deref() else { return false };
-        let is_current = frames::parse(version).as_integer() == Some(known);
+        let is_current = self.has_map_of(version);
         if is_current {
             self.handle_time(time);
         }
@@ -493,27 +515,32 @@ impl Nodes {
         }
     }
 
-    /// Asks what holds for all clients. A client outlives its password, so if the `asker`'s is refused, the other logins
-    /// are tried. A refusal is slow, so those that have had one come last (journal/4141).
+    /// Asks what holds for all clients, with the login that last did that, or else the `asker`'s. A client outlives its
+    /// password, and a refusal is slow. So if that login is refused, all the others are tried at once (journal/5056).
     async fn ask_for_all(
         self: &Rc<Self>,
         questions: &[&[&str]],
         asker: &Rc<LinkPool>,
     ) -> Result<Vec<Bytes>, LinkFailure> {
-        let is_candidate = |pool: &&Rc<LinkPool>| {
-            Rc::ptr_eq(pool, asker) || matches!(*pool.last_check.borrow(), Some((_, Ok(()))))
+        let ask_as = async |pool: Rc<LinkPool>| {
+            let replies = self.ask_any(questions, |it| self.question_link(it, &pool)).await?;
+            self.asking_pool.replace(Rc::downgrade(&pool));
+            Ok(replies)
         };
-        let mut pools = Vec::from_iter(self.pools.borrow().values().filter(is_candidate).cloned());
-        pools.sort_by_key(|pool| (pool.is_withdrawn.get(), !Rc::ptr_eq(pool, asker)));
-        for pool in pools {
-            let outcome =
-                self.ask_any(questions, |address| self.question_link(address, &pool)).await;
-            pool.is_withdrawn.set(matches!(outcome, Err(LinkFailure::LoginRefused(_))));
-            if !pool.is_withdrawn.get() {
-                return outcome;
-            }
+        let first = self.asking_pool.borrow().upgrade().unwrap_or_else(|| asker.clone());
+        let outcome = ask_as(first.clone()).await;
+        if !matches!(outcome, Err(LinkFailure::LoginRefused(_))) {
+            return outcome;
         }
-        Err(LinkFailure::NotSent)
+        let is_other = |pool: &&Rc<LinkPool>| {
+            let was_accepted = matches!(*pool.last_check.borrow(), Some((_, Ok(()))));
+            !Rc::ptr_eq(pool, &first) && (was_accepted || Rc::ptr_eq(pool, asker))
+        };
+        let others = Vec::from_iter(self.pools.borrow().values().filter(is_other).cloned());
+        if others.is_empty() {
+            return outcome;
+        }
+        Ok(select_ok(others.into_iter().map(|pool| Box::pin(ask_as(pool)))).await?.0)
     }
 
     /// Asks one node after another, until one answers or refuses the login. Nodes that are silent come last.

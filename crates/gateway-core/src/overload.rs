@@ -10,13 +10,18 @@ use std::time::Duration;
 
 use backlog::{BacklogCause, BacklogSample, Backlogs, SendingHabit, Sharing};
 use cluster::MonoTime;
+use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
 use crate::clock::Clock;
+use crate::nodes::Address;
 use crate::socket::{ConnId, SocketTable};
 
-/// A shared link that is silent for this long waits for a failover or a lock, and not for a busy node.
-pub const TROUBLED_SILENCE: Duration = Duration::from_millis(400);
+/// A shared link that is silent for this long waits for a failover, unless its node says that it is only busy.
+const TROUBLED_SILENCE: Duration = Duration::from_millis(400);
+/// How often a node is asked that, and for how long its word holds.
+pub const BUSY_QUESTION_INTERVAL: Duration = Duration::from_millis(200);
+const BUSY_TIME: Duration = Duration::from_millis(500);
 /// For this long after a sign of a failure, no queue is put down to load.
 const TROUBLE_TIME: Duration = Duration::from_millis(600);
 /// What has been forwarded can no longer be refused, so a wave takes about this long at most.
@@ -52,7 +57,15 @@ impl ClientQueue {
 pub struct Overload {
     backlogs: RefCell<Backlogs<ConnId>>,
     troubled_at: Cell<Option<MonoTime>>,
+    /// The nodes whose shared links have lately been silent.
+    quiet_nodes: RefCell<FxHashMap<Address, QuietNode>>,
     has_queue: Notify,
+}
+
+#[derive(Default)]
+struct QuietNode {
+    next_question_at: MonoTime,
+    busy_until: MonoTime,
 }
 
 impl Default for Overload {
@@ -60,6 +73,7 @@ impl Default for Overload {
         Self {
             backlogs: Backlogs::new(Sharing::None).into(),
             troubled_at: Cell::default(),
+            quiet_nodes: RefCell::default(),
             has_queue: Notify::new(),
         }
     }
@@ -73,6 +87,33 @@ impl Overload {
 
     pub fn handle_trouble(&self, now: MonoTime) {
         self.troubled_at.set(Some(now));
+    }
+
+    /// A shared link to `node` has been silent. Returns whether to ask that node if it is only busy.
+    pub fn handle_silence(&self, node: &Address, silence: Duration, now: MonoTime) -> bool {
+        let mut nodes = self.quiet_nodes.borrow_mut();
+        nodes.retain(|_, it| now < it.next_question_at + BUSY_TIME);
+        let quiet = nodes.entry(node.clone()).or_default();
+        if (silence >= TROUBLED_SILENCE) && (now >= quiet.busy_until) {
+            self.handle_trouble(now);
+        }
+        let is_due = now >= quiet.next_question_at;
+        if is_due {
+            quiet.next_question_at = now + BUSY_QUESTION_INTERVAL;
+        }
+        is_due
+    }
+
+    /// `node` has said whether its requests wait for nothing but their turn.
+    pub fn handle_answer(&self, node: &Address, is_busy: bool, now: MonoTime) {
+        if let Some(quiet) = self.quiet_nodes.borrow_mut().get_mut(node) {
+            quiet.busy_until = if is_busy { now + BUSY_TIME } else { now };
+        }
+    }
+
+    /// Whether a failure may be what the queues wait for.
+    pub fn is_troubled(&self, now: MonoTime) -> bool {
+        self.troubled_at.get().is_some_and(|at| now - at < TROUBLE_TIME)
     }
 
     /// A client has no request left, having sent `offset` bytes.
@@ -114,10 +155,12 @@ impl Overload {
     }
 
     fn survey(&self, sockets: &SocketTable, total: &AtomicUsize, now: MonoTime) {
-        let is_troubled = self.troubled_at.get().is_some_and(|at| now - at < TROUBLE_TIME);
-        let cause = if is_troubled { BacklogCause::Recovery } else { BacklogCause::Cpu };
+        let cause = if self.is_troubled(now) { BacklogCause::Recovery } else { BacklogCause::Cpu };
         let sockets = sockets.by_id.borrow();
-        let working = sockets.iter().filter(|(_, socket)| socket.queue.is_working.get());
+        // A client that has sent its last request outruns nobody, and might never learn of a refusal.
+        let working = sockets
+            .iter()
+            .filter(|(_, it)| it.queue.is_working.get() && it.whole_input().is_none());
         let samples = working.filter_map(|(&conn, socket)| {
             let ((offset, bytes), queue) = (socket.unconsumed(), &socket.queue);
             let (drains, drained_offset) = queue.drains.get();

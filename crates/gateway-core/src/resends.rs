@@ -160,11 +160,6 @@ impl ForwardedWrites {
         Self { repeats, clock, pipeline: Arc::default(), siblings: OnceCell::new() }
     }
 
-    /// Whether the client's library may send a write again that has run.
-    pub fn may_resend(&self) -> bool {
-        self.siblings.get().is_some()
-    }
-
     /// `client` is all that the client's next connection would have in common with this one.
     pub fn handle_library(&self, name: &str, client: impl Hash) {
         let Some(library) = ResendingLibrary::named(name) else { return };
@@ -236,11 +231,27 @@ impl ForwardedWrites {
         slot: HashSlot,
         is_harmless_twice: bool,
     ) -> bool {
+        self.admit_write(request, slot, is_harmless_twice, || self.handle_input(request.len()))
+    }
+
+    /// The same for a write that is about to be refused. Its error would say that it has never run.
+    pub fn admit_refusal(&self, request: &[u8], slot: HashSlot) -> bool {
+        self.admit_write(request, slot, true, || {})
+    }
+
+    #[inline]
+    fn admit_write(
+        &self,
+        request: &[u8],
+        slot: HashSlot,
+        is_harmless_twice: bool,
+        prepare: impl FnOnce(),
+    ) -> bool {
         let fingerprint = Fingerprint::of([request]);
         self.siblings.get().into_iter().for_each(|it| self.review_siblings(it, || fingerprint));
         let is_admitted = !self.repeats.has_any.load(Acquire);
         if is_admitted {
-            self.handle_input(request.len());
+            prepare();
             lock(&self.pipeline).applied.record(fingerprint, slot, !is_harmless_twice);
         }
         is_admitted

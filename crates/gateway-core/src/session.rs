@@ -8,7 +8,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use commands::{INVALID_TICKET, MAX_KEPT_READ_BYTES, NOTHING_POPPED, Route, refused_exec_error};
+use commands::{
+    INVALID_TICKET, MAX_KEPT_READ_BYTES, NOTHING_POPPED, Refusable, Route, refused_exec_error,
+};
 use resp::{OwnedArgs, ParseLimits, ParseProgress, ParsedRequest, RequestArgs, RequestParser};
 use tokio::sync::oneshot;
 
@@ -330,18 +332,17 @@ impl Session {
     }
 
     async fn claim_left_writes(&mut self) -> Result<(), Dropped> {
-        if self.io.read_to_end().await?
-            && self.nodes.gateway.long_waiters.has_room_for_claims(true)
-            && let Some(caller) = &self.commands.connection.caller
-        {
-            beside_transfers(&mut self.io, Reading::Ahead, caller.claim_left_writes(&[])).await?;
+        match &self.commands.connection.caller {
+            Some(caller) if self.io.read_to_end().await? => {
+                beside_transfers(&mut self.io, Reading::Ahead, caller.claim_left_writes(&[]))
+                    .await?
+            }
+            _ => self.io.drop_claims(),
         }
         Ok(())
     }
 
     /// Answers the first requests with `OVERLOADED`, if they have queued too long. Returns whether it has.
-    ///
-    /// That error says that nothing was changed, so it is not for a write that may be the repeat of one that has run.
     fn refuse_surplus(&mut self) -> bool {
         let Self { io, parser, progress, commands, nodes, .. } = self;
         let (conn, (offset, _)) = (io.socket().id, io.socket().state().unconsumed());
@@ -353,29 +354,24 @@ impl Session {
             return false;
         }
         *progress = ParseProgress::default();
-        let (input, mut used, mut count) = (io.input(), 0, 0);
-        let may_resend = commands.connection.forwarded.may_resend();
+        let (input, mut used, mut replies) = (io.input(), 0, Vec::new());
+        let forwarded = Some(&commands.connection.forwarded).filter(|it| it.is_needed());
         while nodes.overload.is_surplus(conn, offset + used as u64)
-            && let Ok(Some(ParsedRequest { args, length })) =
-                parser.parse(&input[used..], &mut ParseProgress::default(), LIMITS)
-            && !args.is_empty()
-            && args.split_ticket().0.is_none()
-            && let Ok(route) = commands::route(args)
-            && route.slot.is_some()
-            && is_only_forwarded(&route)
-            && (route.is_repeatable || !may_resend)
+            && let Some(refused) = Refusable::find(parser, &input[used..], forwarded.is_some())
+            && (forwarded.zip(refused.slot).filter(|_| refused.is_bare_write))
+                .is_none_or(|(forwarded, slot)| forwarded.admit_refusal(refused.input, slot))
         {
-            (used, count) = (used + length, count + 1);
+            refused.write_replies(backlog::OVERLOADED_ERROR, &mut replies);
+            used += refused.input.len();
+            self.pipeline_requests += refused.requests as usize;
         }
         drop(input);
-        if count > 0 {
+        if used > 0 {
             io.consume(used);
-            let refusal = frames::error(backlog::OVERLOADED_ERROR);
-            (0..count).for_each(|_| io.push(refusal.clone()));
-            self.pipeline_requests += count;
+            io.push(replies.into());
             nodes.overload.handle_refusals();
         }
-        count > 0
+        used > 0
     }
 
     /// Tells the surveys what the client's input now waits for.

@@ -106,6 +106,11 @@ pub fn gateway(context: &mut RequestContext, args: RequestArgs) -> CommandResult
             }
             return Ok(());
         }
+        (Some(_), 3) if verb.is_keyword("busy") => {
+            let is_busy = context.shared.pause.is_none() && context.host.is_only_busy();
+            context.reply.integer(is_busy.into());
+            return Ok(());
+        }
         (Some(_), 3) if verb.is_keyword("tickets") => {
             context.reply.integer(context.now_us.cast_signed());
             return Ok(());
@@ -114,6 +119,9 @@ pub fn gateway(context: &mut RequestContext, args: RequestArgs) -> CommandResult
             return claim(context, args);
         }
         (Some(link), 4) if verb.is_keyword("widen") && !link.is_shared => widen(context, &args[3])?,
+        (Some(_), 3) if verb.is_keyword("release") => {
+            context.shared.observers.long.locks.drop_claims(client)
+        }
         (Some(link), 4) if verb.is_keyword("for") && !link.is_shared => {
             let name = GatewayClient(args[3].integer()?);
             context.shared.observers.long.locks.set_sender(client, Some(name));
@@ -169,7 +177,7 @@ fn claim(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
             keys.add_key(key, watches);
         }
     }
-    long.locks.claim_left_keys(link, &keys.into_hashes(), now);
+    long.locks.claim_left_keys(link, keys, now);
     context.reply.integer(long.locks.appoint_agent(link, name, rank).cast_signed());
     Ok(())
 }
@@ -184,7 +192,7 @@ fn widen(context: &mut RequestContext, word: &[u8]) -> CommandResult {
     };
     let (link, now, mut keys) = (context.client, context.host.now(), LeftKeys::default());
     keys.add_reach(reach, context.session().user.as_deref().ok_or(SYNTAX)?, &COMMAND_TABLE);
-    context.shared.observers.long.locks.claim_left_keys(link, &keys.into_hashes(), now);
+    context.shared.observers.long.locks.claim_left_keys(link, keys, now);
     Ok(())
 }
 

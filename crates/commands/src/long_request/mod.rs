@@ -40,11 +40,12 @@ use crate::acl::IMPORT_USER;
 use crate::failure::{CommandFailure, CommandResult, fail};
 use crate::gateway_link::LONG_REQUEST;
 use crate::host::Hold;
-use crate::key_locks::{LOCK_RETRY_INTERVAL, LockRefusal};
+use crate::key_locks::LockRefusal;
 use crate::long_plan::{Finding, LongPlan, ScriptLock, StagedString};
 use crate::observers::TxnObservers;
 use crate::request::{CommandFlag, CommandSpec, RequestContext};
 use crate::scan_progress::ScanProgress;
+use crate::wide_claims::{OVERTAKEN, WriteReach};
 
 const STOPPING: &str = "TRYAGAIN this node is stopping; nothing was changed";
 const TOO_MANY_RESTARTS: &str = "TRYAGAIN the request's keys kept expiring, moving or being flushed while it ran; nothing was changed";
@@ -222,13 +223,20 @@ pub fn await_lock(context: &mut RequestContext, refusal: LockRefusal) -> Command
     hold_for_lock(context)
 }
 
-fn hold_for_lock(context: &mut RequestContext) -> CommandResult {
-    let now = context.host.now();
-    if context.host.hold(Hold::Lock(now + LOCK_RETRY_INTERVAL)) {
-        Err(CommandFailure::Wait)
-    } else {
-        fail(STOPPING)
+/// Stops a request that could change any key within `reach` and asks for no key's turn as it goes, unless it is behind all
+/// earlier writes there, and ahead of all later ones.
+pub fn admit_within(context: &mut RequestContext, reach: WriteReach) -> CommandResult {
+    let (client, now) = (context.client, context.host.now());
+    let locks = &mut context.shared.observers.long.locks;
+    if locks.is_overtaken_within(reach) {
+        return fail(OVERTAKEN);
     }
+    locks.refusal_within(reach, client, now).map_or(Ok(()), |it| await_lock(context, it))
+}
+
+fn hold_for_lock(context: &mut RequestContext) -> CommandResult {
+    let until = context.host.now() + context.shared.observers.long.locks.retry_interval();
+    if context.host.hold(Hold::Lock(until)) { Err(CommandFailure::Wait) } else { fail(STOPPING) }
 }
 
 /// The process's seed sets it apart from any earlier owner of the lane.

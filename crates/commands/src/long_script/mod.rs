@@ -211,13 +211,11 @@ fn begin_in(
 ) -> CommandResult {
     let (client, now, fingerprint) =
         (context.client, context.host.now(), fingerprint_of(context, args));
-    let TxnObservers { long, watches, changes, .. } = &mut context.shared.observers;
     // A fork knows of no claims, so it must not begin ahead of any write that a client has left in its slot.
-    if let Some(slot) = slot
-        && let Some(refusal) = long.locks.refusal_within(WriteReach::Slot(slot), client, now)
-    {
-        return long_request::await_lock(context, refusal);
+    if let Some(slot) = slot {
+        long_request::admit_within(context, WriteReach::Slot(slot))?;
     }
+    let TxnObservers { long, watches, changes, .. } = &mut context.shared.observers;
     // The slot comes first, so that a crowd on one slot takes only one place in the line for the node.
     let slot_locks =
         slot.into_iter().flat_map(|slot| [ScriptLock::Slot(slot), ScriptLock::Readers(slot)]);

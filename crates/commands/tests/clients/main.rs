@@ -24,6 +24,7 @@ mod long_scripts;
 mod lookahead;
 mod meter;
 mod progress;
+mod refusals;
 mod replication;
 mod request_ends;
 mod requests;

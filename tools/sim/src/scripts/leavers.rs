@@ -43,9 +43,18 @@ struct Leaver {
     uses_gateway: [bool; 2],
 }
 
-fn send(world: &mut World, client: DirectClient, requests: &str, tag: &str, value: &str) {
+pub fn send(world: &mut World, client: DirectClient, requests: &str, tag: &str, value: &str) {
     let requests = requests.replace('@', tag).replace("$value", value);
     client.send_pipeline(world, requests.split("; ").map(|it| Vec::from_iter(it.split(' '))));
+}
+
+/// Sends a pipeline that is longer than the socket's buffer.
+pub fn send_all(world: &mut World, client: DirectClient, pipeline: &str) {
+    let mut rest = pipeline.as_bytes();
+    while !rest.is_empty() {
+        rest = &rest[world.network.write(client.socket, rest)..];
+        world.wait(1);
+    }
 }
 
 impl Leaver {
@@ -205,12 +214,7 @@ fn a_closed_client_s_pipeline_runs_however_long_that_takes() {
         millis(60),
         millis(9000),
     ));
-    let pipeline = format!("INCR {count}\r\n").repeat(40_000);
-    let mut rest = pipeline.as_bytes();
-    while !rest.is_empty() {
-        rest = &rest[world.network.write(client.socket, rest)..];
-        world.wait(1);
-    }
+    send_all(&mut world, client, &format!("INCR {count}\r\n").repeat(40_000));
     world.wait(70);
     client.hang_up(&mut world);
     world.wait(5);
@@ -305,38 +309,4 @@ fn known_bug_a_write_that_a_short_outage_has_held_up_undoes_a_later_one() {
     world.wait(2000);
     let value = later.ask(&mut world, &["GET", &key]);
     assert_eq!(value, "$3\r\nnew\r\n", "a left write has undone a later one");
-}
-
-#[test]
-#[should_panic(expected = "a stranger's write is held up")]
-fn known_bug_a_left_script_with_no_key_holds_up_the_writes_of_other_nodes() {
-    let (mut world, boards) = distant_cluster_with_a_board();
-    world.add_gateway();
-    let far_key = world.key_at(1);
-    let stranger = DirectClient::connect(&mut world, &far_key);
-    let leaver = DirectClient::connect_to(&mut world, ActorId::GATEWAY);
-    let steps = ["MULTI; INCR @:steps; EXEC"; 200].join("; ");
-    send(&mut world, leaver, &format!("{steps}; EVAL return(1) 0"), &boards[0], "");
-    world.wait(30);
-    leaver.hang_up(&mut world);
-    world.wait(100);
-    stranger.send_and_forget(&mut world, &["SET", &far_key, "x"]);
-    world.wait(500);
-    assert_eq!(stranger.take_replies(&mut world), "+OK\r\n", "a stranger's write is held up");
-}
-
-#[test]
-#[should_panic(expected = "the rest of the pipeline is dropped")]
-fn known_bug_a_closed_client_s_pipeline_is_cut_off_at_a_gateway_if_a_wave_is_slow() {
-    let (mut world, [board, _]) = distant_cluster_with_a_board();
-    world.add_gateway();
-    let leaver = DirectClient::connect_to(&mut world, ActorId::GATEWAY);
-    let (from, to) = (vec![world.holder(0)], vec![ActorId::GATEWAY]);
-    world.inject(Fault::Delay(from, to, millis(250), millis(2000)));
-    send(&mut world, leaver, &["MULTI; INCR @:steps; EXEC"; 3].join("; "), &board, "");
-    world.wait(220);
-    leaver.hang_up(&mut world);
-    world.wait(3000);
-    let steps = call(&mut world, &board, &format!("INCR {board}:steps"));
-    assert_eq!(steps, ":4", "the rest of the pipeline is dropped");
 }

@@ -33,6 +33,7 @@ mod large_sick_hosts;
 mod lasting_gaps;
 mod late_changes;
 mod leavers;
+mod left_crowds;
 mod left_writes;
 mod long_requests;
 mod long_scripts;

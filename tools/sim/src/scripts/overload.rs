@@ -425,6 +425,35 @@ fn a_gateway_refuses_what_outruns_a_node_and_applies_none_of_that() {
 }
 
 #[test]
+fn a_gateway_refuses_every_kind_of_request_that_outruns_a_node() {
+    for (library, write) in [
+        ("none", "MULTI\r\nINCR @\r\nEXEC\r\n"),
+        ("none", "ONCE TICKET INCR @\r\n"),
+        ("redis-py", "INCR @\r\n"),
+    ] {
+        let mut crowd = Crowd::new(Shortage::Cpu, false);
+        let (sockets, tags) = crowd.connect_through_gateway(8);
+        let first_number = crate::time::unix_us(crowd.world.network.now);
+        let (replies, _) = exchange(&mut crowd.world, &sockets, 6500, |ms| {
+            let round = |(nth, tag): (usize, &String)| {
+                let ticket = format!("{:x}.{:x}.0.0", nth + 1, first_number + 1000 * ms as u64);
+                let write = write.replace('@', &format!("{tag}count")).replace("TICKET", &ticket);
+                let name =
+                    format!("CLIENT SETINFO LIB-NAME {library}\r\n").repeat((ms == 0).into());
+                (nth, format!("{name}{write}GET {tag}value\r\n"))
+            };
+            tags.iter().enumerate().filter(|_| (ms < 4000) && (ms % 8 == 0)).map(round).collect()
+        });
+        for replies in replies {
+            let counts = Vec::from_iter(replies.lines().filter(|it| it.starts_with(':')));
+            assert!(counts.iter().zip(1..).all(|(reply, count)| *reply == format!(":{count}")));
+            let answers = counts.len() + replies.matches("$1000").count();
+            assert_eq!(answers + replies.matches("-OVERLOADED").count(), 1000, "{write:?} waits");
+        }
+    }
+}
+
+#[test]
 fn a_gateway_refuses_nothing_that_has_queued_behind_a_failover() {
     for (power, pause_ms) in [(Some(MachineState::PoweredOff), 0), (None, 400), (None, 2500)] {
         let mut crowd = Crowd::new(Shortage::Cpu, false);

@@ -314,8 +314,7 @@ fn known_bug_redisson_is_asked_to_go_to_the_node_that_it_was_moved_to() {
 }
 
 #[test]
-#[should_panic(expected = "the watch has stayed")]
-fn known_bug_a_watch_that_is_refused_stays_on_its_connection() {
+fn a_watch_that_is_refused_is_not_in_force() {
     let mut world = calm_cluster();
     let [writer, watcher] = [(); 2].map(|()| connect(&mut world, "any"));
     assert_eq!(exchange(&mut world, writer, "INCR @a", 50), ":1");
@@ -325,4 +324,16 @@ fn known_bug_a_watch_that_is_refused_stays_on_its_connection() {
     exchange(&mut world, writer, "INCR @a", 50);
     let replies = exchange(&mut world, watcher, "MULTI; INCR @b; EXEC", 50);
     assert_eq!(replies, "+OK +QUEUED *1 :1", "the watch has stayed");
+}
+
+#[test]
+fn a_watch_that_is_refused_ends_no_earlier_one() {
+    let mut world = calm_cluster();
+    let [writer, watcher] = [(); 2].map(|()| connect(&mut world, "any"));
+    assert_eq!(exchange(&mut world, watcher, "WATCH @b", 50), "+OK");
+    stall_parity(&mut world, 4000);
+    assert_eq!(exchange(&mut world, writer, "INCR @a", 5), "");
+    assert_eq!(exchange(&mut world, watcher, "WATCH @a", 6000), "-TRYAGAIN");
+    exchange(&mut world, writer, "INCR @b", 50);
+    assert_eq!(exchange(&mut world, watcher, "MULTI; INCR @b; EXEC", 50), "+OK +QUEUED *-1");
 }

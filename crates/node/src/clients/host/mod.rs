@@ -304,6 +304,13 @@ impl CommandHost for RequestAttempt<'_, '_, '_> {
         }
     }
 
+    fn is_only_busy(&self) -> bool {
+        let lanes = &*self.node.lanes;
+        self.admission.is_some()
+            && !self.stuck_lanes.awaits_verdict
+            && !lanes.data_lanes().any(|(lane, _)| lanes.lacks_pages(lane))
+    }
+
     fn owed_nodes(&self) -> Vec<NodeId> {
         self.messaging.broker.owed_nodes()
     }

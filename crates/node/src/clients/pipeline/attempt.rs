@@ -80,6 +80,9 @@ impl RequestPipeline {
             if request.is_watch() || (!self.input.has_served_request && (consumed < input.len())) {
                 self.prevent_resend(before, runner);
             }
+            if request.is_watch() {
+                self.replies.handle_watch(before, runner.engine.has_lone_watch(self.client));
+            }
             self.charge_wait(input.len(), turn.since, now);
         }
         if let StepResult::Answered { .. } | StepResult::Close = step {
@@ -223,8 +226,8 @@ impl RequestPipeline {
     #[inline(always)]
     pub(super) fn charge_wait(&mut self, input_bytes: usize, since: MonoTime, now: MonoTime) {
         let Some(reason) = self.wait_reason() else { return };
-        self.holds.waited += now - since;
         if !reason.is_backpressure() {
+            self.holds.waited += now - since;
             let offsets = self.input.consumed_bytes..self.input.consumed_bytes + input_bytes as u64;
             self.holds.budget.handle_wait(offsets, now - since);
         }

@@ -21,7 +21,7 @@ pub struct PipelineHolds {
     pub early_at: MonoTime,
     /// Since when `CLIENT PAUSE` has held the first request.
     pub paused_since: Option<MonoTime>,
-    /// How long the answered requests have waited in all, since the input last ran out.
+    /// How long the answered requests have waited in all since the input last ran out, but for backpressure.
     pub waited: Duration,
 }
 

@@ -150,7 +150,7 @@ impl RequestPipeline {
         self.guard.hung_up_at = Some(now);
         if self.is_slow_by_design() {
             self.guard.presence.excuse_wait(now);
-        } else if (self.holds.waited < MIN_PATIENCE) && !runner.admission.is_engaged() {
+        } else if (self.holds.waited < MIN_PATIENCE) && !runner.admission.is_overloaded() {
             // For as long as the pipeline has advanced, its client has waited only for its own requests.
             let oldest = self.replies.held_since().unwrap_or(now);
             self.guard.presence.excuse_wait(self.input.advanced_at.min(oldest));

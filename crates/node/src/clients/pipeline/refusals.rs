@@ -1,7 +1,8 @@
 //! The node's side of [the short way for refusals](commands::CommandEngine::step_refusals).
 
+use client_guard::Fingerprint;
 use cluster::MonoTime;
-use commands::{RefusalTerms, StepResult};
+use commands::{Refusable, RefusalTerms, StepResult};
 
 use super::RequestPipeline;
 use crate::clients::host::OVERLOADED_ERROR;
@@ -33,11 +34,24 @@ impl RequestPipeline {
         let terms = RefusalTerms {
             error: OVERLOADED_ERROR,
             slot: surplus.slot,
-            includes_writes: !self.guard.applied.is_kept(),
+            guards_writes: self.guard.applied.is_kept(),
+        };
+        // The error says that nothing was changed, so it is not for a write that may repeat one that has run.
+        let applied = &mut self.guard.applied;
+        let expects_repeats = !runner.guard.abandoned.is_empty() || applied.has_refused_repeat();
+        let may_refuse_write = |write: &Refusable<'_>| {
+            let slot = write.slot.filter(|_| !expects_repeats && !write.is_transaction());
+            slot.map(|slot| applied.record(Fingerprint::of_request(write.input), slot, false))
+                .is_some()
         };
         let (before, refused) = (self.replies.len(), &input[..input.len().min(surplus.bytes)]);
-        let (consumed, count) =
-            runner.engine.step_refusals(self.client, refused, terms, self.replies.tail_mut());
+        let (consumed, count) = runner.engine.step_refusals(
+            self.client,
+            refused,
+            terms,
+            may_refuse_write,
+            self.replies.tail_mut(),
+        );
         if count > 0 {
             self.replies.finish(self.replies.len() - before, now);
             self.holds.handle_step(StepResult::Answered { consumed }, false, input.len(), now);
