@@ -1,6 +1,6 @@
 //! The stripes that take writes without some of their nodes, because others record what those miss.
 
-use cluster::{ClusterMap, NodeStats, RecordingLimit, Stripe};
+use cluster::{ClusterMap, Layer, MemberState, NodeStats, Recording, RecordingLimit, Stripe};
 use serde::{Deserialize, Serialize};
 
 use crate::{format, pluralize};
@@ -45,7 +45,11 @@ impl RecordingStatus {
         )
     }
 
-    pub(crate) fn warning(&self, map: &ClusterMap) -> Option<String> {
+    pub(crate) fn warnings(&self, map: &ClusterMap) -> impl Iterator<Item = String> + use<> {
+        self.warning_of_limit(map).into_iter().chain(warning_of_single_copies(map))
+    }
+
+    fn warning_of_limit(&self, map: &ClusterMap) -> Option<String> {
         let remedy = match map.settings.recording_limit {
             RecordingLimit::Promise => {
                 "`stripewell set lost-rack record-all` lets them use all the memory that they have"
@@ -60,4 +64,26 @@ impl RecordingStatus {
             )
         })
     }
+}
+
+/// Tells of the recordings that one more failure could take.
+fn warning_of_single_copies(map: &ClusterMap) -> Option<String> {
+    let is_single = |layer: &Layer| {
+        let is_up = |node| map.members[&node].state == MemberState::Up;
+        layer.recorded.is_some() && layer.keepers().filter(|it| is_up(it.node)).count() == 1
+    };
+    let has_single = |stripe: &&Stripe| {
+        stripe.provisional_places().any(|place| stripe.stack(place).iter().any(is_single))
+    };
+    let count = map.stripes.iter().filter(has_single).count();
+    let outlook = match map.settings.cluster_version >= Recording::COPIED_SINCE {
+        true => "They are copied again within seconds, if the map can change and a node has room",
+        false => "They are copied again only at cluster version 5",
+    };
+    (count > 0).then(|| {
+        format!(
+            "In {}, only one node that is up has the changes that a missing host needs. {outlook}.",
+            pluralize(count, "stripe")
+        )
+    })
 }

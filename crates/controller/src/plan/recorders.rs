@@ -55,17 +55,16 @@ impl Placement {
         Some(chosen)
     }
 
-    /// The node for a further copy of a recording of `bytes`, beside those on the `present` nodes.
+    /// The node for a further copy of a recording, beside those on the `present` nodes.
     pub(super) fn copy_target(
         &self,
         lane: LaneId,
         stripe: &Stripe,
         present: &[NodeId],
-        bytes: u64,
+        has_room: impl Fn(&MemberLoad) -> bool,
         must_be_wide: bool,
     ) -> Option<NodeId> {
         let exposure = self.exposure(lane, stripe);
-        let has_room = |it: &MemberLoad| it.room_bytes > bytes;
         let is_the_last = |it: &MemberLoad| {
             let hosts = present.iter().map(|&node| self.member_load(node).host);
             !must_be_wide && exposure.admits(hosts.chain([it.host]))

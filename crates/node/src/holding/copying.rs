@@ -30,7 +30,7 @@ impl Holding {
             Some((id, origin, stripe.epoch, source))
         });
         let Some((id, origin, epoch, source)) = next else { return };
-        if self.room_for_recordings(lanes) == 0 {
+        if !self.has_room_to_copy(lanes) {
             return;
         }
         let from = LaneAddress { place: id.place, incarnation: origin.0 };
@@ -51,11 +51,16 @@ impl Holding {
         state: CatchUp,
     ) {
         self.recount_reservations(lanes);
-        if state == CatchUp::Pending && self.room_for_recordings(lanes) > 0 {
+        if state == CatchUp::Pending && self.has_room_to_copy(lanes) {
             return;
         }
         self.dormant.get_mut(id, origin).into_iter().for_each(|kept| kept.returning = None);
         self.heartbeat_due |= state == CatchUp::Finished;
         self.copy_next_recording(lanes, map);
+    }
+
+    /// The controllers give a copy to another node well before this fails.
+    fn has_room_to_copy(&self, lanes: &LaneTable) -> bool {
+        self.room_bytes(lanes) != Some(0)
     }
 }

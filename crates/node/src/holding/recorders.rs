@@ -40,16 +40,11 @@ impl Holding {
                     + lengths / RECORDED_SHARE_DIVISOR
             }
         };
-        let room_bytes = self.room_for_recordings(lanes);
-        let left_bytes = budget_bytes.saturating_sub(recorded_bytes).min(room_bytes);
-        lanes.reservations_mut().set_room_to_record(left_bytes);
-    }
-
-    /// How much of the node's room recordings could still take, whatever their budget.
-    pub(super) fn room_for_recordings(&self, lanes: &LaneTable) -> u64 {
-        self.room_bytes(lanes).map_or(u64::MAX, |room_bytes| {
+        let room_bytes = self.room_bytes(lanes).map_or(u64::MAX, |room_bytes| {
             let all_bytes = room_bytes + lanes.reservations().total_bytes();
             probes::bound(room_bytes.saturating_sub(all_bytes / FREE_ROOM_DIVISOR))
-        })
+        });
+        let left_bytes = budget_bytes.saturating_sub(recorded_bytes).min(room_bytes);
+        lanes.reservations_mut().set_room_to_record(left_bytes);
     }
 }

@@ -13,6 +13,7 @@ use crate::faults::Fault;
 use crate::network::MachineState;
 use crate::rng::SimRng;
 use crate::scenario::Scenario;
+use crate::state_dirs::Filler;
 use crate::time::millis;
 use crate::world::World;
 use crate::zone_outage::FurtherLoss;
@@ -456,6 +457,71 @@ fn a_copy_of_a_recording_outlasts_restarts_and_pauses() {
         let second = (1..3).map(|rack| zone(&world, rack)).find(|it| it.contains(&left)).unwrap();
         assert_outlasts(world, &absent, &second, "outage");
     });
+}
+
+#[test]
+fn the_status_warns_of_a_recording_with_one_copy_until_that_is_copied() {
+    let (mut world, _) = outage_of_one_stripe();
+    let is_warned =
+        |it: &mut World| it.ask_status().warnings.iter().any(|it| it.contains("only one node"));
+    assert!(!is_warned(&mut world));
+    world.end_all(&recorders(&world)[..1], MachineState::PoweredOff);
+    world.wait(2000);
+    assert!(is_warned(&mut world));
+    world.wait(4000);
+    assert!(!is_warned(&mut world));
+}
+
+/// Hosts stop until the first zone is one short of a stripe, and the others have none to spare. Then any m fail.
+#[test]
+fn hosts_that_stop_one_by_one_beside_recordings_are_rebuilt_under_load() {
+    play_seeds(0..6, |seed| {
+        let (code, hosts, m) = [("4+2", 9, 2), ("6+3", 15, 3)][seed as usize % 2];
+        let mut world = cluster(code, hosts, |it| {
+            (it.layout.racks, it.layout.stripes, it.keeps_lanes) = (Some(3), 4, true);
+        });
+        world.rng = SimRng::new(seed);
+        write_all_lanes(&mut world, "before");
+        let mut zones = [0, 1, 2].map(|rack| zone(&world, rack));
+        zones.iter_mut().for_each(|it| world.rng.shuffle(it));
+        let mut absent = zones[0].split_off(m - 1);
+        world.set_load_level(LoadLevel::Steady);
+        world.end_all(&absent, MachineState::Stopped);
+        world.wait(2000);
+        for rack in [1, 2].repeat(m - 1) {
+            absent.extend(zones[rack].pop());
+            world.end_all(&absent[absent.len() - 1..], MachineState::Stopped);
+            world.wait(7000);
+        }
+        let map = world.map();
+        let is_rebuilt =
+            |it: &cluster::Stripe| it.placed().filter(|it| it.1.whole).count() == 3 * m - 1;
+        assert!(map.stripes.iter().all(is_rebuilt), "a recording has barred an heir");
+        let mut living = world.nodes_except(&absent);
+        world.rng.shuffle(&mut living);
+        assert_outlasts(world, &absent, &living[..m], "before");
+    });
+}
+
+#[test]
+fn a_copy_whose_node_runs_out_of_room_is_made_elsewhere() {
+    let (mut world, absent) = outage_of_one_stripe();
+    let [lost, left] = recorders(&world);
+    let target = |it: &World| {
+        let map = it.map();
+        map.stripes[0].planned_copies().next().map(|(copy, _)| NodeAddress::of(copy.node, &map))
+    };
+    world.end_all(&[lost], MachineState::PoweredOff);
+    world.wait_until(|it| target(it).is_some());
+    let full = target(&world).unwrap();
+    world.inject(Fault::FillTmpfs(full, Some(Filler::Leaving(0))));
+    world.wait(6000);
+    assert_eq!(target(&world), None, "the copy still waits");
+    let map = world.map();
+    assert!(map.stripes[0].layer_copies().all(|it| NodeAddress::of(it.node, &map) != full));
+    world.inject(Fault::FillTmpfs(full, None));
+    let second = (1..3).map(|rack| zone(&world, rack)).find(|it| it.contains(&left)).unwrap();
+    assert_outlasts(world, &absent, &second, "outage");
 }
 
 /// The copies that are made meanwhile are dropped again.

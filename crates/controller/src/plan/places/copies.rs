@@ -15,9 +15,14 @@ use probes::{RarePath, reach};
 use super::PlacePlanner;
 use crate::plan::Liveness;
 use crate::plan::domains::RackId;
+use crate::plan::placement::MemberLoad;
 
 /// A node that has been away for less than this may only be restarting, so no recording is copied for its sake.
 const COPY_DELAY: Duration = Duration::from_secs(3);
+
+/// A node is given a copy only if that leaves one part in this many of its room free, as its recorders do. The copy is
+/// given up if the node fills half of that all the same.
+const FREE_ROOM_DIVISOR: u64 = 16;
 
 impl PlacePlanner<'_> {
     /// Takes the next step for each of a place's recordings that have ended.
@@ -82,6 +87,8 @@ impl PlacePlanner<'_> {
         let is_under_way = |it: &PlannedCopy| {
             self.is_present(it.target.node)
                 && !self.input.is_stopping(it.target.node)
+                && (self.input.lane_room(it.target.node))
+                    .is_none_or(|(all, free)| free > all / FREE_ROOM_DIVISOR / 2)
                 && present.iter().any(|copy| copy.origin == it.source)
         };
         let planned = layer.planned_copy().filter(is_under_way);
@@ -180,8 +187,13 @@ impl PlacePlanner<'_> {
         let bytes = self.input.layer_bytes(source.node, lane, source.origin);
         let nodes = Vec::from_iter(present.iter().map(|it| it.node));
         let stripe = self.with_present_copies(lane.stripe);
+        let input = self.input;
+        let has_room = |it: &MemberLoad| {
+            let all_bytes = input.lane_room(it.node).map_or(0, |(all, _)| all);
+            it.room_bytes > bytes + all_bytes / FREE_ROOM_DIVISOR
+        };
         let placement = self.placement().0;
-        let node = placement.copy_target(lane, &stripe, &nodes, bytes, must_be_wide)?;
+        let node = placement.copy_target(lane, &stripe, &nodes, has_room, must_be_wide)?;
         placement.record_copy(node, lane, bytes);
         Some(PlannedCopy { target: Recorder { node, origin }, source: source.origin })
     }

@@ -52,13 +52,15 @@ impl LaneHistory {
         }
     }
 
-    /// A directory with the absent holder of `place` and both its recorders.
-    fn outage(&self, place: u8) -> TempDir {
+    /// A directory with the absent holder of `place` and so many of its recorders.
+    fn outage(&self, place: u8, recorder_count: usize) -> TempDir {
         let (path, mut dir) = new_dir();
         let mut io = TestIo::default();
         io.buffers.undo = dir.take_undo_log();
-        let [holder, recorders @ ..] = ORIGINS
-            .map(|origin| dir.create_lane(LaneLabel { place, origin, ..label(OWNER) }).unwrap());
+        let mut create =
+            |origin| dir.create_lane(LaneLabel { place, origin, ..label(OWNER) }).unwrap();
+        let holder = create(ORIGINS[0]);
+        let recorders = Vec::from_iter(ORIGINS[1..=recorder_count].iter().copied().map(create));
         let config = config(OWNER);
         self.align(holder.begin(place, true, &config), &[(0, HOLDER_TAIL.1), HOLDER_TAIL], &mut io);
         for (recorder, [seam, tail]) in recorders.into_iter().zip(RECORDED) {
@@ -106,7 +108,7 @@ const ALL_REPLIES: usize = 100;
 fn switch_after_each_reply(is_killed: bool) {
     let history = LaneHistory::new();
     for (place, first) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
-        let (path, second) = (history.outage(place), 1 - first);
+        let (path, second) = (history.outage(place, 2), 1 - first);
         let (path, outage) = (path.path(), Snapshot::of(path.path()));
         let finish_with = |turns: &[(usize, usize)]| {
             let (mut holder, state) = take_in(path, turns);
@@ -145,4 +147,60 @@ fn a_return_goes_on_from_the_other_recorder_after_any_reply_or_store() {
 fn a_return_that_does_not_realign_with_the_other_recorder_mixes_two_ages() {
     probes::plant_bug(Some(probes::Rule::RealignWithTwin));
     switch_after_each_reply(false);
+}
+
+/// Opens a directory that has one recorder, and copies that in place of the second.
+fn copy_the_recording(path: &Path, place: u8) {
+    let (mut dir, mut recovered) = StateDir::open(path, GEOMETRY, BOOT).unwrap();
+    let (_, source) = recovered.lanes.iter_mut().find(|(_, it)| it.is_recorder()).unwrap();
+    let mut io = TestIo::default();
+    io.buffers.undo = dir.take_undo_log();
+    let copy = dir.create_lane(LaneLabel { place, origin: ORIGINS[2], ..label(OWNER) }).unwrap();
+    let mut copy = copy.begin_copy_of_recording(place, &config(OWNER));
+    let keeper = HolderId { node: 2, place, incarnation: Incarnation(ORIGINS[1]) };
+    let layers = [LayerSource { keeper, recording: Some(keeper.incarnation) }];
+    copy.catch_up(&layers, &mut io);
+    while let Some(bytes) = io.sent[usize::from(place)].pop() {
+        let message = postcard::from_bytes(&bytes).unwrap();
+        assert!(
+            copy.is_unfinished_copy()
+                && copy.make_room_for(&message, &layers, &mut io.buffers.undo)
+        );
+        match message {
+            LaneMessage::ToLayer(request) => _ = source.answer(keeper, request, &mut io),
+            LaneMessage::FromLayer(reply) => _ = copy.take_in(keeper, reply, &layers, &mut io),
+            other => panic!("{other:?}"),
+        }
+    }
+    assert_eq!(copy.changed_bytes(), source.changed_bytes());
+}
+
+#[test]
+fn a_copy_of_a_recording_that_is_killed_at_any_store_is_unfinished_or_as_good_as_its_source() {
+    let history = LaneHistory::new();
+    for place in [0, 1] {
+        let path = history.outage(place, 1);
+        let path = path.path();
+        let mut states = at_each_crash_point(path, || copy_the_recording(path, place));
+        states.push(Snapshot::of(path));
+        let mut finished_count = 0;
+        for state in &states {
+            state.put_back(path);
+            let lanes = StateDir::open(path, GEOMETRY, BOOT).unwrap().1.lanes;
+            let is_finished = |(label, it): &(LaneLabel, DormantLane)| {
+                (label.origin == ORIGINS[2]) && !it.is_unfinished_copy()
+            };
+            let has_finished = lanes.iter().any(is_finished);
+            assert_eq!(lanes.iter().filter(|it| it.0.origin != ORIGINS[2]).count(), 2);
+            drop(lanes);
+            if has_finished {
+                finished_count += 1;
+                let (mut holder, state) = take_in(path, &[(0, 2), (1, ALL_REPLIES)]);
+                assert_eq!(state, CatchUp::Finished);
+                assert!(holder.pages.reserve(0, LONGEST_BYTES, crate::region::Need::Change));
+                assert_eq!(check_against(&history.states, holder).0 as usize, RECORDED[0][1].1);
+            }
+        }
+        assert!(0 < finished_count && finished_count < states.len());
+    }
 }
