@@ -71,6 +71,29 @@ impl WorkClocks {
     pub const STOPPED: Self = Self { stopwatch_us: || 0, cpu_time_us: || 0 };
 }
 
+/// Allows events at an average interval, and a burst of them after a rest.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RateLimit {
+    /// When all the events so far will have been earned.
+    paid_off_at: MonoTime,
+}
+
+impl RateLimit {
+    /// Counts an event, unless it would be `burst` intervals early.
+    pub fn allows(&mut self, interval: Duration, burst: u32, now: MonoTime) -> bool {
+        let is_allowed = self.paid_off_at - now < burst * interval;
+        if is_allowed {
+            self.charge(interval, now);
+        }
+        is_allowed
+    }
+
+    /// Counts an event that takes place in any case.
+    pub fn charge(&mut self, interval: Duration, now: MonoTime) {
+        self.paid_off_at = now.max(self.paid_off_at) + interval;
+    }
+}
+
 /// Rate-limits a log message that other processes can cause at will.
 #[derive(Clone, Default)]
 pub struct LogThrottle {

@@ -8,6 +8,7 @@ use auth::{AuthListener, AuthenticatedConn, BoxedStream};
 use cluster::wire::MalformedMessage;
 use cluster::{FromNode, ProtocolVersion};
 use controller::{AdminReply, AdminRequest, SessionId};
+use runtime::clock;
 use runtime::frames::{EncodedFrame, FramedStream};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufWriter};
 use tokio::sync::mpsc::error::TrySendError;
@@ -16,6 +17,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::newcomers::{NewcomerCheck, UnknownName};
+use crate::reports::{ReadPacer, receive_newest};
 
 /// A node is disconnected if this many messages wait for it, or one waits for [`WRITE_TIMEOUT`]. It
 /// reconnects when it can, and is then sent only the changes that it lacks.
@@ -30,8 +32,7 @@ const WRITE_BUFFER_BYTES: usize = 512;
 pub enum SessionEvent {
     /// A new connection, and where its own events are to go.
     Admitted(AuthenticatedConn, mpsc::Sender<SessionEvent>),
-    /// All that one read has brought. A controller that has fallen behind so needs fewer events for each message,
-    /// and catches up.
+    /// All that had arrived, less the reports that later ones supersede.
     Messages(SessionId, Vec<FromNode>),
     /// The node at this address has sent something that is no message. Its session then closes.
     Malformed(SocketAddr),
@@ -61,7 +62,7 @@ impl SessionHandle {
         let task = tokio::spawn(async move {
             let (input, output) = tokio::io::split(stream);
             let ending = tokio::select! {
-                ending = read_messages(session, FramedStream::new(input, version), &events) => ending,
+                ending = read_messages(session, input, version, &events) => ending,
                 ending = write_messages(output, frames) => ending,
             };
             tracing::debug!("the connection from {address} has ended: {ending:?}");
@@ -92,22 +93,27 @@ impl SessionHandle {
 
 async fn read_messages(
     session: SessionId,
-    mut input: FramedStream<impl AsyncRead + Unpin>,
+    input: impl AsyncRead + Unpin,
+    version: ProtocolVersion,
     events: &mpsc::Sender<SessionEvent>,
 ) -> io::Result<()> {
-    let mut newcomer = NewcomerCheck::default();
+    let mut input = FramedStream::new(input, version);
+    let (mut newcomer, mut pacer) = (NewcomerCheck::default(), ReadPacer::default());
     loop {
-        let mut messages = vec![input.receive().await?];
-        // If a message is malformed, the next `receive` says so.
-        messages.extend(std::iter::from_fn(|| input.take_received().ok().flatten()));
+        let messages = receive_newest(&mut input, version).await?;
         for message in &messages {
             if let Err(error) = newcomer.check(message).await {
                 let _ = events.send(SessionEvent::UnknownName(error)).await;
                 return Ok(());
             }
         }
+        // Each connection has one sender.
+        let pause = pacer.pause_after(&messages, events.strong_count(), clock::instant());
         if events.send(SessionEvent::Messages(session, messages)).await.is_err() {
             return Ok(());
+        }
+        if !pause.is_zero() {
+            sleep(pause).await;
         }
     }
 }

@@ -9,8 +9,9 @@ use cluster::{ClockReading, ClusterMap, MemberState, MonoTime, NodeId, Stripe, T
 
 /// Nodes report about once a second.
 const OFFSET_LIFETIME: Duration = Duration::from_secs(3);
-/// Every node asks, so the median is worked out at most this often.
+/// Every node asks, so the median is worked out at most this often, and more seldom in a large cluster.
 const MEDIAN_LIFETIME: Duration = Duration::from_millis(50);
+const MEDIAN_LIFETIME_PER_NODE: Duration = Duration::from_micros(200);
 
 /// How far a clock is ahead of this controller's, at least and at most.
 type ClockOffset = (i64, i64);
@@ -45,7 +46,8 @@ impl HostClocks {
 
     pub fn report(&mut self, requested_at: MonoTime, map: Option<&ClusterMap>) -> TimeReport {
         let ClockReading { instant: now, unix_us } = self.last_reading;
-        if self.medians.is_none_or(|(at, _)| now - at > MEDIAN_LIFETIME) {
+        let lifetime = MEDIAN_LIFETIME.max(MEDIAN_LIFETIME_PER_NODE * self.offsets.len() as u32);
+        if self.medians.is_none_or(|(at, _)| now - at > lifetime) {
             self.offsets.retain(|_, (at, ..)| *at > self.stepped_at && now - *at < OFFSET_LIFETIME);
             self.medians = Some((now, map.map_or([None; 2], |map| self.medians_in(map))));
         }

@@ -26,7 +26,7 @@ use std::time::Duration;
 use cluster::timeouts::{
     HOST_ROLL_CALL_WAIT, NODE_ROLL_CALL_WAIT, REPLACEMENT_TIMEOUT, SLOWNESS_WINDOW,
 };
-use cluster::{ClusterMap, MemberState, MonoTime, NodeId, OverdueReport, PodId};
+use cluster::{ClusterMap, MemberState, MonoTime, NodeId, OverdueReport, PodId, RateLimit};
 
 use crate::sessions::NodeSessions;
 
@@ -123,8 +123,7 @@ impl RollCall {
 pub(crate) struct RollCalls {
     calls: BTreeMap<String, RollCall>,
     numbers_used: u64,
-    /// When each pod will have earned back all the calls that it has had.
-    paid_off_at: BTreeMap<PodId, MonoTime>,
+    limits: BTreeMap<PodId, RateLimit>,
     /// The nodes to call, each with the call's number.
     outbox: VecDeque<(NodeId, u64)>,
 }
@@ -164,10 +163,9 @@ impl RollCalls {
             return;
         }
         let interval = CALL_INTERVAL_PER_MEMBER * map.members.len() as u32;
-        let paid_off_at = self.paid_off_at.entry(pod).or_default();
-        if *paid_off_at - now < CALL_BURST * interval {
-            *paid_off_at = now.max(*paid_off_at) + interval;
-        } else if silence < HOST_ROLL_CALL_WAIT + 2 * JITTER_FACTOR * usual_wait {
+        if !self.limits.entry(pod).or_default().allows(interval, CALL_BURST, now)
+            && silence < HOST_ROLL_CALL_WAIT + 2 * JITTER_FACTOR * usual_wait
+        {
             // A host that has really stopped soon stands out, in the reports that its noisy pod keeps sending.
             return;
         }

@@ -5,6 +5,7 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use std::borrow::Cow;
 
 use crate::{MalformedMessage, NotInVersion, ProtocolVersion};
 
@@ -39,6 +40,15 @@ pub fn decode_frame<T: DeserializeOwned>(
     input: &[u8],
     version: ProtocolVersion,
 ) -> Result<Option<(T, usize)>, MalformedMessage> {
+    let Some((body, length)) = split_frame(input)? else { return Ok(None) };
+    Ok(Some((crate::decode(&body, version)?, length)))
+}
+
+/// The bytes of a message, and the length of the frame that they came in.
+pub type FrameBody<'a> = (Cow<'a, [u8]>, usize);
+
+/// The same as [`decode_frame`], but leaves the message for [`decode`](crate::decode).
+pub fn split_frame(input: &[u8]) -> Result<Option<FrameBody<'_>>, MalformedMessage> {
     let Some((length, rest)) = input.split_first_chunk() else { return Ok(None) };
     let is_compressed = u32::from_le_bytes(*length) & COMPRESSED_FLAG != 0;
     let length = (u32::from_le_bytes(*length) & !COMPRESSED_FLAG) as usize;
@@ -46,12 +56,8 @@ pub fn decode_frame<T: DeserializeOwned>(
         return Err(MalformedMessage);
     }
     let Some(body) = rest.get(..length) else { return Ok(None) };
-    let message = if is_compressed {
-        crate::decode(&decompress(body)?, version)?
-    } else {
-        crate::decode(body, version)?
-    };
-    Ok(Some((message, 4 + length)))
+    let body = if is_compressed { decompress(body)?.into() } else { body.into() };
+    Ok(Some((body, 4 + length)))
 }
 
 /// The compressed form of a long message, unless that would be no shorter.

@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use added::{AddedField, AddedVariant, with_version};
-pub use frame::{decode_frame, encode_frame};
+pub use frame::{FrameBody, decode_frame, encode_frame, split_frame};
 pub use version::{ProtocolVersion, UnsupportedClusterVersion, VersionRange};
 
 /// The bytes are not a valid message. The connection that brought them must be closed.

@@ -46,6 +46,10 @@ pub struct Fleet {
     pub may_rest: bool,
     /// While this is not zero, all hosts keep pausing, and each node reports so many peers as stalled.
     pub storm_suspects: usize,
+    /// How many heartbeats each node sends between two ticks.
+    pub early_heartbeats: u32,
+    /// How many heirs of halted stripes each heartbeat names.
+    pub unheard_heirs: u16,
 }
 
 impl Fleet {
@@ -65,6 +69,8 @@ impl Fleet {
             noise_percent: 0,
             may_rest: true,
             storm_suspects: 0,
+            early_heartbeats: 0,
+            unheard_heirs: 0,
         }
     }
 

@@ -80,7 +80,7 @@ impl Link {
         let (mut input, mut output) = (Vec::new(), Vec::new());
         // Real nodes were not started in step.
         let phase = HEARTBEAT_INTERVAL * (stable_hash(self.id.0) % 1000) as u32 / 1000;
-        let mut tick = pin!(sleep(phase));
+        let (mut tick, mut part) = (pin!(sleep(phase)), 0);
         loop {
             input.reserve(READ_BYTES.max(input.len()));
             let event = tokio::select! {
@@ -100,9 +100,15 @@ impl Link {
             match event {
                 Event::Input => self.read(&mut input, version, &mut outbox)?,
                 Event::Tick => {
-                    let next = (tick.deadline() + HEARTBEAT_INTERVAL).max(Instant::now());
+                    let parts = 1 + self.fleet.borrow().early_heartbeats;
+                    let next = (tick.deadline() + HEARTBEAT_INTERVAL / parts).max(Instant::now());
                     tick.as_mut().reset(next);
-                    self.tick(&mut outbox);
+                    part = (part + 1) % parts;
+                    if part == 0 {
+                        self.tick(&mut outbox);
+                    } else {
+                        self.report_early(&mut outbox);
+                    }
                 }
                 Event::Alarm(peer) => {
                     let phantom = &mut *self.phantom.borrow_mut();
@@ -146,6 +152,13 @@ impl Link {
         Ok(())
     }
 
+    fn report_early(&self, outbox: &mut Vec<FromNode>) {
+        let (phantom, fleet) = (&mut *self.phantom.borrow_mut(), &*self.fleet.borrow());
+        if fleet.storm_spell(self.id).is_some() {
+            outbox.extend(phantom.heartbeat(self.controller, None, fleet));
+        }
+    }
+
     fn tick(&mut self, outbox: &mut Vec<FromNode>) {
         let (phantom, fleet) = (&mut *self.phantom.borrow_mut(), &*self.fleet.borrow());
         if fleet.storm_spell(self.id).is_none() {
@@ -157,7 +170,7 @@ impl Link {
         outbox.extend(phantom.heartbeat(self.controller, tick, fleet));
         outbox.extend(phantom.alarm());
         if tick.is_none_or(|tick| tick.is_multiple_of(TICKS_PER_STATS)) {
-            outbox.push(phantom.stats(fleet));
+            outbox.extend([phantom.stats(fleet), FromNode::RequestTime(fleet.now())]);
         }
         if TIMEKEEPERS.contains(&self.id.0) && self.asked_at.is_none() {
             self.asked_at = Some(Instant::now());

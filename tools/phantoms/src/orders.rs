@@ -24,6 +24,7 @@ pub const HELP: &str = "Orders, one on each line of the standard input:
   rests 0|1        whether nodes with no news leave their heartbeats to a sentry [1]
   noise PERCENT    how many nodes report a late answer of some peer [0]
   storm N          starve all hosts: each pauses a third of the time, and its nodes report N stalled peers [0]
+  flood N HEIRS    as nodes of 0.4.0 in trouble: N early heartbeats in each tick, all naming so many unheard heirs [0 0]
   lane-bytes N     the size that the statistics give each lane [0]
   rebuild-ms N     how long a new lane takes to become whole [0]
   state            the size of the latest map, and whether it is at rest
@@ -38,6 +39,7 @@ pub enum Order {
     Rests(bool),
     Noise(u64),
     Storm(usize),
+    Flood { heartbeats: u32, heirs: u16 },
     LaneBytes(u32),
     RebuildTime(Duration),
     State,
@@ -62,6 +64,9 @@ impl FromStr for Order {
             ("rests", &[flag @ (0 | 1)]) => Self::Rests(flag == 1),
             ("noise", &[percent @ 0..=100]) => Self::Noise(percent as u64),
             ("storm", &[suspects]) => Self::Storm(suspects),
+            ("flood", &[heartbeats, heirs]) => {
+                Self::Flood { heartbeats: heartbeats.try_into()?, heirs: heirs.try_into()? }
+            }
             ("lane-bytes", &[bytes]) => Self::LaneBytes(bytes.try_into()?),
             ("rebuild-ms", &[time]) => Self::RebuildTime(Duration::from_millis(time as u64)),
             ("state", []) => Self::State,
@@ -87,6 +92,10 @@ pub fn obey(
         Order::Rests(may_rest) => fleet.borrow_mut().may_rest = may_rest,
         Order::Noise(percent) => fleet.borrow_mut().noise_percent = percent,
         Order::Storm(suspects) => fleet.borrow_mut().storm_suspects = suspects,
+        Order::Flood { heartbeats, heirs } => {
+            fleet.borrow_mut().early_heartbeats = heartbeats;
+            fleet.borrow_mut().unheard_heirs = heirs;
+        }
         Order::LaneBytes(bytes) => fleet.borrow_mut().lane_bytes = bytes,
         Order::RebuildTime(time) => fleet.borrow_mut().rebuild_time = time,
         Order::State => return Ok(state(&fleet.borrow())),

@@ -7,8 +7,8 @@ use std::time::Duration;
 use cluster::timeouts::{ACK_TIMEOUT, MIN_LATE_WAIT};
 use cluster::{
     ClusterMap, FromNode, Heartbeat, Holder, LaneId, LatePeer, LatencyReport, MapVersion,
-    MemberState, MemoryUsage, NodeId, NodeStats, OverdueReport, PeerFailure, Rest, ToNode, Vote,
-    lane_share, stable_hash,
+    MemberState, MemoryUsage, NodeId, NodeStats, OverdueReport, PeerFailure, Rest, StripeId,
+    ToNode, Vote, lane_share, stable_hash,
 };
 use tokio::time::Instant;
 
@@ -74,6 +74,11 @@ impl Phantom {
                 self.heartbeat(controller, None, fleet)
             }
             ToNode::RollCall(number) => Some(FromNode::Present(number, self.overdue())),
+            ToNode::Time(report) => Some(FromNode::ClockOffset {
+                sent_at: report.sent_at,
+                ahead_us: (0, 0),
+                correction_us: None,
+            }),
             ToNode::RequestMap => Some(FromNode::Map(self.view.as_ref()?.map.clone())),
             _ => None,
         }
@@ -131,6 +136,9 @@ impl Phantom {
             map: map.map(|map| (map.cluster, map.version())),
             has_open_vote: map.is_some_and(|map| self.vote.is_open(map)),
             whole: whole.map(|(&lane, _)| lane).collect(),
+            unheard_heirs: Vec::from_iter((0..fleet.unheard_heirs).map(|stripe| {
+                (LaneId { stripe: StripeId(stripe), place: 0 }, MapVersion(stable_hash(stripe)))
+            })),
             suspects: suspects
                 .chain(stalled.iter().map(|&it| (it, PeerFailure::Stalled(ACK_TIMEOUT))))
                 .collect(),

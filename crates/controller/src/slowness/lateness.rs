@@ -126,7 +126,7 @@ pub(super) fn tally<'a, P: Ord>(
 ) -> BTreeMap<&'a str, Lateness> {
     let host_of = |node| Some(evidence.map.members.get(node)?.profile.host.as_str());
     let mut testimonies = BTreeMap::<&str, BTreeMap<&str, Testimony>>::new();
-    for (reporter, record) in &evidence.heard {
+    for (reporter, record) in evidence.heard.iter().filter(|(_, it)| !it.has_old_reports()) {
         for report in &record.latency.late_peers {
             let ends = host_of(&report.peer).zip(host_of(reporter));
             if let Some((host, witness)) = ends.filter(|(host, witness)| host != witness) {

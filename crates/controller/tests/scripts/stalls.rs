@@ -1,6 +1,10 @@
 //! A controller that is slow, or that stalls again and again.
 
+use std::ops::Range;
 use std::time::Duration;
+
+use cluster::{FromNode, NodeId};
+use stripewell_controller::SessionId;
 
 use crate::congestion::congested;
 use crate::rig::ProcessState::{Killed, Paused};
@@ -71,4 +75,52 @@ fn late_heartbeats_do_not_restart_the_age_of_a_stall() {
         cluster.controllers[0].deaf_to.clear();
     }
     assert_eq!((cluster.lanes(0), cluster.ever_away()), (0, vec![0]));
+}
+
+/// Runs for some seconds, in each of which the controller reads `read_ms` of what these nodes have sent.
+fn run_behind(cluster: &mut TestCluster, nodes: Range<u64>, seconds: u64, read_ms: u64) {
+    let mut node_time = cluster.now.instant;
+    for _ in 0..seconds {
+        for node in nodes.clone() {
+            let (request, now) = (FromNode::RequestTime(node_time), cluster.now);
+            cluster.controllers[0].controller.handle_message(SessionId(node), request, now);
+        }
+        node_time = node_time + ms(read_ms);
+        cluster.run(ms(1000));
+    }
+}
+
+#[test]
+fn old_reports_cost_no_lane_until_the_controller_has_caught_up() {
+    // All reports are old, or only those of the links' ends.
+    for (lagging, is_silent) in [(0..12, true), (0..12, false), (4..12, true), (0..3, false)] {
+        let mut cluster = TestCluster::of(12);
+        run_behind(&mut cluster, lagging.clone(), 4, 300);
+        if is_silent {
+            cluster.set([0], Paused);
+        } else {
+            (1..3).for_each(|peer| cluster.cut(0, peer));
+        }
+        cluster.run(ms(3000));
+        assert_eq!(cluster.ever_away(), [0_u64; 0], "{lagging:?}");
+        run_behind(&mut cluster, lagging, 2, 1000);
+        assert_eq!((cluster.lanes(0), cluster.ever_away()), (0, vec![0]));
+    }
+}
+
+#[test]
+fn a_node_whose_clock_runs_slow_is_still_a_witness() {
+    let mut cluster = TestCluster::of(12);
+    run_behind(&mut cluster, 0..12, 30, 900);
+    cluster.set([0], Paused);
+    assert!(cluster.until("it is replaced", |cluster| cluster.lanes(0) == 0) < ms(700));
+}
+
+/// The heartbeats that would show the link to work in between may have been left out.
+#[test]
+fn a_stall_is_no_older_than_its_node_says() {
+    let mut cluster = TestCluster::of(12);
+    cluster.nodes[1].briefly_stalled_peer = Some(NodeId(0));
+    cluster.run(ms(4000));
+    assert_eq!(cluster.ever_away(), [0_u64; 0]);
 }

@@ -72,13 +72,34 @@ impl Holding {
     }
 
     /// See [`Heartbeat::unheard_heirs`](cluster::Heartbeat::unheard_heirs).
-    pub fn unheard_heirs(&self) -> Vec<(LaneId, MapVersion)> {
-        let halted = self.unheard_heirs.heirs.iter().filter(|it| it.is_halted);
-        halted.map(|it| (it.lane, it.origin)).collect()
+    pub fn unheard_heirs(
+        &self,
+        local: NodeId,
+        kept: &[(LaneId, MapVersion)],
+        map: Option<&ClusterMap>,
+    ) -> Vec<(LaneId, MapVersion)> {
+        map.map_or_else(Vec::new, |map| self.unheard_heirs.report(local, kept, map))
     }
 }
 
 impl UnheardHeirs {
+    /// A node's word counts only in the stripes that name it, or of which it has `kept` a lane. All nodes have the other
+    /// stripes' heirs listed too, and would fill the controllers' links with them (`journal/4950`).
+    fn report(
+        &self,
+        local: NodeId,
+        kept: &[(LaneId, MapVersion)],
+        map: &ClusterMap,
+    ) -> Vec<(LaneId, MapVersion)> {
+        let is_witness = |id: StripeId| {
+            let stripe = map.stripes.get(usize::from(id.0));
+            stripe.is_some_and(|it| it.nodes().any(|node| node == local))
+                || kept.binary_search_by_key(&id, |(lane, _)| lane.stripe).is_ok()
+        };
+        let halted = self.heirs.iter().filter(|it| it.is_halted && is_witness(it.lane.stripe));
+        halted.map(|it| (it.lane, it.origin)).collect()
+    }
+
     /// The record is the id of its `author`, and then each heir's stripe, place and origin, as 64-bit words.
     fn encode(&self, author: NodeId) -> Option<Vec<u8>> {
         let words_of =
@@ -149,4 +170,29 @@ fn must_wait(heirs: &[UnheardHeir], message: &LeaseMessage) -> bool {
     let LeaseMessage::Revoked { lane, .. } = *message else { return false };
     let later = &heirs[heirs.partition_point(|it| it.lane.stripe < lane.stripe)..];
     later.iter().take_while(|it| it.lane.stripe == lane.stripe).any(|it| it.holder.is_some())
+}
+
+#[cfg(test)]
+mod tests {
+    use testkit::samples;
+
+    use super::*;
+
+    #[test]
+    fn a_node_reports_the_heirs_of_its_own_halted_stripes_only() {
+        let map = samples::map(30, 4);
+        let heir = |stripe| UnheardHeir {
+            lane: LaneId { stripe: StripeId(stripe), place: 0 },
+            origin: MapVersion(9),
+            holder: None,
+            is_halted: true,
+        };
+        let heirs = UnheardHeirs { heirs: (0..4).map(heir).collect(), ..UnheardHeirs::default() };
+        let (stranger, second) = (NodeId(u64::MAX), (heir(1).lane, MapVersion(9)));
+        assert_eq!(heirs.report(stranger, &[], &map), []);
+        let kept = (LaneId { stripe: StripeId(1), place: 2 }, MapVersion(1));
+        assert_eq!(heirs.report(stranger, &[kept], &map), [second]);
+        let holder = map.owner(kept.0).node;
+        assert!(heirs.report(holder, &[], &map).contains(&second));
+    }
 }

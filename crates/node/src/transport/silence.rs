@@ -65,6 +65,7 @@ impl SilenceWatch {
     /// Forgets a peer that the map has dropped.
     pub fn forget(&mut self, peer: NodeId) {
         self.renewals.remove(&peer);
+        self.questions.retain(|it| it.peer != peer);
     }
 
     /// Sends the pings that are due, and looks for answers. A peer that is not `is_connected` may only be
@@ -99,8 +100,13 @@ impl SilenceWatch {
         std::mem::take(&mut self.has_news)
     }
 
-    pub fn report(&self, outbox: &Outbox, now: MonoTime) -> OverdueReport {
-        let overdue = || self.questions.iter().filter(|it| it.is_overdue);
+    pub fn report(
+        &self,
+        counts: impl Fn(NodeId) -> bool,
+        outbox: &Outbox,
+        now: MonoTime,
+    ) -> OverdueReport {
+        let overdue = || self.questions.iter().filter(|it| it.is_overdue && counts(it.peer));
         OverdueReport {
             peers: overdue().map(|it| (it.peer, now - it.silent_since)).collect(),
             usual_wait: overdue().map(|it| outbox.usual_wait(it.peer)).max().unwrap_or_default(),

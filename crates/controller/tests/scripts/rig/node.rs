@@ -44,6 +44,8 @@ pub struct FakeNode {
     pub pages: BTreeSet<(LaneId, MapVersion)>,
     pub slow_peers: Vec<(NodeId, Duration)>,
     pub late_peers: Vec<LatePeer>,
+    /// A peer that each heartbeat calls newly stalled.
+    pub briefly_stalled_peer: Option<NodeId>,
     /// What the node reports as its longest wait, unless a real one has been longer.
     pub usual_wait: Option<(NodeId, Duration)>,
     /// The peers that a controller has had the node probe.
@@ -88,6 +90,7 @@ impl FakeNode {
             pages: BTreeSet::new(),
             slow_peers: Vec::new(),
             late_peers: Vec::new(),
+            briefly_stalled_peer: None,
             usual_wait: None,
             probed: BTreeSet::new(),
             relays_for: BTreeMap::new(),
@@ -191,7 +194,9 @@ impl FakeNode {
             unheard_heirs: self.unheard_heirs(),
             dropped: Vec::new(),
             copies: self.copies.clone(),
-            suspects: self.awaited.iter().filter_map(suspect).collect(),
+            suspects: (self.awaited.iter().filter_map(suspect))
+                .chain(self.briefly_stalled_peer.map(|it| (it, PeerFailure::Stalled(ACK_TIMEOUT))))
+                .collect(),
             latency: LatencyReport {
                 slow_peers: Vec::new(),
                 longest_wait,
