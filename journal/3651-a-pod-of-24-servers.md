@@ -79,7 +79,7 @@ The drill has no backup, so no restore was timed.
 
 The benchmark now counts them by their text. Over 99% say that *this key's stripe is recovering from a failure*, which a request gets once it or its lane has been held for 1.5 s. The benchmark then asks again every 10 ms for 8 s, so one stuck request counts hundreds of times.
 
-- b1045864 had 5.7 million, and 4.5 million of them came in the ten seconds in which the dead server had not been noticed. That is the known issue of [a silent node in a congested pod](../docs/known-issues.md#a-silent-nodes-keys-are-out-for-10-s-or-more-in-a-pod-that-is-congested-or-short-of-cpu).
+- b1045864 had 5.7 million, and 4.5 million of them came in the ten seconds in which the dead server had not been noticed. That is the known issue of [a silent node in a congested pod](4951-a-death-in-a-busy-pod.md).
 - The other run had 376,000, of which 295,000 came in five seconds before any fault, while one host lost up to 64% of its time.
 
 So half a minute of an unnoticed death would give 3200's 13 million, with no need of a stripe that lacks a host. That run kept only the first word of each error, so this is its likely cause and no proof.

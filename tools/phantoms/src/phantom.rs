@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use cluster::timeouts::{ACK_TIMEOUT, MIN_LATE_WAIT};
 use cluster::{
-    ClusterMap, FromNode, Heartbeat, Holder, LaneId, LatePeer, LatencyReport, MapVersion,
-    MemberState, MemoryUsage, NodeId, NodeStats, OverdueReport, PeerFailure, Rest, StripeId,
-    ToNode, Vote, lane_share, stable_hash,
+    Canvass, ClusterMap, FromNode, Heartbeat, Holder, LaneId, LatePeer, LatencyReport, MapVersion,
+    MemberState, MemoryUsage, NodeId, NodeStats, OverdueReport, PeerFailure, PeerSilence, Rest,
+    StripeId, Testimony, ToNode, Vote, lane_share, stable_hash,
 };
 use tokio::time::Instant;
 
@@ -74,6 +74,7 @@ impl Phantom {
                 self.heartbeat(controller, None, fleet)
             }
             ToNode::RollCall(number) => Some(FromNode::Present(number, self.overdue())),
+            ToNode::Canvass(canvass) => Some(FromNode::Testimony(self.testify(canvass, fleet))),
             ToNode::Time(report) => Some(FromNode::ClockOffset {
                 sent_at: report.sent_at,
                 ahead_us: (0, 0),
@@ -194,6 +195,21 @@ impl Phantom {
         let peer = holders.find(|(_, holder)| holder.node != self.id)?.1.node;
         let ticks = 1 << (self.sequence % 40);
         Some(LatePeer { peer, ticks, misses: 1, longest_wait: MIN_LATE_WAIT, is_erratic: true })
+    }
+
+    /// Only the phantoms that have been asked to probe a host that does not run have waited for it.
+    fn testify(&self, Canvass { asked_at, quiet }: Canvass, fleet: &Fleet) -> Testimony {
+        let silence = |peer| {
+            let is_running = fleet.state_of(peer) == HostState::Running;
+            let unheard_for = if is_running { Duration::ZERO } else { Duration::MAX };
+            let owed_for = self.awaited.get(&peer).map_or(Duration::ZERO, Instant::elapsed);
+            PeerSilence { peer, unheard_for, owed_for }
+        };
+        Testimony {
+            asked_at,
+            quiet: quiet.into_iter().map(silence).collect(),
+            ..Testimony::default()
+        }
     }
 
     fn overdue(&self) -> OverdueReport {

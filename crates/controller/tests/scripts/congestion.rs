@@ -60,23 +60,37 @@ pub fn congested() -> (TestCluster, CongestedNetwork, ClusterMap) {
     (cluster, jam, before)
 }
 
-/// This is the price of the next test (`journal/1459`).
+/// The same, with nodes of release 0.4.0, of which a controller cannot learn that nobody hears a silent one.
+pub fn congested_with_no_canvass() -> (TestCluster, CongestedNetwork, ClusterMap) {
+    let (mut cluster, jam, before) = congested();
+    cluster.nodes.iter_mut().for_each(|node| node.testifies = false);
+    (cluster, jam, before)
+}
+
 #[test]
-#[should_panic(expected = "its keys are still out")]
-fn known_bug_a_silent_node_of_a_congested_pod_keeps_its_lanes_for_over_five_seconds() {
-    let (mut cluster, mut jam, _) = congested();
-    cluster.set([0], Paused);
-    jam.last(&mut cluster, ms(6000), |it| it.lanes(0) == 0);
-    assert_eq!(cluster.lanes(0), 0, "its keys are still out");
+fn a_silent_node_of_a_congested_pod_is_replaced_within_two_seconds() {
+    for silent in [vec![0], vec![1, 2]] {
+        let (mut cluster, mut jam, _) = congested();
+        cluster.set(silent.clone(), Paused);
+        let is_replaced = |it: &TestCluster| silent.iter().all(|&node| it.lanes(node) == 0);
+        assert!(jam.last(&mut cluster, ms(6000), is_replaced) < ms(1700));
+        jam.last(&mut cluster, ms(12_000), |_| false);
+        assert_eq!(cluster.ever_away(), Vec::from_iter(silent.iter().map(|&it| it as u64)));
+    }
 }
 
 #[test]
 fn congestion_costs_no_lane_and_halts_no_stripe() {
     let (mut cluster, mut jam, before) = congested();
     for node in 0..SPARED {
-        cluster.set([node], Paused);
+        // Its heartbeats are held up, and so are all its links but four.
+        let stalled = (0..NODES - 4).filter(|&peer| peer != node);
+        stalled.clone().for_each(|peer| cluster.cut(node, peer));
+        cluster.controllers[0].deaf_to.insert(node);
         jam.last(&mut cluster, ms(5000), |_| false);
-        cluster.set([node], ProcessState::Running);
+        stalled.for_each(|peer| cluster.restore_link(node, peer));
+        cluster.controllers[0].deaf_to.clear();
+        jam.last(&mut cluster, ms(200), |_| false);
     }
     cluster.heal();
     cluster.settle();
@@ -84,8 +98,44 @@ fn congestion_costs_no_lane_and_halts_no_stripe() {
 }
 
 #[test]
-fn under_congestion_a_crash_is_replaced_at_once_and_silence_after_ten_seconds() {
+fn with_no_canvass_pauses_in_a_congested_pod_cost_no_lane() {
+    let (mut cluster, mut jam, before) = congested_with_no_canvass();
+    for node in 0..SPARED {
+        pause(&mut cluster, &mut jam, node, ms(5000));
+    }
+    cluster.heal();
+    cluster.settle();
+    assert_eq!(*cluster.map(), before);
+}
+
+fn pause(cluster: &mut TestCluster, jam: &mut CongestedNetwork, node: usize, span: Duration) {
+    cluster.set([node], Paused);
+    jam.last(cluster, span, |_| false);
+    cluster.set([node], ProcessState::Running);
+}
+
+#[test]
+fn hosts_that_come_back_from_silence_make_a_congested_pod_wait_for_the_next() {
     let (mut cluster, mut jam, _) = congested();
+    for node in 0..SPARED {
+        pause(&mut cluster, &mut jam, node, ms(3000));
+        jam.last(&mut cluster, ms(1000), |_| false);
+    }
+    assert_eq!(cluster.ever_away(), [0, 1]);
+}
+
+#[test]
+fn a_node_that_nobody_hears_keeps_its_lanes_while_its_peers_hardly_hear_each_other() {
+    let (mut cluster, mut jam, _) = congested();
+    let links = (0..NODES).flat_map(|one| (0..one).map(move |other| (one, other)));
+    links.filter(|(one, other)| (one + other) % 4 != 0).for_each(|(a, b)| cluster.cut(a, b));
+    pause(&mut cluster, &mut jam, 0, ms(4000));
+    assert_eq!(cluster.ever_away(), [0_u64; 0]);
+}
+
+#[test]
+fn under_congestion_a_crash_is_replaced_at_once_and_any_silence_after_ten_seconds() {
+    let (mut cluster, mut jam, _) = congested_with_no_canvass();
     cluster.set([0], Killed);
     assert!(jam.last(&mut cluster, ms(1000), |cluster| cluster.lanes(0) == 0) <= ms(20));
 
@@ -120,6 +170,7 @@ fn a_node_that_is_out_for_a_broken_link_stays_out_when_a_congestion_begins() {
 #[test]
 fn in_a_halt_a_node_is_not_kept_out_for_its_link_to_one_that_has_fallen_silent() {
     let (mut cluster, mut jam) = (TestCluster::of(NODES), CongestedNetwork::default());
+    cluster.nodes.iter_mut().for_each(|node| node.testifies = false);
     cluster.hold_rebuilds(true);
     (1..3).for_each(|peer| cluster.cut(0, peer));
     cluster.until("it is replaced", |cluster| cluster.lanes(0) == 0);

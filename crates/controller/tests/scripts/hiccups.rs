@@ -73,6 +73,8 @@ fn one_bad_host_does_not_put_off_the_replacement_of_another_beyond_half_a_second
 fn the_queues_of_a_fill_do_not_put_off_the_next_replacement() {
     let time_to_replace = |is_filling| {
         let mut cluster = TestCluster::of(24);
+        // A canvass would end the pod's wait, which is to be timed.
+        cluster.nodes.iter_mut().for_each(|node| node.testifies = false);
         if is_filling {
             cluster.join();
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use cluster::{FromNode, NodeId};
 use stripewell_controller::SessionId;
 
-use crate::congestion::congested;
+use crate::congestion::{congested, congested_with_no_canvass};
 use crate::rig::ProcessState::{Killed, Paused};
 use crate::rig::*;
 
@@ -51,7 +51,7 @@ fn it_replaces_a_dead_node_that_has_a_state_directory_too() {
 #[test]
 fn stalls_of_the_controller_or_the_store_do_not_restart_the_long_wait_of_a_congested_pod() {
     for is_store_down in [false, true] {
-        let (mut cluster, mut jam, _) = congested();
+        let (mut cluster, mut jam, _) = congested_with_no_canvass();
         cluster.set([0], Paused);
         let rhythm = if is_store_down { [2000, 1200] } else { [2000, 260] };
         let took = running_time_to_replace(&mut cluster, 0, rhythm.map(ms), |cluster, span| {

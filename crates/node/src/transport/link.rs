@@ -67,6 +67,8 @@ pub struct PeerLink {
     dial: Option<ConnId>,
     /// Whether the link has been dialled for the sake of another's detour, and has had no connection since.
     pub is_dial_optional: bool,
+    /// When the peer's bytes last came.
+    pub heard_at: Option<MonoTime>,
     /// Whether more of a long frame has come since the last tick.
     pub is_receiving_long_frame: bool,
     /// Since when the peer's frames have come on `previous_conn`, so that each direction has its own
@@ -114,6 +116,7 @@ impl PeerLink {
             previous_conn: None,
             dial: None,
             is_dial_optional: false,
+            heard_at: None,
             is_receiving_long_frame: false,
             crossed_since: None,
             tiebreak_delay,

@@ -3,11 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cluster::timeouts::{ACK_TIMEOUT, HEARTBEAT_INTERVAL, RELAY_PERIOD};
+use cluster::timeouts::{
+    ACK_TIMEOUT, HEARTBEAT_INTERVAL, HOST_HICCUP_MEMORY, MIN_LATE_WAIT, RELAY_PERIOD,
+    REPLACEMENT_TIMEOUT,
+};
 use cluster::{
-    CopyState, Heartbeat, LaneId, LatePeer, LatencyReport, Layer, MapLog, MapUpdate, MapVersion,
-    MonoTime, NodeId, NodeProfile, NodeStats, PeerFailure, Proposal, Standstill, StopStage, ToNode,
-    VersionReports, Vote, VoteAnswer,
+    Canvass, CopyState, Heartbeat, LaneId, LatePeer, LatencyReport, Layer, MapLog, MapUpdate,
+    MapVersion, MonoTime, NodeId, NodeProfile, NodeStats, PeerFailure, PeerSilence, Proposal,
+    Standstill, StopStage, Testimony, ToNode, VersionReports, Vote, VoteAnswer,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,6 +66,12 @@ pub struct FakeNode {
     /// How many changes the node has been sent that it already had.
     pub repeated_changes: usize,
     pub heartbeat_at: MonoTime,
+    /// When the node last ran.
+    pub ran_at: MonoTime,
+    /// The length of its last pause, and when that ended.
+    last_pause: (Duration, MonoTime),
+    /// Whether it answers a canvass, which a node of release 0.4.0 never gets.
+    pub testifies: bool,
     unfinished: Vec<(LaneId, MapVersion)>,
     copies: Vec<(LaneId, MapVersion, CopyState)>,
     /// What the node says of a reshape's source that is closed.
@@ -104,6 +113,9 @@ impl FakeNode {
             whole_maps_received: 0,
             repeated_changes: 0,
             heartbeat_at: MonoTime::default(),
+            ran_at: MonoTime(u64::MAX),
+            last_pause: Default::default(),
+            testifies: true,
             unfinished: Vec::new(),
             copies: Vec::new(),
             closed_copy_state: CopyState::Sealed,
@@ -145,6 +157,7 @@ impl FakeNode {
             | ToNode::EndWatches(_)
             | ToNode::NoHandover
             | ToNode::RollCall(_)
+            | ToNode::Canvass(_)
             | ToNode::Wake(())
             | ToNode::LatestVersion(_)
             | ToNode::Readiness(_)
@@ -160,6 +173,43 @@ impl FakeNode {
         self.awaited.entry(peer).or_insert(now);
         // A refusal is news, and is reported at once.
         self.heartbeat_at = now;
+    }
+
+    /// Call this in each step in which the node runs.
+    pub fn run(&mut self, now: MonoTime) {
+        let gap = now - std::mem::replace(&mut self.ran_at, now);
+        if gap >= MIN_LATE_WAIT {
+            self.last_pause = (gap, now);
+        }
+    }
+
+    /// `stopped_for` says how long a peer has not run, and `is_cut` whether the link to it is broken.
+    pub fn testify(
+        &mut self,
+        Canvass { asked_at, quiet }: Canvass,
+        stopped_for: impl Fn(NodeId) -> Duration,
+        is_cut: impl Fn(NodeId) -> bool,
+        now: MonoTime,
+    ) -> Testimony {
+        let map = self.log.map().expect("only members are asked").clone();
+        let peers = map.stripe_peers(self.id);
+        quiet.iter().filter(|it| peers.contains(it)).for_each(|&it| self.send_to(it, now));
+        let silence = |peer| {
+            let owed_for = self.awaited.get(&peer).map_or(Duration::ZERO, |&since| now - since);
+            let unheard_for = if is_cut(peer) { owed_for } else { stopped_for(peer) };
+            PeerSilence { peer, unheard_for, owed_for }
+        };
+        let others = map.members.keys().filter(|it| **it != self.id && !quiet.contains(it));
+        let (stalled, working): (Vec<_>, _) =
+            others.map(|&it| silence(it)).partition(|it| it.owed_for >= REPLACEMENT_TIMEOUT);
+        let (pause, ended_at) = self.last_pause;
+        Testimony {
+            asked_at,
+            quiet: quiet.iter().map(|&it| silence(it)).collect(),
+            working_links: working.len() as u32,
+            stalled_links: stalled.len() as u32,
+            longest_pause: if now - ended_at < HOST_HICCUP_MEMORY { pause } else { Duration::ZERO },
+        }
     }
 
     pub fn heartbeat(&mut self, echo: impl Fn(NodeId) -> SendOutcome, now: MonoTime) -> Heartbeat {
@@ -312,6 +362,6 @@ impl FakeNode {
 /// The report of a peer that was late in ten of the last twenty ticks, with no prompt answer between.
 pub fn always_late(peer: NodeId, wait: Duration) -> LatePeer {
     let ticks = 0b1111_1111_1000_0000_0001;
-    let misses = wait.div_duration_f32(cluster::timeouts::MIN_LATE_WAIT) * 10.0;
+    let misses = wait.div_duration_f32(MIN_LATE_WAIT) * 10.0;
     LatePeer { peer, ticks, misses: misses as u16, longest_wait: wait, is_erratic: false }
 }
