@@ -35,7 +35,23 @@ One longer sleep between the loop's reads would have bounded the flood too. By a
 
 ## Measured
 
-RESULTS
+960 phantoms and one controller, six to ten seconds each, on a busy machine. The earlier build is a release build. The later one has debug assertions, which cost it a pass over all members in each review. One run each.
+
+|case|messages and MB a second|before: cores, MB unread, longest answer|after|
+|---|---|---|---|
+|calm|12,700, 0.8|0.39 (under `perf`), 0, 60 ms|0.24, 0, 38 ms|
+|two hosts die each second|14,400, 0.8|0.80 (likewise), 0, 159 ms|0.67, 0, 72 ms|
+|`storm 5`, `flood 7 90`|35,000, 37|0.98, 0.9, 286 ms|0.98, 1.3, 145 ms|
+|the same on a third of a core|35,000, 40|0.33, 234, 4.8 s|0.34, 8.6, 0.57 s|
+|then the flood alone|72,000, 75|0.33, 636, 7.6 s|0.33, 7.7, 0.43 s|
+|then calm|12,500, 0.8|0.33, 556, 17.5 s|0.34, 0.2, 0.31 s|
+
+These phantoms flood as 0.4.0 does. Nodes of this release send at most 23,000 messages a second among 960, and hardly any heirs.
+
+**In calm** the profile is flat. Reading sockets had 22%, two thirds of it for the kernel's acknowledgements, and sleeping and waking had 15%. The idle plan had 8%, sending 9%, and reviews 10%.
+So the sockets are now read every 2 ms in place of 0.24, calm reviews are 192 ms apart in place of 50, and the answer about the time serves as the keepalive. What is left is mostly the cost of 13,000 packets. Only [sentries](3052-a-sentry-for-each-host.md) would lower that, and they notice a hung node later.
+
+**A change of the map** costs the controller about 50 ms at 960 nodes and 2,730 stripes. The plan has half of that, a third of it in `Placement::of`. Sending the change has a quarter, and storing it a seventh. Routine changes are batched for 116 ms, and that is not changed.
 
 ## What it costs
 

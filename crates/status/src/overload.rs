@@ -9,6 +9,8 @@ use crate::{ClusterStatus, NodeStatus, TrafficStatus};
 
 /// No more hot slots than this are named.
 const MAX_NAMED_SLOTS: usize = 3;
+/// A slot with a third of its node's requests adds half to the rest. Some of those may be refused.
+const HOT_NODE_PERCENT: u64 = 130;
 
 impl ClusterStatus {
     /// The busiest keys of the living nodes, each with its node, and the busiest first.
@@ -39,13 +41,25 @@ impl ClusterStatus {
             warn("CPU", |it| it.cpu_refusals_per_s),
             warn("bandwidth", |it| it.link_refusals_per_s),
         ];
-        let hot_slots = self.nodes.iter().filter_map(warn_of_hot_slot).take(MAX_NAMED_SLOTS);
-        shortages.into_iter().flatten().chain(hot_slots).collect()
+        let busy = self.busiest_masters().filter_map(warn_of_hot_slot);
+        shortages.into_iter().flatten().chain(busy.take(MAX_NAMED_SLOTS)).collect()
+    }
+
+    /// The masters that serve clearly more than the median of the others. The requests that wait for a stuck lane look like
+    /// a hot slot to their node, but that node serves no more for them (`journal/4953`).
+    fn busiest_masters(&self) -> impl Iterator<Item = &NodeStatus> {
+        let served = |it: &NodeStatus| it.traffic.reads_per_s + it.traffic.writes_per_s;
+        let masters = || self.nodes.iter().filter(|it| it.living && it.slots > 0);
+        let mut rates = Vec::from_iter(masters().map(served));
+        rates.sort_unstable();
+        rates.pop();
+        let usual = rates.get(rates.len() / 2).copied().unwrap_or_default();
+        masters().filter(move |it| 100 * served(it) >= HOT_NODE_PERCENT * usual)
     }
 }
 
 fn warn_of_hot_slot(node: &NodeStatus) -> Option<String> {
-    let slot = node.stats.as_ref().filter(|_| node.living)?.overload.hot_slot?;
+    let slot = node.stats.as_ref()?.overload.hot_slot?;
     Some(format!(
         "Slot {} gets over a third of the requests at {}, and is refused first. More servers will \
          not help one slot: cache its keys in the clients, or spread them over more hash tags.",

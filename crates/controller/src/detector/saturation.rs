@@ -12,12 +12,14 @@ use std::time::Duration;
 
 use cluster::timeouts::LINK_HICCUP_MEMORY;
 use cluster::{MonoTime, NodeId, PodId};
+use itertools::Itertools;
 use tracing::warn;
 
 use super::long_waits::LongWaits;
 use crate::evidence::{Evidence, HeardMember};
 
-/// A saturated host carries this many times as much as its pod's median host, and this much more.
+/// A saturated host carries this many times as much as its pod's median host, and this much more. So it must on average too,
+/// since any host has a burst when a stall ends, just as its heartbeats and answers come late (`journal/4952`).
 const TRAFFIC_FACTOR: u64 = 2;
 const TRAFFIC_MARGIN_BYTES_PER_S: u64 = 256 << 10;
 /// A short pause ends its waits at one moment, and a queue goes on ending them.
@@ -44,6 +46,7 @@ pub(crate) struct SaturatedHosts {
 struct HostTraffic {
     nodes: Vec<NodeId>,
     bytes_per_s: u64,
+    mean_bytes_per_s: u64,
     is_short_of_cpu: bool,
 }
 
@@ -95,14 +98,20 @@ fn heavy_hosts<'a>(pod: &[HeardMember<'a>]) -> Vec<(&'a str, Vec<NodeId>)> {
     for &(node, member, record) in pod {
         let host = hosts.entry(&member.profile.host).or_default();
         host.nodes.push(node);
-        host.bytes_per_s += record.latency.client_bytes_per_s + record.latency.peer_bytes_per_s;
+        let bytes_per_s = record.latency.client_bytes_per_s + record.latency.peer_bytes_per_s;
+        host.bytes_per_s += bytes_per_s;
+        host.mean_bytes_per_s += record.latency.mean_bytes_per_s.unwrap_or(bytes_per_s);
         host.is_short_of_cpu |= record.latency.tick_lateness >= MAX_PUNCTUAL_LATENESS;
     }
-    let mut rates = Vec::from_iter(hosts.values().map(|host| host.bytes_per_s));
-    rates.sort_unstable();
-    let median = rates.get(rates.len().saturating_sub(1) / 2).copied().unwrap_or_default();
-    hosts
-        .retain(|_, host| host.bytes_per_s >= TRAFFIC_FACTOR * median + TRAFFIC_MARGIN_BYTES_PER_S);
+    let median = |rate: fn(&HostTraffic) -> u64| {
+        let mut rates = hosts.values().map(rate).sorted_unstable();
+        rates.nth(hosts.len().saturating_sub(1) / 2).unwrap_or_default()
+    };
+    let (usual, usual_mean) = (median(|it| it.bytes_per_s), median(|it| it.mean_bytes_per_s));
+    hosts.retain(|_, host| {
+        host.bytes_per_s >= TRAFFIC_FACTOR * usual + TRAFFIC_MARGIN_BYTES_PER_S
+            && host.mean_bytes_per_s >= TRAFFIC_FACTOR * usual_mean
+    });
     // On a crowded machine every node has long waits, and the one with a hot key is no special case.
     hosts.retain(|_, host| !host.is_short_of_cpu);
     hosts.into_iter().map(|(name, host)| (name, host.nodes)).collect()

@@ -300,6 +300,21 @@ fn a_busy_hosts_late_heartbeat_shows_a_sudden_queue_unless_the_host_was_paused()
     }
 }
 
+#[test]
+fn a_burst_after_a_stall_is_no_more_than_a_hosts_share() {
+    for (mean_bytes_per_s, limit) in [(1_200_000, ms(0)..ms(1000)), (2_000_000, ms(2500)..ms(3100))]
+    {
+        let mut cluster = TestCluster::of(8);
+        cluster.nodes.iter_mut().for_each(|node| node.client_bytes_per_s = 1_000_000);
+        cluster.nodes[0].client_bytes_per_s = 3_000_000;
+        cluster.nodes[0].mean_bytes_per_s = Some(mean_bytes_per_s);
+        cluster.hiccup(&[0], ms(350));
+        cluster.set([0], Paused);
+        let took = cluster.until("it is replaced", |cluster| cluster.lanes(0) == 0);
+        assert!(limit.contains(&took), "{took:?}");
+    }
+}
+
 /// The heartbeat that would tell of the load waits in the queue.
 #[test]
 #[should_panic(expected = "a living node was replaced")]

@@ -431,3 +431,19 @@ fn a_draining_node_that_is_restarted_in_a_halt_is_not_called_drained() {
     let node = nodes.iter().find(|it| it.living && it.address == "n0:7000").unwrap();
     assert!(node.draining && !node.is_drained(), "it has the only copy of its lanes");
 }
+
+#[test]
+fn a_slot_is_called_hot_only_at_a_node_that_serves_more_than_the_others() {
+    for (requests, is_hot) in [(90, false), (200, true)] {
+        let mut cluster = TestCluster::of(8);
+        cluster.nodes[0].stats.overload.hot_slot = Some(cluster::HashSlot(7));
+        for _ in 0..30 {
+            for (index, node) in cluster.nodes.iter_mut().enumerate() {
+                node.stats.reads.record(100, if index == 0 { requests } else { 100 });
+            }
+            cluster.run(ms(100));
+        }
+        let warnings = cluster.status().warnings;
+        assert_eq!(warnings.iter().any(|it| it.contains("Slot 7")), is_hot, "{warnings:?}");
+    }
+}

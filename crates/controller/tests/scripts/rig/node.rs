@@ -59,6 +59,7 @@ pub struct FakeNode {
     pub cpu_percent: u8,
     pub client_bytes_per_s: u64,
     pub peer_bytes_per_s: u64,
+    pub mean_bytes_per_s: Option<u64>,
     pub tick_lateness: Duration,
     pub stop_length: Duration,
     pub rejection: Option<String>,
@@ -107,6 +108,7 @@ impl FakeNode {
             cpu_percent: 0,
             client_bytes_per_s: 0,
             peer_bytes_per_s: 0,
+            mean_bytes_per_s: None,
             tick_lateness: Duration::ZERO,
             stop_length: Duration::ZERO,
             rejection: None,
@@ -260,6 +262,7 @@ impl FakeNode {
                 cpu_percent: self.cpu_percent,
                 client_bytes_per_s: self.client_bytes_per_s,
                 peer_bytes_per_s: self.peer_bytes_per_s,
+                mean_bytes_per_s: self.mean_bytes_per_s,
                 tick_lateness: self.tick_lateness,
             },
         }
