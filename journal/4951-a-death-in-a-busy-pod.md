@@ -31,7 +31,13 @@ A heartbeat names only the peers that a node misses. Nothing said that *nobody* 
 
 Twelve hosts in namespaces, on four busy cores. Each may send 1,500 packets a second, and clients offer 12,000 requests. A robbed host has a third of the packets, and eight times the queue. One host is stopped, and another 8 s later, during the rebuild.
 
-RESULTS
+|nodes a host, queue, robbed hosts|the new map is stored after (s)|
+|---|---|
+|2, 200 ms, 2|1.77, 1.83|
+|4, 100 ms, 1|1.34, and the 3.53 of the wrong guess|
+|the same, with the final rule and a load of 70 on the machine's 32 cores|2.11, 1.83|
+
+No other host was called silent or cut off in any run. The finding came after 1.15 to 1.9 s, and the vote took 0.15 to 0.3 s in those queues. The 2.11 followed pauses of 0.3 s on three hosts, as the cluster started.
 
 ## What it costs
 

@@ -107,8 +107,15 @@ fn no_write_is_uncertain_if_a_lane_turns_back_as_soon_as_it_has_moved() {
 /// The writes that reached no follower before the fence are not in the cut, and must not be called saved.
 #[test]
 fn a_former_owner_confirms_no_write_beyond_the_cut() {
+    let cut_off_count = (0..8).filter(|&delay_ms| move_beside_a_stalled_owner(delay_ms)).count();
+    assert!(cut_off_count > 0, "no write was cut off");
+}
+
+/// Returns whether a write was cut off. None is if the map overtakes the stall.
+fn move_beside_a_stalled_owner(delay_ms: u64) -> bool {
     let (mut world, mut writers) = Writers::in_cluster(8);
     let owner = world.holder(0);
+    world.wait(delay_ms);
     world.begin_drain(owner);
     writers.write_until(&mut world, |it| it.holder(0) != owner);
     world.inject(Fault::Stall(vec![owner], world.nodes_except(&[owner]), millis(900)));
@@ -122,9 +129,9 @@ fn a_former_owner_confirms_no_write_beyond_the_cut() {
     let counts = Vec::<u64>::from_iter(counts);
     let key = &writers.key;
     let total = DirectClient::connect(&mut world, key).ask(&mut world, &["INCRBY", key, "0"]);
-    assert!(writers.replies.contains("UNCERTAIN"), "no write was cut off");
     assert!(counts.iter().all(|it| *it <= total[1..].trim().parse().unwrap()), "{total}");
     assert_eq!(std::collections::BTreeSet::from_iter(&counts).len(), counts.len());
+    writers.replies.contains("UNCERTAIN")
 }
 
 /// A drain that may be cancelled, while any nodes but the lane's owner stall. The owner stalls too, but only briefly.
