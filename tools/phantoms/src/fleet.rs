@@ -108,7 +108,7 @@ impl Fleet {
             keeps_lanes: false,
             socket_id: node.0,
             vote_id: node.0,
-            lane_format: keyspace::LANE_FORMAT,
+            lane_format: keyspace::OLDEST_LANE_FORMAT,
         }
     }
 
