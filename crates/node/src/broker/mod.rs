@@ -325,11 +325,6 @@ impl Broker {
         self.inbox.front().map(|arrival| &arrival.message)
     }
 
-    /// That message and those behind it, but for the first `skipped`.
-    pub fn waiting_messages(&self, skipped: usize) -> impl Iterator<Item = &Message> {
-        self.inbox.range(skipped..).map(|arrival| &arrival.message)
-    }
-
     /// Whether the next message would be out of order for a subscriber, or past a gap. It must then be closed instead.
     pub fn is_next_late(&self, conn: ConnId) -> bool {
         let arrival = self.inbox.front().expect("there is a next message");

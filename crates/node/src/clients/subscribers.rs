@@ -2,8 +2,7 @@
 //!
 //! A burst may come faster than any socket takes it. So once the subscribers' backlog is at its bound, delivery
 //! pauses, which slows the publishers down. One slow subscriber must not do that to everyone for long, and so
-//! the largest backlogs are then closed: soon if a quicker subscriber is kept waiting, and otherwise only once the burst
-//! has proved to be a lasting load (journal/4903). A subscriber never loses a message and stays connected.
+//! the largest backlogs are then closed. A subscriber never loses a message and stays connected.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -24,23 +23,12 @@ const MAX_BACKLOG_BYTES: usize = 32 << 20;
 const MAX_BYTES_PER_TURN: usize = 8 << 20;
 /// The work of delivering to one subscriber whose state is not in the cache, in bytes that take as long to copy.
 const RECIPIENT_WORK_BYTES: usize = 1024;
-/// While a message waits for some subscriber that has read all that it has been given.
-const SHORT_PATIENCE: Patience =
-    Patience { stall: Duration::from_millis(200), debt: Duration::from_secs(2) };
-/// While all are behind.
-const LONG_PATIENCE: Patience =
-    Patience { stall: Duration::from_secs(2), debt: Duration::from_secs(30) };
+/// A pause ends in closes once the backlog has not shrunk for this long.
+const STALL_TIMEOUT: Duration = Duration::from_millis(200);
+/// Pauses may take this long together, and one part in [`PAUSE_SHARE`] of the time after that.
+const MAX_PAUSE_DEBT: Duration = Duration::from_secs(2);
 const PAUSE_SHARE: u32 = 10;
 const PAUSE_CHECK_INTERVAL: Duration = Duration::from_millis(1);
-
-/// When a pause ends in closes.
-#[derive(Clone, Copy)]
-struct Patience {
-    /// The backlog has not shrunk for this long.
-    stall: Duration,
-    /// Pauses may take this long together, and one part in [`PAUSE_SHARE`] of the time after that.
-    debt: Duration,
-}
 
 /// A subscriber, and the pattern through which it gets a message.
 type Recipient = (ClientId, Option<TopicName>);
@@ -56,8 +44,6 @@ pub struct Delivery {
     pauses_paid_at: MonoTime,
     /// The connections that have been given messages in this turn.
     touched: Vec<ConnId>,
-    /// During a pause, the recipients of so many of the first messages that wait.
-    awaiting: (BTreeSet<ClientId>, usize),
 }
 
 #[derive(Clone, Copy)]
@@ -74,20 +60,21 @@ impl Delivery {
     }
 
     /// Notes that the backlog is still too large. Returns whether delivery may go on waiting for it.
-    fn extend_pause(&mut self, backlog_bytes: usize, patience: Patience, now: MonoTime) -> bool {
+    fn extend_pause(&mut self, backlog_bytes: usize, now: MonoTime) -> bool {
         let first = Pause { checked_at: now, least_backlog_bytes: backlog_bytes, shrank_at: now };
         let pause = self.pause.get_or_insert(first);
         // A pause of this process is not the subscribers' fault.
-        let waited = (now - pause.checked_at).min(SHORT_PATIENCE.stall / 4);
+        let waited = (now - pause.checked_at).min(STALL_TIMEOUT / 4);
         pause.shrank_at = pause.shrank_at + ((now - pause.checked_at) - waited);
         pause.checked_at = now;
         if backlog_bytes < pause.least_backlog_bytes {
             pause.least_backlog_bytes = backlog_bytes;
             pause.shrank_at = now;
         }
+        let most_debt = MAX_PAUSE_DEBT * PAUSE_SHARE;
         let debt = (self.pauses_paid_at - now) + waited * PAUSE_SHARE;
-        self.pauses_paid_at = now + debt.min(LONG_PATIENCE.debt * PAUSE_SHARE);
-        debt < patience.debt * PAUSE_SHARE && now - pause.shrank_at < patience.stall
+        self.pauses_paid_at = now + debt.min(most_debt);
+        debt < most_debt && now - pause.shrank_at < STALL_TIMEOUT
     }
 }
 
@@ -252,27 +239,6 @@ impl ClientConns {
         work_bytes
     }
 
-    /// Whether the pause holds up a subscriber that is not behind. Each call looks at some more of the messages.
-    fn check_has_waiter(&mut self) -> bool {
-        let (clients, looked_at) = &mut self.delivery.awaiting;
-        let (subscriptions, mut work_bytes) = (self.runner.engine.subscriptions(), 0);
-        let mut messages = self.runner.messaging.broker.waiting_messages(*looked_at);
-        while work_bytes < MAX_BYTES_PER_TURN / 8
-            && let Some(message) = messages.next()
-        {
-            let mut count = 1;
-            let matching_ns =
-                subscriptions.match_channel(message.kind(), message.channel(), |_, client| {
-                    clients.insert(client);
-                    count += 1;
-                });
-            work_bytes += count * RECIPIENT_WORK_BYTES + matching_ns;
-            *looked_at += 1;
-        }
-        let mut conns = clients.iter().filter_map(|client| self.conn_ids.get(client));
-        conns.any(|conn| self.conns[conn].pipeline.replies.len() == 0)
-    }
-
     /// Returns whether anything may be delivered now.
     fn make_room(&mut self, now: MonoTime, actions: &mut ActionQueue) -> bool {
         if self.delivery.room_bytes > 0 {
@@ -291,8 +257,7 @@ impl ClientConns {
             // Many peers together can send more than a pause could keep.
             let can_wait =
                 self.runner.messaging.broker.inbox_bytes() < most_bytes.max(MAX_BACKLOG_BYTES);
-            let patience = if self.check_has_waiter() { SHORT_PATIENCE } else { LONG_PATIENCE };
-            if self.delivery.extend_pause(backlog_bytes, patience, now) && can_wait {
+            if self.delivery.extend_pause(backlog_bytes, now) && can_wait {
                 return false;
             }
             backlogs.sort_unstable();
@@ -307,7 +272,6 @@ impl ClientConns {
             }
         }
         self.delivery.pause = None;
-        self.delivery.awaiting = Default::default();
         self.delivery.room_bytes = (most_bytes - backlog_bytes).min(MAX_BYTES_PER_TURN);
         true
     }

@@ -49,7 +49,8 @@ fn hear_all(world: &mut World, burst: &mut Burst, reader: DirectClient, interval
         burst.go_on(world, interval_ms);
         ms += interval_ms;
         assert!(ms < 60_000, "it has heard only {bytes} bytes");
-        bytes += reader.take_replies_if_open(world).expect("it is open").matches('#').count();
+        bytes +=
+            reader.take_replies_if_open(world).expect("the reader is closed").matches('#').count();
     }
     ms
 }
@@ -59,8 +60,10 @@ fn slow_interval_ms(world: &World) -> u64 {
     (world.scenario.network.buffer_bytes / 1000) as u64
 }
 
+/// Redis would keep 32 MB for it.
 #[test]
-fn a_burst_waits_for_a_subscriber_that_is_reading() {
+#[should_panic(expected = "the reader is closed")]
+fn known_bug_a_burst_of_messages_closes_a_subscriber_that_is_reading() {
     let mut world = quiet_cluster();
     let ((mut burst, [subscriber]), interval_ms) =
         (Burst::new(&mut world), slow_interval_ms(&world));
@@ -68,7 +71,8 @@ fn a_burst_waits_for_a_subscriber_that_is_reading() {
 }
 
 #[test]
-fn a_slow_subscriber_keeps_no_quick_one_waiting_for_long() {
+#[should_panic(expected = "the quick one has missed some")]
+fn known_bug_a_slow_subscriber_gets_a_quick_one_closed_in_a_burst() {
     let mut world = quiet_cluster();
     let (mut burst, [slow, quick]) = Burst::new(&mut world);
     let mut bytes = 0;
@@ -79,7 +83,7 @@ fn a_slow_subscriber_keeps_no_quick_one_waiting_for_long() {
             slow.take_replies(&mut world);
         }
     }
-    assert_eq!(bytes, MESSAGES * PAYLOAD_BYTES);
+    assert_eq!(bytes, MESSAGES * PAYLOAD_BYTES, "the quick one has missed some");
 }
 
 #[test]
