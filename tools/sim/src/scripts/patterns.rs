@@ -247,3 +247,29 @@ fn a_subscriber_that_comes_back_waits_for_no_other_node_and_misses_nothing() {
         assert!(second.take_replies(&mut world).contains("later"));
     }
 }
+
+#[test]
+#[should_panic(expected = "it has got the later message alone")]
+fn known_bug_a_gateway_s_message_passes_one_that_a_silent_node_has_answered() {
+    let mut world = quiet_cluster();
+    world.add_gateway();
+    let (channel, key, spare) = (world.key_at(0), world.key_at(1), world.spares()[2]);
+    let (former, publisher) =
+        (world.holder(0), DirectClient::connect_to(&mut world, ActorId::GATEWAY));
+    assert_eq!(publisher.ask(&mut world, &["PUBLISH", &channel, "census"]), ":0\r\n");
+    world.cut(&[former], &[&CONTROLLERS[..], &world.nodes_except(&[former])].concat(), 60_000);
+    world.wait_until(|it| it.holder(0) != former);
+    world.wait(50);
+    let subscriber = DirectClient::connect_to(&mut world, spare);
+    let reply = subscriber.ask_briefly(&mut world, &["PSUBSCRIBE", "*"], millis(50));
+    assert!(reply.contains("psubscribe"), "{reply}");
+    let reply = publisher.ask_briefly(&mut world, &["PUBLISH", &channel, "first"], millis(50));
+    assert_eq!(reply, ":0\r\n");
+    let script = "redis.call('publish', 'news', 'second')";
+    publisher.ask(&mut world, &["EVAL", script, "1", &key]);
+    let heard = subscriber.take_replies(&mut world);
+    assert!(
+        heard.contains("first") || !heard.contains("second"),
+        "it has got the later message alone"
+    );
+}
