@@ -10,6 +10,15 @@ const { Call } = require("./tickets.js");
 const MOST_LEFT_TAGS = 10_000;
 const MOST_LEFT_OF_TAG = 1000;
 
+/**
+ * Node.js is slow to write a number of over 31 bits in hexadecimal.
+ * @param {number} number
+ */
+function hexOf(number) {
+  const high = Math.floor(number / 2 ** 28);
+  return high ? high.toString(16) + (number % 2 ** 28).toString(16).padStart(7, "0") : number.toString(16);
+}
+
 /** The rising numbers of one id. A client begins a new series if its numbers must go back. */
 class Series {
   client = randomBytes(8).toString("hex");
@@ -22,7 +31,7 @@ class Series {
 
   /** It stays under each divided write, of which it could shut out one share after another has run. */
   get fence() {
-    return Math.min(this.givenUp, (this.divided.first ?? Number.POSITIVE_INFINITY) - 1);
+    return Math.min(this.givenUp, (this.divided.first?.item ?? Number.POSITIVE_INFINITY) - 1);
   }
 }
 
@@ -53,13 +62,11 @@ class Issuer {
   standInsBefore(call) {
     if (this.#left.size === 0 || call.isRead || call.left) return [];
     // A script that names no key may write any.
-    const tags = call.hasTicket && call.keys.size === 0 ? this.#left.keys() : call.keys.keys();
+    const tags = call.hasTicket && call.tags.length === 0 ? this.#left.keys() : call.tags;
     return [...tags].flatMap((tag) =>
       (this.#left.get(tag) ?? [])
         .filter((left) => call.blocksForMs || left.series !== this.#series || left.number > this.#series.fence)
-        .map((left) =>
-          Object.assign(new Call("eval", left.standInArgs(left.keys.get(tag))), { left, ticket: left.ticket }),
-        ),
+        .map((left) => Object.assign(new Call("eval", left.standInArgs(tag)), { left, ticket: left.ticket })),
     );
   }
 
@@ -72,13 +79,13 @@ class Issuer {
     else if (!call.hasTicket || call.ticket) return;
     const series = call.blocksForMs ? (this.#spares.pop() ?? new Series()) : this.#series;
     series.last = Math.max(series.last + 1, this.#now());
-    series.waiting.add(series.last);
-    if (call.isDivided) series.divided.add(series.last);
+    call.amongWaiting = series.waiting.add(series.last);
+    call.amongDivided = call.isDivided ? series.divided.add(series.last) : undefined;
     call.series = series;
     call.number = series.last;
     call.fence = series.fence;
-    const numbers = [call.number, series.waiting.first ?? call.number, call.fence];
-    call.ticket = [series.client, ...numbers.map((number) => number.toString(16))].join(".");
+    const oldest = series.waiting.first?.item ?? call.number;
+    call.ticket = [series.client, hexOf(call.number), hexOf(oldest), hexOf(call.fence)].join(".");
   }
 
   /** @param {AnyCall} call */
@@ -86,20 +93,19 @@ class Issuer {
     if (this.#left.size > 0 && call.state === "answered" && !call.isRead) this.#forgetShutOut(call);
     const series = call.series;
     if (!series) return;
-    series.waiting.delete(call.number);
-    series.divided.delete(call.number);
+    series.waiting.delete(call.amongWaiting);
+    series.divided.delete(call.amongDivided);
     if (call.blocksForMs) this.#spares.push(series);
     if (!call.mayHaveRun || call.isRead) return;
     // A try may still be on its way, or waiting at a node, and must not undo a later write.
     series.givenUp = Math.max(series.givenUp, call.number);
-    for (const tag of call.keys.keys())
-      this.#left.set(tag, [...(this.#left.get(tag) ?? []), call].slice(-MOST_LEFT_OF_TAG));
+    for (const tag of call.tags) this.#left.set(tag, [...(this.#left.get(tag) ?? []), call].slice(-MOST_LEFT_OF_TAG));
     if (this.#left.size > MOST_LEFT_TAGS) this.#left = new Map([...this.#left].slice(-MOST_LEFT_TAGS / 2));
   }
 
   /** @param {AnyCall} answered */
   #forgetShutOut(answered) {
-    for (const tag of answered.keys.keys()) {
+    for (const tag of answered.tags) {
       const isShutOut = (/** @type {AnyCall} */ left) =>
         left === answered.left || (left.series === answered.series && left.number <= answered.fence);
       const rest = this.#left.get(tag)?.filter((left) => !isShutOut(left));

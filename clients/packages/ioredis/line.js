@@ -1,49 +1,50 @@
-// A Set keeps its order too, but takes long to find its first item once many have been deleted.
+// A linked list. A Set keeps its order too, but takes long to find its first item once many have been deleted, and a deep
+// pipeline spends most of its time on collecting the garbage of such tables.
+
+/**
+ * An item's place in a line. Its owner keeps it, to find the item's neighbours and to delete the item.
+ * @template Item
+ * @typedef {{ item: Item, before: Place<Item> | undefined, after: Place<Item> | undefined }} Place
+ */
 
 /** @template Item */
 class Line {
-  /** @type {Map<Item, { before?: Item, after?: Item }>} */
-  #links = new Map();
-  /** @type {Item | undefined} */
+  /** @type {Place<Item> | undefined} */
   first;
-  /** @type {Item | undefined} */
+  /** @type {Place<Item> | undefined} */
   #last;
 
   /** @param {Item} item */
   add(item) {
-    this.#links.set(item, { before: this.#last, after: undefined });
-    this.#join(this.#last, item);
-    this.#last = item;
+    /** @type {Place<Item>} */
+    const place = { item, before: undefined, after: undefined };
+    this.#join(this.#last, place);
+    this.#last = place;
+    return place;
   }
 
-  /** @param {Item} item */
-  delete(item) {
-    const link = this.#links.get(item);
-    if (link) this.#join(link.before, link.after);
-    return this.#links.delete(item);
-  }
-
-  /** @param {Item} item */
-  before(item) {
-    return this.#links.get(item)?.before;
-  }
-
-  /** @param {Item} item */
-  after(item) {
-    return this.#links.get(item)?.after;
+  /**
+   * Does nothing for a place that has been deleted.
+   * @param {Place<Item> | undefined} place
+   */
+  delete(place) {
+    if (!place || (!place.before && place !== this.first)) return;
+    this.#join(place.before, place.after);
+    place.before = undefined;
+    place.after = undefined;
   }
 
   items() {
-    return [...this.#links.keys()];
+    const items = [];
+    for (let place = this.first; place; place = place.after) items.push(place.item);
+    return items;
   }
 
-  /** @type {(before: Item | undefined, after: Item | undefined) => void} */
+  /** @type {(before: Place<Item> | undefined, after: Place<Item> | undefined) => void} */
   #join(before, after) {
-    const earlier = this.#links.get(/** @type {Item} */ (before));
-    const later = this.#links.get(/** @type {Item} */ (after));
-    if (earlier) earlier.after = after;
+    if (before) before.after = after;
     else this.first = after;
-    if (later) later.before = before;
+    if (after) after.before = before;
     else this.#last = before;
   }
 }

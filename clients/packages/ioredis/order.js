@@ -8,6 +8,7 @@ const { Line } = require("./line.js");
 
 /** @typedef {import("./sender.js").Request} Request */
 /** @typedef {InstanceType<typeof Line<Entry>>} Entries */
+/** @typedef {import("./line.js").Place<Entry>} Place */
 
 /**
  * What the order has its sender do.
@@ -23,16 +24,18 @@ const { Line } = require("./line.js");
  * @property {number} sequence
  * @property {Turn} turn
  * @property {Queue[]} queues
+ * @property {Place[]} places Its place in each of those.
+ * @property {Place} [inTurn]
+ * @property {Place} [amongMessages]
  * @property {Phase[]} phases The phases that wait for its end.
  * @property {Entry} [pop] The last entry before it in its turn that blocks, which none of its tries may pass.
- * @property {Entry[]} followers The entries that wait for its next try.
+ * @property {Entry[]} [followers] The entries that wait for its next try.
  * @property {number} obstacles How many things it waits for, besides its queues.
  * @property {"held" | "flying" | "ended"} state
  */
 
-class Queue {
-  /** @type {Entries} */
-  entries = new Line();
+/** @extends {Line<Entry>} */
+class Queue extends Line {
   flying = 0;
   isTroubled = false;
   round = 0;
@@ -41,6 +44,7 @@ class Queue {
 
   /** @param {unknown} tag */
   constructor(tag) {
+    super();
     this.tag = tag;
   }
 }
@@ -73,10 +77,7 @@ class Phase {
       return next.take(entry, kind);
     }
     // A call that blocks may be waiting for a later write.
-    if (!entry.request.call.blocksForMs) {
-      this.unfinished++;
-      entry.phases.push(this);
-    }
+    if (!entry.request.call.blocksForMs) this.unfinished++;
     this.waiters?.push(entry);
     entry.obstacles += Number(Boolean(this.waiters));
     return this;
@@ -96,8 +97,7 @@ class Turn {
 class Order {
   #actions;
   #isOneServer;
-  /** @type {Map<Request, Entry>} */
-  #entries = new Map();
+  #unfinished = 0;
   /** @type {Map<unknown, Queue>} */
   #queues = new Map();
   /** @type {Turn | undefined} */
@@ -124,7 +124,7 @@ class Order {
   }
 
   get isIdle() {
-    return this.#entries.size === 0;
+    return this.#unfinished === 0;
   }
 
   /**
@@ -135,15 +135,16 @@ class Order {
     if (!this.#turn) queueMicrotask(() => this.#endTurn());
     this.#turn ??= new Turn();
     const { call } = request;
-    const tags = call.isBarrier && !call.hasTicket ? [this.#turn] : [...call.keys.keys()];
+    const tags = call.isBarrier && !call.hasTicket ? [this.#turn] : call.tags;
     const entry = this.#enter(request, this.#turn, call.hasTicket || call.isBarrier ? tags : []);
     entry.obstacles = obstacles;
     this.#turn.phase = this.#turn.phase.take(entry, call.phase);
     this.#flushPhase = this.#flushPhase.take(entry, call.isFlush ? "flush" : "");
-    this.#turn.entries.add(entry);
+    if (!call.blocksForMs) entry.phases = [this.#turn.phase, this.#flushPhase];
+    entry.inTurn = this.#turn.entries.add(entry);
     entry.pop = this.#turn.lastPop;
     if (call.blocksForMs) this.#turn.lastPop = entry;
-    if (call.name.endsWith("publish")) this.#unsentMessages.add(entry);
+    if (call.name.endsWith("publish")) entry.amongMessages = this.#unsentMessages.add(entry);
     this.#offer(entry);
   }
 
@@ -157,14 +158,12 @@ class Order {
 
   /** @param {Request} request */
   hold(request) {
-    const entry = this.#entries.get(request);
-    if (entry) entry.obstacles++;
+    if (request.entry) request.entry.obstacles++;
   }
 
   /** @param {Request} request */
   release(request) {
-    const entry = this.#entries.get(request);
-    if (entry) this.#release(entry);
+    if (request.entry) this.#release(request.entry);
   }
 
   /**
@@ -172,15 +171,15 @@ class Order {
    * @param {Request} request
    */
   tried(request) {
-    const entry = /** @type {Entry} */ (this.#entries.get(request));
+    const entry = /** @type {Entry} */ (request.entry);
     entry.state = "held";
     if (request.call.isOverdue) this.#overdue.add(entry);
-    for (const queue of entry.queues) {
+    for (const [index, queue] of entry.queues.entries()) {
       queue.flying--;
       queue.isTroubled ||= request.call.isPending;
       if (request.call.state !== "answered") continue;
       // A read of a later turn may be another caller's, and is concurrent with the write before it.
-      const mustFollow = !request.call.isRead || queue.entries.before(entry)?.turn === entry.turn;
+      const mustFollow = !request.call.isRead || entry.places[index].before?.item.turn === entry.turn;
       if (mustFollow) queue.passedUpTo = Math.max(queue.passedUpTo, entry.sequence);
       if (!queue.isTroubled) queue.round = 0;
     }
@@ -203,16 +202,19 @@ class Order {
       sequence: ++this.#sequence,
       turn,
       queues,
+      places: [],
+      inTurn: undefined,
+      amongMessages: undefined,
       phases: [],
-      followers: [],
+      pop: undefined,
+      followers: undefined,
       obstacles: 0,
       state: "held",
     };
-    for (const queue of queues) {
-      this.#queues.set(queue.tag, queue);
-      queue.entries.add(entry);
-    }
-    this.#entries.set(request, entry);
+    for (const queue of queues) this.#queues.set(queue.tag, queue);
+    entry.places = queues.map((queue) => queue.add(entry));
+    request.entry = entry;
+    this.#unfinished++;
     return entry;
   }
 
@@ -236,22 +238,21 @@ class Order {
     if (entry.state !== "held" || entry.obstacles > 0) return;
     if (entry.turn.isCutShort && call.isPending) call.giveUp("since an earlier command has failed");
     if (!call.isPending) return this.#end(entry);
+    if (call.blocksForMs && this.#overdue.size > 0) return waitAmong(this.#heldPops, entry);
     const passed = this.#mustNotPass(entry);
-    const waiters = call.blocksForMs && this.#overdue.size > 0 ? this.#heldPops : passed?.followers;
-    if (waiters) {
-      waiters.push(entry);
-      entry.obstacles++;
-      return;
+    if (passed) {
+      passed.followers ??= [];
+      return waitAmong(passed.followers, entry);
     }
-    if (this.#unsentMessages.before(entry)) return;
+    if (entry.amongMessages?.before) return;
     const behind = [];
-    for (const queue of entry.queues) {
-      const earlier = queue.entries.before(entry);
+    for (const [index, queue] of entry.queues.entries()) {
+      const earlier = entry.places[index].before?.item;
       if (queue.isTroubled || (earlier && (earlier.state !== "flying" || mustAwait(entry, earlier)))) return;
       if (earlier) behind.push(earlier.request);
     }
     if (!this.#send(entry, behind)) return;
-    for (const queue of entry.queues) this.#offer(queue.entries.after(entry));
+    for (const place of entry.places) this.#offer(place.after?.item);
     this.#leaveUnsent(entry);
   }
 
@@ -262,11 +263,10 @@ class Order {
   #mustNotPass(entry) {
     if (entry.pop && isUnsent(entry.pop)) return entry.pop;
     if (!this.#followsAll(entry)) return undefined;
-    const { entries } = entry.turn;
-    for (let earlier = entries.before(entry); earlier; earlier = entries.before(earlier)) {
-      if (isUnsent(earlier)) return earlier;
+    for (let earlier = entry.inTurn?.before; earlier; earlier = earlier.before) {
+      if (isUnsent(earlier.item)) return earlier.item;
       // That one has been sent behind all the others.
-      if (this.#followsAll(earlier)) break;
+      if (this.#followsAll(earlier.item)) break;
     }
     return undefined;
   }
@@ -295,10 +295,10 @@ class Order {
 
   /** @param {Entry} entry */
   #leaveUnsent(entry) {
-    for (const follower of entry.followers.splice(0)) this.#release(follower);
-    const wasFirst = this.#unsentMessages.first === entry;
-    this.#unsentMessages.delete(entry);
-    if (wasFirst) this.#offer(this.#unsentMessages.first);
+    if (entry.followers) for (const follower of entry.followers.splice(0)) this.#release(follower);
+    const wasFirst = this.#unsentMessages.first?.item === entry;
+    this.#unsentMessages.delete(entry.amongMessages);
+    if (wasFirst) this.#offer(this.#unsentMessages.first?.item);
   }
 
   /** @param {Entry} entry */
@@ -306,12 +306,13 @@ class Order {
     const { call } = entry.request;
     entry.state = "ended";
     entry.turn.isCutShort ||= call.isFlush && call.mayHaveRun;
-    this.#entries.delete(entry.request);
-    entry.turn.entries.delete(entry);
-    const followers = entry.queues.map((queue) => queue.entries.after(entry));
-    for (const queue of entry.queues) {
-      queue.entries.delete(entry);
-      if (!queue.entries.first) this.#queues.delete(queue.tag);
+    entry.request.entry = undefined;
+    this.#unfinished--;
+    entry.turn.entries.delete(entry.inTurn);
+    const followers = entry.places.map((place) => place.after?.item);
+    for (const [index, queue] of entry.queues.entries()) {
+      queue.delete(entry.places[index]);
+      if (!queue.first) this.#queues.delete(queue.tag);
     }
     this.#actions.finish(entry.request);
     for (const follower of followers) this.#offer(follower);
@@ -331,7 +332,7 @@ class Order {
    * @param {Queue} queue
    */
   #recover(queue) {
-    const entries = queue.entries.items();
+    const entries = queue.items();
     const cause = entries[0]?.request.call.cause;
     for (const entry of entries) {
       const { call } = entry.request;
@@ -345,16 +346,16 @@ class Order {
     }
     const pauseMs = queue.round && ((1 + Math.random()) / 2) * (5 << Math.min(queue.round, 6));
     queue.round++;
-    if (queue.entries.first) setTimeout(() => this.#resume(queue), pauseMs);
+    if (queue.first) setTimeout(() => this.#resume(queue), pauseMs);
   }
 
   /** @param {Queue} queue */
   #resume(queue) {
-    const entries = queue.entries.items();
+    const entries = queue.items();
     const doubted = entries.filter((entry) => entry.request.call.needsSettling);
     if (doubted.length === 0 || !isUnclear(queue, entries, doubted)) {
       queue.isTroubled = false;
-      return this.#offer(queue.entries.first);
+      return this.#offer(queue.first?.item);
     }
     // The last write is settled first, so that no late try can run behind a write that was shut out.
     for (const entry of doubted.reverse()) {
@@ -362,6 +363,12 @@ class Order {
       this.#send(entry, []);
     }
   }
+}
+
+/** @type {(waiters: Entry[], entry: Entry) => void} */
+function waitAmong(waiters, entry) {
+  waiters.push(entry);
+  entry.obstacles++;
 }
 
 /**

@@ -24,6 +24,7 @@ const { forgetScripts, startTries } = require("./tries.js");
  * @property {InstanceType<typeof Call>} call
  * @property {Command[]} commands
  * @property {number} [slot]
+ * @property {import("./order.js").Entry} [entry] Its place in the order, until it has ended.
  * @property {string} [asked] The node that has answered the last try with ASK.
  * @property {ioredis.Redis} [connection] The connection of the latest try, and that try.
  * @property {InstanceType<typeof import("./tries.js").Try>} [attempt]
@@ -46,9 +47,23 @@ function isForLibrary({ name }, pipeline) {
   return !pipeline && /^(hello|auth|client|select|info|cluster|readonly|readwrite)$/i.test(name);
 }
 
+/** @param {PromiseSettledResult<unknown> | undefined} reply */
+function errorOf(reply) {
+  return reply?.status === "rejected" ? reply.reason : undefined;
+}
+
 /** @param {Command} command */
 function callOf(command) {
   return new Call(command.name.toLowerCase(), command.args);
+}
+
+/**
+ * It has each usual field from the start, since to add one takes memory and time.
+ * @type {(call: InstanceType<typeof Call>, commands: Command[], slot: number | undefined) => Request}
+ */
+function newRequest(call, commands, slot) {
+  const none = undefined;
+  return { call, commands, slot, entry: none, asked: none, connection: none, attempt: none, replies: none };
 }
 
 class Sender {
@@ -125,7 +140,7 @@ class Sender {
       else command.resolve(reply);
       return undefined;
     }
-    const request = { call: callOf(command), commands: [command], slot: this.#servers.slotOf(command) };
+    const request = newRequest(callOf(command), [command], this.#servers.slotOf(command));
     if (name === "watch") this.#watches.push(request);
     if (name === "unwatch") {
       request.slot = this.#watches.at(-1)?.slot;
@@ -138,7 +153,7 @@ class Sender {
   #transactionOf(commands) {
     this.#open = undefined;
     const queued = commands.slice(1, -1).map(callOf);
-    const keyed = queued.findIndex((call) => call.keys.size > 0);
+    const keyed = queued.findIndex((call) => call.keys.length > 0);
     const slot = keyed >= 0 ? this.#servers.slotOf(commands[keyed + 1]) : this.#watches.at(-1)?.slot;
     const own = this.#watches.filter((watch) => watch.slot === slot).map((watch) => watch.call);
     const others = this.#watches.filter((watch) => watch.slot !== slot);
@@ -147,13 +162,13 @@ class Sender {
     if (others.some((watch) => !watch.hasFailedOthers)) call.replied(new ioredis.ReplyError(CROSS_SLOT));
     else this.#watches = others;
     for (const watch of others) watch.hasFailedOthers = true;
-    return { call, commands, slot };
+    return newRequest(call, commands, slot);
   }
 
   #readClock() {
     this.#nextReading = performance.now() + CLOCK_LIFETIME_MS;
     const time = new ioredis.Command("time");
-    this.#order.addAside({ call: callOf(time), commands: [time] });
+    this.#order.addAside(newRequest(callOf(time), [time], undefined));
     time.promise
       .then(([seconds, micros]) => this.#issuer.setClock(Number(seconds) * 1e6 + Number(micros)))
       .catch(() => {
@@ -174,7 +189,7 @@ class Sender {
     for (const call of standIns) {
       const command = new ioredis.Command("eval", call.standInArgs(), {}, () => {});
       this.#order.hold(request);
-      this.#order.addAside({ call, commands: [command], slot: this.#servers.slotOf(command), follower: request });
+      this.#order.addAside({ ...newRequest(call, [command], this.#servers.slotOf(command)), follower: request });
     }
     if (standIns.length > 0) return false;
     this.#try(request, connection);
@@ -194,8 +209,7 @@ class Sender {
     request.replies = undefined;
     const replies = await Promise.allSettled(tries.map((it) => it.promise));
 
-    const errors = replies.map((reply) => (reply.status === "rejected" ? reply.reason : undefined));
-    let error = errors.at(-1);
+    let error = errorOf(replies.at(-1));
     if (!request.attempt) {
       const message = this.#isOpen() ? "No node is known for the slot" : "Connection is closed.";
       call.failed(new Error(message), false, this.#isOpen());
@@ -205,9 +219,9 @@ class Sender {
     } else {
       request.replies = replies;
       // A transaction that was discarded has the reason in the reply to one of its commands.
-      if (error?.message.startsWith("EXECABORT")) error = errors.find(Boolean);
+      if (error?.message.startsWith("EXECABORT")) error = replies.map(errorOf).find(Boolean);
       // A script that names no key learns its slot from a redirection.
-      if (/^(MOVED|ASK) /.test(error?.message)) request.slot = Number(error.message.split(" ")[1]);
+      if (error && /^(MOVED|ASK) /.test(error.message)) request.slot = Number(error.message.split(" ")[1]);
       request.asked = error && this.#servers.follow(error);
       // ioredis would send a script of defineCommand again by itself, out of turn. The next try has its body.
       const isDefined = request.commands[0].constructor.name === "CustomScriptCommand";
@@ -223,7 +237,8 @@ class Sender {
 
   /** @type {(request: Request, connection: ioredis.Redis) => InstanceType<typeof import("./tries.js").Try>[]} */
   #startTries({ call, commands, asked }, connection) {
-    if (asked) startTries(connection, [new ioredis.Command("asking")], new Call("ping", []));
+    // The try behind this fails with it, and reports that.
+    if (asked) startTries(connection, [new ioredis.Command("asking")], new Call("ping", []))[0].promise.catch(() => {});
     return startTries(connection, call.isSettling ? [new ioredis.Command("eval", call.standInArgs())] : commands, call);
   }
 

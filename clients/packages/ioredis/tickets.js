@@ -34,6 +34,9 @@ const STAND_IN = `return redis.error_reply('${NOT_RUN}')`;
 // A node of 0.4.0 that runs no scripts leaves the second of these as that receipt.
 const SHUT_OUT = /^(NOTRUN |ERR scripts are turned off)/;
 
+/** @type {Call[]} */
+const NO_CALLS = [];
+
 /** The request may or may not have run. */
 class UncertainError extends Error {
   name = "UncertainError";
@@ -66,6 +69,10 @@ class Call {
   isAhead = false;
   /** @type {InstanceType<typeof import("./issuer.js").Series> | undefined} */
   series;
+  /** Its places in that series. @type {import("./line.js").Place<number> | undefined} */
+  amongWaiting;
+  /** @type {import("./line.js").Place<number> | undefined} */
+  amongDivided;
   number = 0;
   fence = 0;
   ticket = "";
@@ -76,26 +83,28 @@ class Call {
    * @param {Call[]} queued The commands of a transaction.
    * @param {Call[]} watches The WATCHes without which it must not run.
    */
-  constructor(name, args, queued = [], watches = []) {
+  constructor(name, args, queued = NO_CALLS, watches = NO_CALLS) {
     this.name = name;
     this.hasTicket = !isKeyless(name, args);
-    /** One key of each tag. @type {Map<string, Word>} */
-    this.keys = new Map(this.hasTicket ? keysOf(name, args).map((key) => [tagOf(key), key]) : []);
+    /** One key of each tag. @type {Word[]} */
+    this.keys = this.hasTicket ? keysOf(name, args) : [];
     /** A barrier may use any key: it is a command such as FLUSHALL, or a script that names no key. */
-    this.isBarrier = this.keys.size === 0 && name !== "exec" && !PASSABLE.test(name);
+    this.isBarrier = this.keys.length === 0 && name !== "exec" && !PASSABLE.test(name);
     this.isFlush = name.startsWith("flush");
     this.mayPublish = name.endsWith("publish") || (SCRIPT.test(name) && !READS.has(name));
-    for (const part of [...queued, ...watches]) {
+    for (const part of name === "exec" ? [...queued, ...watches] : NO_CALLS) {
       this.hasTicket ||= part.hasTicket;
       this.isBarrier ||= part.isBarrier;
       this.isFlush ||= part.isFlush;
       this.mayPublish ||= part.mayPublish;
-      for (const [tag, key] of part.keys) this.keys.set(tag, key);
+      for (const key of part.keys) this.keys.push(key);
     }
+    if (this.keys.length > 1) this.keys = [...new Map(this.keys.map((key) => [tagOf(key), key])).values()];
+    this.tags = this.keys.map(tagOf);
     this.blocksForMs = blockingTimeOf(name, args);
     this.isRead = READS.has(name) || name === "watch";
-    this.isDivided = this.keys.size > 1 && !this.isRead;
-    this.maySettle = this.keys.size === 1 && !this.isRead && !this.isBarrier;
+    this.isDivided = this.keys.length > 1 && !this.isRead;
+    this.maySettle = this.keys.length === 1 && !this.isRead && !this.isBarrier;
     this.watches = watches;
   }
 
@@ -126,19 +135,19 @@ class Call {
     return TRY_TIMEOUT_MS + (waitsInFull ? this.blocksForMs : LONGEST_WAIT_MS);
   }
 
-  /** The words that go before the command. */
-  prefix() {
-    if (!this.hasTicket) return [];
-    const watches = this.isSettling ? [] : this.watches;
-    return ["ONCE", [this.ticket, ...watches.map((watch) => watch.number.toString(16))].join(".")];
+  /** The ticket of the next try, with its watches, or "" if it has none. */
+  wholeTicket() {
+    let whole = this.hasTicket ? this.ticket : "";
+    for (const watch of this.isSettling ? NO_CALLS : this.watches) whole += `.${watch.number.toString(16)}`;
+    return whole;
   }
 
   /**
    * The arguments of the EVAL that is the stand-in.
-   * @param {Word} [key]
+   * @param {string} tag The tag in whose slot it runs.
    */
-  standInArgs(key = [...this.keys.values()][0]) {
-    return [STAND_IN, 1, key];
+  standInArgs(tag = this.tags[0]) {
+    return [STAND_IN, 1, this.keys[this.tags.indexOf(tag)]];
   }
 
   /**

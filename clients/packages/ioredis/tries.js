@@ -53,7 +53,7 @@ class Try extends ioredis.Command {
     this.command = command;
     this.connection = connection;
     this.call = call;
-    this.prefix = isLast ? call.prefix() : [];
+    this.ticket = isLast ? call.wholeTicket() : "";
   }
 
   /** @type {Command["setReplyContext"]} */
@@ -73,9 +73,8 @@ class Try extends ioredis.Command {
     const needsBody = this.call.name === "exec" || this.call.hasFailed;
     const encoded = this.command.toWritable(needsBody ? {} : scriptMarkOf(socket));
     if (encoded.length > LONG_REQUEST) this.endsAt = this.connection.stream.bytesWritten + encoded.length;
-    if (this.prefix.length === 0) return encoded;
-    const count = this.command.args.length + 1 + this.prefix.length;
-    const head = `*${count}\r\n${this.prefix.map((word) => `$${word.length}\r\n${word}\r\n`).join("")}`;
+    if (!this.ticket) return encoded;
+    const head = `*${this.command.args.length + 3}\r\n$4\r\nONCE\r\n$${this.ticket.length}\r\n${this.ticket}\r\n`;
     const start = encoded.indexOf("\n") + 1;
     if (typeof encoded === "string") return head + encoded.slice(start);
     return Buffer.concat([Buffer.from(head), encoded.subarray(start)]);
@@ -132,17 +131,21 @@ class Watchdog {
 
   /** @param {Try} attempt */
   add(attempt) {
-    if (!this.#tries.first) this.#silentTicks = 0;
+    if (!this.#oldest()) this.#silentTicks = 0;
     this.#tries.add(attempt);
     attempt.isBehindPop = Boolean(this.#lastPop && !this.#lastPop.isSettled);
     if (attempt.call.blocksForMs) this.#lastPop = attempt;
-    const remove = () => this.#tries.delete(attempt);
-    attempt.promise.then(remove, remove);
     this.#timer ??= setInterval(() => this.#tick(), TICK_MS).unref();
   }
 
+  /** The oldest try that has not ended. */
+  #oldest() {
+    while (this.#tries.first?.item.isSettled) this.#tries.delete(this.#tries.first);
+    return this.#tries.first?.item;
+  }
+
   #tick() {
-    const oldest = this.#tries.first;
+    const oldest = this.#oldest();
     if (!oldest) {
       clearInterval(this.#timer);
       this.#timer = undefined;
@@ -159,7 +162,7 @@ class Watchdog {
     if (this.#silentTicks * TICK_MS <= (oldest.wasSent ? oldest.call.allowanceMs : TRY_TIMEOUT_MS)) return;
     // To send a pop again would end the only try of a call behind it.
     const isWaitingPop = oldest.wasSent && !Number.isFinite(oldest.call.blocksForMs) && !oldest.call.isSettling;
-    if (isWaitingPop && this.#tries.items().some((attempt) => attempt.call.hasOneTry)) return;
+    if (isWaitingPop && this.#tries.items().some((attempt) => !attempt.isSettled && attempt.call.hasOneTry)) return;
     oldest.call.silentTries += Number(oldest.wasSent);
     this.#fail(new Error("The server has not answered in time"));
     if (socket && !socket.destroyed && !socket.connecting) closeWithReset(socket);

@@ -34,7 +34,7 @@ function isKeyless(name, args) {
  * @type {(name: string, args: Word[]) => Word[]}
  */
 function keysOf(name, args) {
-  if (MANY_KEYS.test(name)) return name === "mset" ? args.filter((_, position) => position % 2 === 0) : args;
+  if (MANY_KEYS.test(name)) return name === "mset" ? args.filter((_, position) => position % 2 === 0) : [...args];
   if (SCRIPT.test(name) || name === "blmpop" || name === "bzmpop")
     return String(args[1]) === "0" ? [] : args.slice(2, 3);
   const position = name.startsWith("xread") ? streamsIn(name, args) + 1 : Number(KEY_IS_SECOND.test(name));
@@ -51,6 +51,7 @@ function streamsIn(name, args) {
 function tagOf(key) {
   // Different bytes must give different texts, or keys of two slots could pass for keys of one.
   const text = Buffer.isBuffer(key) && !isUtf8(key) ? key.toString("latin1") : String(key);
+  if (!text.includes("{")) return text;
   return /^[^{]*\{([^}]+)\}/.exec(text)?.[1] ?? text;
 }
 

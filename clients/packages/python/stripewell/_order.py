@@ -11,18 +11,22 @@ LARGEST_STAGE = 4096
 def stages_of(calls: Sequence[Call]) -> list[list[int]]:
     """Divides a pipeline, by the positions of its calls. Each stage is sent once the one before it has ended."""
     stages: list[list[int]] = [[]]
-    latest: dict[str, tuple[int, Call]] = {}
+    # The position of each tag's latest call, and the stage of each position.
+    latest: dict[str, int] = {}
+    placed: list[int] = []
     floor = 0
+    phase = None
     for position, call in enumerate(calls):
-        if position and (call.phase != calls[position - 1].phase or position % LARGEST_STAGE == 0):
+        earlier_phase = phase
+        phase = call.phase
+        if position and (phase != earlier_phase or position % LARGEST_STAGE == 0):
             floor = len(stages)
         stage = max(floor, len(stages) - 1) if call.follows_all else floor
         for tag in call.tags:
             if tag in latest:
-                earlier_stage, earlier = latest[tag]
-                stage = max(stage, earlier_stage + call.must_await(earlier))
-        for tag in call.tags:
-            latest[tag] = (stage, call)
+                stage = max(stage, placed[latest[tag]] + call.must_await(calls[latest[tag]]))
+            latest[tag] = position
+        placed.append(stage)
         if call.blocks_for:
             floor = stage
         if stage == len(stages):

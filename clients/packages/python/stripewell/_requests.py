@@ -1,6 +1,5 @@
 """What an application asks for: a command, or a transaction."""
 
-import inspect
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
@@ -9,7 +8,7 @@ from redis.client import EMPTY_RESPONSE, NEVER_DECODE
 from redis.connection import DefaultParser
 from redis.exceptions import ExecAbortError, NoScriptError
 
-from ._servers import Address, Link
+from ._servers import Address, Link, is_awaitable
 from ._tickets import SCRIPT_ERROR, STAND_IN, Call, reply_text, text_of
 
 # redis-py names a node for each piece of a command that it divides by slot. Here every key goes to its owner.
@@ -47,11 +46,15 @@ class Command(Request):
     def __init__(self, args: Sequence[Any], options: Mapping[str, Any], scripts: Mapping[str, Any]) -> None:
         self.args = args
         self.options = options
-        self.words: Sequence[Any] = (*text_of(args[0]).split(), *args[1:])
-        self.name = self.words[0].upper()
-        is_by_hash = self.name.startswith("EVALSHA") and len(self.words) > 1
-        self.script = scripts.get(text_of(self.words[1])) if is_by_hash else None
+        is_one_word = type(args[0]) is str and args[0].isalpha()
+        self.words: Sequence[Any] = args if is_one_word else (*text_of(args[0]).split(), *args[1:])
         self.call = Call(self.words)
+        is_by_hash = self.call.kind.is_script and self.name.startswith("EVALSHA") and len(self.words) > 1
+        self.script = scripts.get(text_of(self.words[1])) if is_by_hash else None
+
+    @property
+    def name(self) -> str:
+        return self.call.kind.name.upper()
 
     @classmethod
     def of_stand_in(cls, call: Call) -> "Command":
@@ -70,11 +73,13 @@ class Command(Request):
     async def receive(self, link: Link) -> None:
         self.callbacks = link.callbacks
         self.reply = await read_reply(link, self.call.try_blocks_for, NEVER_DECODE in self.options)
+        if not isinstance(self.reply, Exception):
+            return self.call.replied(None)
         if isinstance(self.reply, NoScriptError) and self.script is not None:
             self.send_script_whole()
             self.call.failed(self.reply, was_sent=False, is_passing=True)
         else:
-            self.call.replied(self.reply if isinstance(self.reply, Exception) else None)
+            self.call.replied(self.reply)
         if isinstance(self.reply, redis.ResponseError) and str(self.reply).startswith(SCRIPT_ERROR):
             text = str(self.reply).removeprefix(SCRIPT_ERROR)
             self.reply = DefaultParser.parse_error(text)  # type: ignore[no-untyped-call]
@@ -87,13 +92,15 @@ class Command(Request):
         callback = self.callbacks.get(self.args[0])
         if callback is None or isinstance(reply, Exception):
             return reply
-        options = {name: value for name, value in self.options.items() if name not in NOT_FOR_CALLBACKS}
+        options = self.options and {name: it for name, it in self.options.items() if name not in NOT_FOR_CALLBACKS}
         value = callback(reply, **options)
-        return await value if inspect.isawaitable(value) else value
+        return await value if is_awaitable(value) else value
 
 
 def send_scripts_before_their_followers(commands: Sequence[Command]) -> None:
     """A node that lacked a script would run the later commands of its tag before the script could be sent whole."""
+    if all(command.script is None for command in commands):
+        return
     last_of_tag = {tag: command for command in commands for tag in command.call.tags}
     sent = set()
     for command in commands:

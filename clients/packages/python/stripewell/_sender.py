@@ -94,7 +94,7 @@ class Sender:
                     may_go_on &= not isinstance(results[-1], UncertainError)
                 continue
             send_scripts_before_their_followers(part)
-            for command in part:
+            for command in part if self.servers.is_cluster else ():
                 # A message goes to the owner of its channel's slot.
                 route = command.call.key if command.call.has_ticket else next(iter(command.words[1:]), None)
                 if route is not None:
@@ -289,7 +289,8 @@ class Exchange:
             return
         has_later_message = False
         for request in reversed(self.requests):
-            request.call.precedes_message = has_later_message
+            if request.call.blocks_for:
+                request.call.precedes_message = has_later_message
             has_later_message |= request.call.is_message
         try:
             for request in self.requests:
@@ -297,9 +298,11 @@ class Exchange:
                     await read_reply(self.link)
                 await request.receive(self.link)
                 self.answered += 1
-                # A script that names no key learns its slot from a redirection.
-                request.slot = getattr(request.reply, "slot_id", request.slot)
-                request.asked = await self.servers.follow(request.reply)
+                request.asked = None
+                if isinstance(request.reply, Exception):
+                    # A script that names no key learns its slot from a redirection.
+                    request.slot = getattr(request.reply, "slot_id", request.slot)
+                    request.asked = await self.servers.follow(request.reply)
         except Exception as error:
             if isinstance(error, redis.TimeoutError):
                 request.call.slow_tries += 1

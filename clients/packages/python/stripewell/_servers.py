@@ -38,9 +38,14 @@ def finish(coroutine: Coroutine[Any, Any, Result]) -> Result:
     raise AssertionError("a blocking client has suspended")
 
 
+def is_awaitable(result: Any) -> bool:
+    """inspect.isawaitable is slow for a plain value, and every reply is asked."""
+    return hasattr(result, "__await__")
+
+
 async def outcome(result: Any) -> Any:
     """The result of a method that blocks in one client and is a coroutine in the other."""
-    return await result if inspect.isawaitable(result) else result
+    return await result if is_awaitable(result) else result
 
 
 @dataclass
@@ -58,9 +63,10 @@ class Link:
     async def read(self, blocks_for: float = 0, is_raw: bool = False) -> Any:
         """Returns a reply, and raises an error reply. The command may block for so many seconds."""
         connection = self.connection
-        options = {"disable_decoding": is_raw, "disconnect_on_error": False}
         if not blocks_for:
-            return await outcome(connection.read_response(**options))
+            reply = connection.read_response(disable_decoding=is_raw, disconnect_on_error=False)
+            return await reply if is_awaitable(reply) else reply
+        options = {"disable_decoding": is_raw, "disconnect_on_error": False}
         seconds = blocks_for + (connection.socket_timeout or math.inf)
         limit = None if math.isinf(seconds) else seconds
         if not isinstance(connection, redis.asyncio.connection.AbstractConnection):

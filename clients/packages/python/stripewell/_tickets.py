@@ -1,12 +1,13 @@
 """Tells what a command's words mean, and decides what to do after each try. It does no I/O. See docs/tickets.md."""
 
 import enum
+import functools
 import math
 import random
 import re
 import time
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import redis
 
@@ -76,32 +77,70 @@ class State(enum.Enum):
     GIVEN_UP = enum.auto()
 
 
+PENDING_STATES = (State.NEEDS_TRY, State.NEEDS_NEW_NUMBER)
+
+
 def text_of(word: Any) -> str:
     """Different bytes give different texts, or keys of two slots could pass for keys of one."""
+    if type(word) is str:
+        return word
     is_binary = isinstance(word, bytes | bytearray | memoryview)
     return bytes(word).decode(errors="surrogateescape") if is_binary else str(word)
 
 
 def tag_of(key: Any) -> str:
     text = text_of(key)
+    if "{" not in text:
+        return text
     tag, closer, _ = text.partition("{")[2].partition("}")
     return tag if tag and closer else text
 
 
+class Kind(NamedTuple):
+    """What a command's name says of it."""
+
+    name: str
+    is_keyless: bool
+    is_passable: bool
+    is_script: bool
+    has_many_keys: bool
+    may_block: bool
+    # The position of its first key, or 0 if its other words tell.
+    key_position: int
+
+
+@functools.lru_cache(maxsize=1024)
+def kind_of(word: str) -> Kind:
+    name = word.lower()
+    is_script = bool(SCRIPT.fullmatch(name))
+    is_stream_read = name.startswith("xread")
+    has_moving_key = is_script or is_stream_read or name in ("blmpop", "bzmpop")
+    return Kind(
+        name,
+        is_keyless=bool(KEYLESS.fullmatch(name)),
+        is_passable=bool(PASSABLE.fullmatch(name)),
+        is_script=is_script,
+        has_many_keys=bool(MANY_KEYS.fullmatch(name)),
+        may_block=is_stream_read or name in TIMEOUT_POSITIONS,
+        key_position=0 if has_moving_key else 2 if KEY_IS_SECOND.fullmatch(name) else 1,
+    )
+
+
 def is_keyless(name: str, words: Sequence[Any]) -> bool:
-    return len(words) < 2 or bool(KEYLESS.fullmatch(name))
+    return len(words) < 2 or kind_of(name).is_keyless
 
 
-def keys_of(name: str, words: Sequence[Any]) -> Sequence[Any]:
-    """The first key of a command that is not keyless, or all its keys if a gateway may divide it."""
-    if MANY_KEYS.fullmatch(name):
-        return words[1 :: 2 if name == "mset" else 1]
-    position = 2 if KEY_IS_SECOND.fullmatch(name) else 1
-    if SCRIPT.fullmatch(name) or name in ("blmpop", "bzmpop"):
-        position = 3 if len(words) > 3 and text_of(words[2]) != "0" else len(words)
-    elif name.startswith("xread"):
+def keys_of(kind: Kind, words: Sequence[Any]) -> dict[str, Any]:
+    """The first key of a command that is not keyless, or one key of each tag if a gateway may divide it."""
+    if kind.has_many_keys:
+        return {tag_of(key): key for key in words[1 :: 2 if kind.name == "mset" else 1]}
+    if kind.key_position:
+        position = kind.key_position
+    elif kind.name.startswith("xread"):
         position = streams_in(words) + 1
-    return words[position : position + 1]
+    else:
+        position = 3 if len(words) > 3 and text_of(words[2]) != "0" else len(words)
+    return {tag_of(words[position]): words[position]} if position < len(words) else {}
 
 
 def streams_in(words: Sequence[Any]) -> int:
@@ -134,48 +173,57 @@ def reply_text(error: BaseException) -> str | None:
 class Call:
     """One command or one transaction, with all its tries."""
 
+    # A deep pipeline makes many calls, so each stores only what differs from these.
+    # A barrier may use any key: it is a command such as FLUSHALL, or a script that names no key.
+    is_barrier = False
+    is_flush = False
+    is_message = False
+    is_divided = False
+    blocks_for: float = 0
+    watches: Sequence["Call"] = ()
+    cause: Exception | None = None
+    deadline = math.inf
+    slow_tries = 0
+    # If it could not be sent again after a try that may have run, then that try must last.
+    may_repeat = True
+    # Likewise if a message follows this try on its connection.
+    precedes_message = False
+    is_stand_in_refused = False
+    may_have_run = False
+    # Whether the stand-in is sent in its place, and the NOSCRIPT that it is sent for, if that is why.
+    is_settling = False
+    missing_script: Exception | None = None
+    # The given-up write that this call is only a stand-in for.
+    left: "Call | None" = None
+    # What a node has said of a number that it would not take.
+    hint = 0
+    is_ahead = False
+
     def __init__(self, words: Sequence[Any], queued: Sequence["Call"] = (), watches: Sequence["Call"] = ()) -> None:
-        name = text_of(words[0]).lower()
-        self.has_ticket = not is_keyless(name, words)
+        self.kind = kind = kind_of(text_of(words[0]))
+        self.has_ticket = len(words) > 1 and not kind.is_keyless
         # One key of each tag.
-        self.keys = {tag_of(key): key for key in keys_of(name, words)} if self.has_ticket else {}
-        # A barrier may use any key: it is a command such as FLUSHALL, or a script that names no key.
-        self.is_barrier = not self.keys and name != "exec" and not PASSABLE.fullmatch(name)
-        self.is_flush = name.startswith("flush")
-        self.is_message = name.endswith("publish")
-        for part in (*queued, *watches):
-            self.has_ticket |= part.has_ticket
-            self.keys.update(part.keys)
-            self.is_barrier |= part.is_barrier
-        self.tags = [""] if self.is_barrier and not self.has_ticket else list(self.keys)
-        self.is_script = bool(SCRIPT.fullmatch(name))
-        self.is_by_hash = name.startswith("evalsha")
-        self.blocks_for = blocking_time_of(name, words) if self.has_ticket else 0
-        self.is_read = name in READS or name == "watch"
-        self.is_divided = len(self.keys) > 1 and not self.is_read
-        self.watches = watches
+        self.keys = keys_of(kind, words) if self.has_ticket else {}
+        self.is_read = kind.name in READS or kind.name == "watch"
+        self.state = State.NEEDS_TRY
         self.series: Any = None
         self.number = 0
         self.fence = 0
         self.ticket = ""
-        self.state = State.NEEDS_TRY
-        self.may_have_run = False
-        self.cause: Exception | None = None
-        self.deadline = math.inf
-        self.slow_tries = 0
-        # If it could not be sent again after a try that may have run, then that try must last.
-        self.may_repeat = True
-        # Likewise if a message follows this try on its connection.
-        self.precedes_message = False
-        self.may_settle = len(self.keys) == 1 and not (self.is_read or self.is_barrier)
-        # Whether the stand-in is sent in its place, and the NOSCRIPT that it is sent for, if that is why.
-        self.is_settling = False
-        self.missing_script: Exception | None = None
-        # The given-up write that this call is only a stand-in for.
-        self.left: Call | None = None
-        # What a node has said of a number that it would not take.
-        self.hint = 0
-        self.is_ahead = False
+        if not self.keys:
+            self.is_barrier = kind.name != "exec" and not kind.is_passable
+            self.is_flush = kind.name.startswith("flush")
+            self.is_message = kind.name.endswith("publish")
+            self.watches = watches
+            for part in (*queued, *watches):
+                self.has_ticket |= part.has_ticket
+                self.keys.update(part.keys)
+                self.is_barrier |= part.is_barrier
+        self.tags = ("",) if self.is_barrier and not self.has_ticket else tuple(self.keys)
+        if kind.may_block and self.has_ticket:
+            self.blocks_for = blocking_time_of(kind.name, words)
+        if len(self.keys) > 1:
+            self.is_divided = not self.is_read
 
     def stand_in(self, tag: str) -> "Call":
         """A call that shuts this given-up write out of the slot of one of its tags."""
@@ -202,7 +250,7 @@ class Call:
     @property
     def follows_all(self) -> bool:
         """Whether it passes no earlier call of any tag: it may publish news of that call, or wait for its effects."""
-        return not self.keys or bool(self.blocks_for) or (self.is_script and not self.is_read)
+        return not self.keys or bool(self.blocks_for) or (self.kind.is_script and not self.is_read)
 
     @property
     def may_write_any_key(self) -> bool:
@@ -215,6 +263,8 @@ class Call:
     @property
     def try_blocks_for(self) -> float:
         """For how many seconds one try may be held back. A slow request gets longer in each try."""
+        if not (self.blocks_for or self.slow_tries):
+            return 0
         if self.is_settling or not self.blocks_for:
             return TRY_TIMEOUT * ((1 << min(self.slow_tries, 3)) - 1)
         # A repeat of XREAD could miss entries.
@@ -222,12 +272,16 @@ class Call:
         return LONGEST_WAIT if math.isinf(self.blocks_for) and not must_last else self.blocks_for
 
     @property
+    def may_settle(self) -> bool:
+        return len(self.keys) == 1 and not (self.is_read or self.is_barrier or self.is_stand_in_refused)
+
+    @property
     def needs_settling(self) -> bool:
         return self.is_pending and self.may_have_run and self.may_settle
 
     @property
     def is_pending(self) -> bool:
-        return self.state in (State.NEEDS_TRY, State.NEEDS_NEW_NUMBER)
+        return self.state in PENDING_STATES
 
     @property
     def is_answered(self) -> bool:
@@ -238,7 +292,10 @@ class Call:
             return words
         if self.is_settling:
             return ("ONCE", self.ticket, "EVAL", STAND_IN, 1, self.key)
-        return ("ONCE", self.ticket + "".join(f".{watch.number:x}" for watch in self.watches), *words)
+        ticket = self.ticket
+        for watch in self.watches:
+            ticket += f".{watch.number:x}"
+        return ("ONCE", ticket, *words)
 
     def failed(self, cause: Exception, was_sent: bool, is_passing: bool) -> None:
         """Records a try with no reply. One that is passing is worth another try."""
@@ -260,7 +317,7 @@ class Call:
             self._try_again_if(True)
         elif HANDED_ON_REFUSAL.match(text):
             self._try_again_if(self.may_have_run)
-        elif self.left is not None or (self.is_script and is_about_number and not WORDS_ON_NUMBER.search(text)):
+        elif self.left is not None or (self.kind.is_script and is_about_number and not WORDS_ON_NUMBER.search(text)):
             self._settle(State.ANSWERED)
         elif number:
             self.hint = int(number[2], 16)
@@ -277,8 +334,9 @@ class Call:
         elif LASTING_REFUSAL.match(text):
             # If the user may run no scripts, the write itself is sent again.
             self._try_again_if(self.is_settling and self.missing_script is None)
-            self.is_settling = self.may_settle = False
-        elif text.startswith("NOSCRIPT") and self.is_by_hash and self.may_have_run:
+            self.is_settling = False
+            self.is_stand_in_refused = True
+        elif text.startswith("NOSCRIPT") and self.kind.name.startswith("evalsha") and self.may_have_run:
             self.missing_script = error
             self.is_settling = True
             self._try_again_if(self.may_settle)
@@ -321,8 +379,9 @@ class Call:
 
     def _settle(self, state: State) -> None:
         self.state = state
-        self.may_have_run = self.is_settling = False
-        self.missing_script = None
+        if self.may_have_run or self.is_settling:
+            self.may_have_run = self.is_settling = False
+            self.missing_script = None
 
     def _try_again_if(self, is_worth_it: bool) -> None:
         is_safe = self.has_ticket or not self.may_have_run

@@ -123,16 +123,18 @@ final class Call {
     this.watches = List.copyOf(watches);
     keys = new LinkedHashMap<>(2);
     var isBarrier = false;
+    var hasPublisher = false;
     for (var part : parts) {
       var own = part.keys();
       keys.putAll(own);
       isBarrier |= own.isEmpty() && !part.isPassable();
+      hasPublisher |= part.isScript() || part.name().endsWith("publish");
     }
     watches.forEach(watch -> keys.putAll(watch.keys));
     hasTicket = !keys.isEmpty() || parts.stream().anyMatch(Words::hasTicket);
     isRead = command.isRead();
     isFlush = isBarrier && parts.stream().anyMatch(part -> part.name().startsWith("flush"));
-    mayPublish = !isRead && parts.stream().anyMatch(part -> part.isScript() || part.name().endsWith("publish"));
+    mayPublish = !isRead && hasPublisher;
     blocksForMillis = command.blocksForMillis();
     mayBlock = blocksForMillis > 0;
     var script = isRead ? Phase.KEYLESS_READING_SCRIPT : Phase.KEYLESS_SCRIPT;
@@ -220,7 +222,9 @@ final class Call {
     if (!isSettling) {
       watches.forEach(watch -> whole.append('.').append(Long.toHexString(watch.number)));
     }
-    var wire = new ArrayList<>(List.of(Words.bytesOf("ONCE"), Words.bytesOf(whole.toString())));
+    var wire = new ArrayList<byte[]>(words.all().size() + 2);
+    wire.add(Words.bytesOf("ONCE"));
+    wire.add(Words.bytesOf(whole.toString()));
     wire.addAll((isSettling ? standInAt(key()) : words).all());
     return wire;
   }

@@ -1,5 +1,6 @@
 package stripewell;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -274,14 +275,23 @@ final class LettuceOrder {
 
   /** Whether it must not run any more, since it has not run yet and would now follow a later request. */
   private boolean isOvertaken(LettuceRequest request) {
-    var mustKeepItsPlace = !request.call.isRead && !request.call.mayHaveRun;
-    return mustKeepItsPlace && queuesOf(request).stream().anyMatch(queue -> request.sequence < queue.passedUpTo);
+    for (var queue : request.call.isRead || request.call.mayHaveRun ? List.<Queue>of() : queuesOf(request)) {
+      if (request.sequence < queue.passedUpTo) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private List<Queue> queuesOf(LettuceRequest request) {
     if (request.caller == null) {
       return List.of();
     }
-    return request.call.tags().stream().map(callers.get(request.caller).queues::get).toList();
+    var byTag = callers.get(request.caller).queues;
+    var queues = new ArrayList<Queue>(1);
+    for (var tag : request.call.tags()) {
+      queues.add(byTag.get(tag));
+    }
+    return queues;
   }
 }

@@ -17,7 +17,6 @@ import io.lettuce.core.resource.ClientResources;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -99,7 +98,8 @@ final class LettuceSender {
   private LettuceRequest requestOf(List<RedisCommand<?, ?, ?>> commands, List<LettuceRequest> watches) {
     var request = new LettuceRequest();
     request.commands = commands;
-    request.words = commands.stream().map(LettuceSender::wordsOf).toList();
+    request.words = new ArrayList<>(commands.size());
+    commands.forEach(command -> request.words.add(wordsOf(command)));
     request.sequence = sequence++;
     request.keyed = watches == null || watches.isEmpty() ? request.last() : watches.get(0).keyed;
     if (watches == null) {
@@ -116,7 +116,7 @@ final class LettuceSender {
   }
 
   static Words wordsOf(RedisCommand<?, ?, ?> command) {
-    var encoded = Unpooled.buffer();
+    var encoded = Unpooled.buffer(64);
     command.encode(encoded);
     var words = new ArrayList<byte[]>();
     for (var count = readLength(encoded); count > 0; count--) {
@@ -128,9 +128,12 @@ final class LettuceSender {
   }
 
   private static int readLength(ByteBuf encoded) {
-    var digits = encoded.skipBytes(1).readCharSequence(encoded.bytesBefore((byte) '\r'), StandardCharsets.US_ASCII);
-    encoded.skipBytes(2);
-    return Integer.parseInt(digits.toString());
+    var length = 0;
+    for (var digit = encoded.skipBytes(1).readByte(); digit != '\r'; digit = encoded.readByte()) {
+      length = 10 * length + (digit - '0');
+    }
+    encoded.skipBytes(1);
+    return length;
   }
 
   private void submit(LettuceRequest request) {

@@ -154,7 +154,9 @@ final class LettuceTry extends AsyncCommand<byte[], byte[], Void> {
     this.wire = wire;
     reply.isOnWire = true;
     wake.accept(order.written(request));
-    reply.start = start.stream().map(it -> new Part(CommandType.MULTI, null, it.all(), new LettuceReply())).toList();
+    if (!start.isEmpty()) {
+      reply.start = start.stream().map(it -> new Part(CommandType.MULTI, null, it.all(), new LettuceReply())).toList();
+    }
     return reply.start;
   }
 

@@ -7,25 +7,26 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 
 /** The words of a command, and what they say of its keys and its wait. */
-record Words(List<byte[]> all) {
-  // These have no key, and so no receipt. Neither has a command with no argument.
-  private static final Pattern KEYLESS =
-      Pattern.compile(
-          "acl|auth|client|cluster|clusterscan|command|config|debug|echo|flushall|flushdb|function|hello|info|keys"
-              + "|latency|memory|once|ping|s?publish|pubsub|scan|script|select|slowlog|stripewell|wait|.*subscribe");
+record Words(List<byte[]> all, String name) {
+  // These have no key, and so no receipt. Neither has a command with no argument, or one that subscribes.
+  private static final Set<String> KEYLESS =
+      setOf(
+          """
+          acl auth client cluster clusterscan command config debug echo flushall flushdb function hello info keys
+          latency memory once ping publish spublish pubsub scan script select slowlog stripewell wait
+          """);
   // Of those, these neither change nor show any key, so a later command may pass them.
-  private static final Pattern PASSABLE = Pattern.compile("s?publish|ping|echo|time");
-  private static final Pattern KEY_IS_SECOND =
-      Pattern.compile("object|xinfo|xgroup|bitop|[lz]mpop|zunion|zinter|zdiff|[sz]intercard");
-  private static final Pattern MANY_KEYS = Pattern.compile("mget|mset|del|unlink|exists|touch");
-  private static final Pattern SCRIPT = Pattern.compile("(eval|evalsha|fcall)(_ro)?");
+  private static final Set<String> PASSABLE = setOf("publish spublish ping echo time");
+  private static final Set<String> KEY_IS_SECOND =
+      setOf("object xinfo xgroup bitop lmpop zmpop zunion zinter zdiff sintercard zintercard");
+  private static final Set<String> MANY_KEYS = setOf("mget mset del unlink exists touch");
+  private static final Set<String> SCRIPTS = setOf("eval eval_ro evalsha evalsha_ro fcall fcall_ro");
 
   // These leave no receipt, so a repeat reads again.
   private static final Set<String> READS =
-      Set.of(
+      setOf(
           """
           bitcount bitfield_ro bitpos dump eval_ro evalsha_ro exists expiretime get getbit getrange hexists
           hexpiretime hget hgetall hkeys hlen hmget hpexpiretime hpttl hrandfield hscan hstrlen httl hvals lcs
@@ -33,48 +34,50 @@ record Words(List<byte[]> all) {
           smembers smismember sort_ro srandmember sscan strlen substr sunion touch ttl type xinfo xlen xpending
           xrange xread xrevrange zcard zcount zdiff zinter zintercard zlexcount zmscore zrandmember zrange
           zrangebylex zrangebyscore zrank zrevrange zrevrangebylex zrevrangebyscore zrevrank zscan zscore zunion
-          """
-              .split("\\s+"));
+          """);
+
+  Words(List<byte[]> all) {
+    this(all, new String(all.get(0), ISO_8859_1).toLowerCase(Locale.ROOT));
+  }
+
+  private static Set<String> setOf(String names) {
+    return Set.of(names.split("\\s+"));
+  }
 
   static byte[] bytesOf(String text) {
     return text.getBytes(ISO_8859_1);
   }
 
-  String name() {
-    return text(0).toLowerCase(Locale.ROOT);
-  }
-
   /** Whether it can have a receipt. */
   boolean hasTicket() {
-    return all.size() > 1 && !KEYLESS.matcher(name()).matches();
+    return all.size() > 1 && !KEYLESS.contains(name) && !name.endsWith("subscribe");
   }
 
   boolean isPassable() {
-    return PASSABLE.matcher(name()).matches();
+    return PASSABLE.contains(name);
   }
 
   boolean isScript() {
-    return SCRIPT.matcher(name()).matches();
+    return SCRIPTS.contains(name);
   }
 
   boolean isRead() {
-    return READS.contains(name()) || name().equals("watch");
+    return READS.contains(name) || name.equals("watch");
   }
 
   /** The first key by its hash tag, or a key of each tag if a gateway may divide the command. */
   Map<String, byte[]> keys() {
-    var name = name();
     if (!hasTicket()) {
       return Map.of();
     }
-    if (MANY_KEYS.matcher(name).matches()) {
+    if (MANY_KEYS.contains(name)) {
       var keys = new LinkedHashMap<String, byte[]>();
       for (var position = 1; position < all.size(); position += name.equals("mset") ? 2 : 1) {
         keys.put(tagAt(position), all.get(position));
       }
       return keys;
     }
-    var position = KEY_IS_SECOND.matcher(name).matches() ? 2 : 1;
+    var position = KEY_IS_SECOND.contains(name) ? 2 : 1;
     if (isScript() || name.equals("blmpop") || name.equals("bzmpop")) {
       position = all.size() > 3 && !text(2).equals("0") ? 3 : all.size();
     } else if (name.startsWith("xread")) {
@@ -85,10 +88,10 @@ record Words(List<byte[]> all) {
 
   /** The user that it logs in as, or null if it is no login. */
   String user() {
-    if (name().equals("auth")) {
+    if (name.equals("auth")) {
       return all.size() == 3 ? text(1) : "default";
     }
-    for (var position = 2; name().equals("hello") && position < all.size() - 2; position++) {
+    for (var position = 2; name.equals("hello") && position < all.size() - 2; position++) {
       if (text(position).equalsIgnoreCase("auth")) {
         return text(position + 1);
       }
@@ -109,7 +112,7 @@ record Words(List<byte[]> all) {
 
   /** Returns 0 if the word is not there. */
   private int streamsAt() {
-    for (var position = name().equals("xreadgroup") ? 4 : 1; position < all.size(); position++) {
+    for (var position = name.equals("xreadgroup") ? 4 : 1; position < all.size(); position++) {
       if (text(position).equalsIgnoreCase("streams")) {
         return position;
       }
@@ -120,7 +123,7 @@ record Words(List<byte[]> all) {
   /** How long the server may block before it answers, which is infinite for a timeout of 0. */
   double blocksForMillis() {
     try {
-      return switch (name()) {
+      return switch (name) {
         case "blpop", "brpop", "brpoplpush", "blmove", "bzpopmin", "bzpopmax" -> timeoutAt(all.size() - 1) * 1000;
         case "blmpop", "bzmpop" -> timeoutAt(1) * 1000;
         case "xread", "xreadgroup" -> streamTimeout();
