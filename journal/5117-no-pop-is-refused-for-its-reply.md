@@ -25,6 +25,13 @@ These follow from the 8 MiB, and nothing was built. A hundred workers that each 
 
 `known_bug_a_popped_element_is_gone_once_later_replies_have_taken_its_room` shows the bug.
 
+## Two libraries that follow no `ASK` of a node to itself
+
+Both stay [known issues](../docs/known-issues.md), and neither loses a write. Nothing was built.
+
+- **Redisson** 3.52 sends no `CLIENT SETINFO`, so a node cannot know it by name. `TRYAGAIN` would prove none of its pooled connections recent, so a quiet client would fail calls that succeed today.
+- **valkey-go** gives one name on its dedicated and its shared connections. On a shared one, a later transaction need not have waited for the refusal, so it proves nothing. To close sooner would only change the error.
+
 ## A process that is restored from a snapshot
 
 That lead of [4700](4700-what-the-fixes-of-0-4-0-leave-open.md) stays a rule of the guide: such a process makes a new client. A package could take a new id when its wall clock and its steady clock part by a second. It was not built, since no scene can move the clocks of Go and Java, and a random generator is cloned with its process too.

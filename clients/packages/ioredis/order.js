@@ -27,6 +27,7 @@ const { Line } = require("./line.js");
  * @property {Place[]} places Its place in each of those.
  * @property {Place} [inTurn]
  * @property {Place} [amongMessages]
+ * @property {Place} [amongPops]
  * @property {Phase[]} phases The phases that wait for its end.
  * @property {Entry} [pop] The last entry before it in its turn that blocks, which none of its tries may pass.
  * @property {Entry[]} [followers] The entries that wait for its next try.
@@ -34,8 +35,10 @@ const { Line } = require("./line.js");
  * @property {"held" | "flying" | "ended"} state
  */
 
-/** @extends {Line<Entry>} */
-class Queue extends Line {
+/** @type {new () => Entries} */
+const LineOfEntries = Line;
+
+class Queue extends LineOfEntries {
   flying = 0;
   isTroubled = false;
   round = 0;
@@ -106,6 +109,8 @@ class Order {
   #flushPhase = new Phase("");
   /** @type {Entries} */
   #unsentMessages = new Line();
+  /** Every turn's requests that block. @type {Entries} */
+  #pops = new Line();
   /** A stand-in for one of these would wait behind any pop that was sent before it. @type {Set<Entry>} */
   #overdue = new Set();
   /** The pops that wait for that. @type {Entry[]} */
@@ -143,7 +148,10 @@ class Order {
     if (!call.blocksForMs) entry.phases = [this.#turn.phase, this.#flushPhase];
     entry.inTurn = this.#turn.entries.add(entry);
     entry.pop = this.#turn.lastPop;
-    if (call.blocksForMs) this.#turn.lastPop = entry;
+    if (call.blocksForMs) {
+      this.#turn.lastPop = entry;
+      entry.amongPops = this.#pops.add(entry);
+    }
     if (call.name.endsWith("publish")) entry.amongMessages = this.#unsentMessages.add(entry);
     this.#offer(entry);
   }
@@ -205,6 +213,7 @@ class Order {
       places: [],
       inTurn: undefined,
       amongMessages: undefined,
+      amongPops: undefined,
       phases: [],
       pop: undefined,
       followers: undefined,
@@ -239,7 +248,7 @@ class Order {
     if (entry.turn.isCutShort && call.isPending) call.giveUp("since an earlier command has failed");
     if (!call.isPending) return this.#end(entry);
     if (call.blocksForMs && this.#overdue.size > 0) return waitAmong(this.#heldPops, entry);
-    const passed = this.#mustNotPass(entry);
+    const passed = this.#mustNotPass(entry) ?? this.#popToAwait(entry);
     if (passed) {
       passed.followers ??= [];
       return waitAmong(passed.followers, entry);
@@ -269,6 +278,16 @@ class Order {
       if (this.#followsAll(earlier.item)) break;
     }
     return undefined;
+  }
+
+  /**
+   * A write that cannot be settled must not grow old behind a pop. At a gateway it would wait for that anyway.
+   * @param {Entry} entry
+   */
+  #popToAwait({ request: { call }, sequence }) {
+    const pop = this.#pops.first?.item;
+    const mustBeFresh = this.#isOneServer && call.hasTicket && !call.ticket && !call.isRead && !call.maySettle;
+    return mustBeFresh && pop && pop.sequence < sequence ? pop : undefined;
   }
 
   /**
@@ -309,6 +328,7 @@ class Order {
     entry.request.entry = undefined;
     this.#unfinished--;
     entry.turn.entries.delete(entry.inTurn);
+    this.#pops.delete(entry.amongPops);
     const followers = entry.places.map((place) => place.after?.item);
     for (const [index, queue] of entry.queues.entries()) {
       queue.delete(entry.places[index]);
@@ -334,8 +354,11 @@ class Order {
   #recover(queue) {
     const entries = queue.items();
     const cause = entries[0]?.request.call.cause;
+    let deadline = 0;
     for (const entry of entries) {
       const { call } = entry.request;
+      // A call has as much time as those that it is held behind, which may have waited in good order.
+      if (Number.isFinite(call.deadline)) deadline = call.deadline = Math.max(deadline, call.deadline);
       if (!call.isRead && !call.mayHaveRun && entry.sequence < queue.passedUpTo) {
         call.giveUp("and a later command has run");
       }

@@ -65,12 +65,12 @@ def a_pop_with_no_timeout_outlasts_a_silent_node_and_two_moves(table: Table) -> 
 
 @scene(at="gateway", only=["ioredis", "lettuce"])
 def a_write_behind_a_pop_waits_as_long_as_the_pop(table: Table) -> None:
-    """The pop is sent again after a wait that is longer than a package's patience."""
+    """The pop is sent again after a wait that is longer than a package's patience. The last pop is held meanwhile."""
     table.warm_up()
     table.servers.keys["jobs"] = ["job"]
-    table.servers.plan("BLPOP", lose_request, lambda servers, request: threading.Event().wait())
+    table.servers.plan("BLPOP jobs", lose_request, lambda servers, request: threading.Event().wait())
     table.servers.plan("INCR", lambda servers, request: len(servers.keys["jobs"]))
-    expect(table.send("BLPOP jobs 0; INCR taken"), ["*", "0"])
+    expect(table.send("BLPOP jobs 0; INCR {ada}taken; BLPOP {ada}jobs 1"), ["*", "0", "*"])
 
 
 def answer_if_asked(servers: Servers, request: Request) -> Any:
@@ -130,6 +130,23 @@ def the_messages_around_a_long_pop_are_sent(table: Table) -> None:
     table.servers.plan("BLPOP", answer_after_a_try_would_end)
     expect(table.send("PUBLISH news idle; BLPOP jobs 0; PUBLISH news busy"), ["1", "*", "1"])
     expect(table.servers.messages, ["idle", "busy"])
+
+
+@scene(at="gateway")
+def a_write_that_cannot_be_settled_is_numbered_once_the_pop_before_it_has_ended(table: Table) -> None:
+    """With an old number, one share of a divided write could run and another be refused."""
+
+    def take_a_second(servers: Servers, request: Request) -> Any:
+        time.sleep(1)
+        return servers.run(request)
+
+    table.warm_up()
+    for write, reply in [("MSET ada 1 bob 1", "OK"), ("EVAL add 0 gold", "*")]:
+        table.servers.requests.clear()
+        table.servers.plan("BLPOP", take_a_second)
+        expect(table.send(f"BLPOP jobs 5; {write}"), ["*", reply])
+        [pop, later] = (table.servers.arrived(name)[0].ticket[1] for name in ("BLPOP", write.split()[0]))
+        assert later - pop > 900_000, f"{write} was numbered while the pop waited"
 
 
 @scene()

@@ -15,6 +15,8 @@ def stages_of(calls: Sequence[Call]) -> list[list[int]]:
     latest: dict[str, int] = {}
     placed: list[int] = []
     floor = 0
+    # A divided write cannot be settled, so it must not grow old behind a pop.
+    after_pops = 0
     phase = None
     for position, call in enumerate(calls):
         earlier_phase = phase
@@ -22,6 +24,8 @@ def stages_of(calls: Sequence[Call]) -> list[list[int]]:
         if position and (phase != earlier_phase or position % LARGEST_STAGE == 0):
             floor = len(stages)
         stage = max(floor, len(stages) - 1) if call.follows_all else floor
+        if call.is_divided:
+            stage = max(stage, after_pops)
         for tag in call.tags:
             if tag in latest:
                 stage = max(stage, placed[latest[tag]] + call.must_await(calls[latest[tag]]))
@@ -29,6 +33,7 @@ def stages_of(calls: Sequence[Call]) -> list[list[int]]:
         placed.append(stage)
         if call.blocks_for:
             floor = stage
+            after_pops = stage + 1
         if stage == len(stages):
             stages.append([])
         stages[stage].append(position)

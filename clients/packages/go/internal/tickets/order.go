@@ -35,8 +35,9 @@ func stagesOf(calls []*Call) [][]*Call {
 	stages := [][]*Call{nil}
 	latest := map[string]placed{}
 	floor := 0
-	// A pop with no timeout keeps its deadline if it waits for the replies to the messages before it.
-	afterMessages := 0
+	// Messages and divided writes cannot be settled. So a pop with no timeout waits for their replies, which the end of
+	// its try would drop. And a divided write must not grow old behind any pop.
+	afterUnsettleable, afterPops := 0, 0
 	for index, call := range calls {
 		if index > 0 && (call.phase() != calls[index-1].phase() || index%largestStage == 0) {
 			floor = len(stages)
@@ -46,7 +47,10 @@ func stagesOf(calls []*Call) [][]*Call {
 			stage = max(floor, len(stages)-1)
 		}
 		if call.blocksFor == Forever {
-			stage = max(stage, afterMessages)
+			stage = max(stage, afterUnsettleable)
+		}
+		if call.isDivided {
+			stage = max(stage, afterPops)
 		}
 		for _, key := range call.keys {
 			if earlier, isFound := latest[key.tag]; isFound && call.mustAwait(earlier.call) {
@@ -60,9 +64,10 @@ func stagesOf(calls []*Call) [][]*Call {
 		}
 		if call.blocksFor > 0 {
 			floor = stage
+			afterPops = stage + 1
 		}
-		if call.IsMessage() {
-			afterMessages = stage + 1
+		if call.IsMessage() || call.isDivided {
+			afterUnsettleable = max(afterUnsettleable, stage+1)
 		}
 		if stage == len(stages) {
 			stages = append(stages, nil)

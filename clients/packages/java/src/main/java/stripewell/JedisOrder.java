@@ -24,6 +24,8 @@ final class JedisOrder {
     var latest = new HashMap<String, Placed>();
     var phase = requests.get(0).call.phase;
     var floor = 0;
+    // A divided write cannot be settled, so it must not grow old behind a pop.
+    var afterPops = 0;
     for (var position = 0; position < requests.size(); position++) {
       var request = requests.get(position);
       var call = request.call;
@@ -32,6 +34,9 @@ final class JedisOrder {
         floor = stages.size();
       }
       var stage = call.followsAll(true) ? Math.max(floor, stages.size() - 1) : floor;
+      if (call.isDivided()) {
+        stage = Math.max(stage, afterPops);
+      }
       for (var tag : call.tags()) {
         var earlier = latest.get(tag);
         if (earlier != null) {
@@ -43,6 +48,7 @@ final class JedisOrder {
       }
       if (call.mayBlock) {
         floor = stage;
+        afterPops = stage + 1;
       }
       if (stage == stages.size()) {
         stages.add(new ArrayList<>());

@@ -49,6 +49,9 @@ final class LettuceOrder {
   /** These have waited behind a pop, and are being settled. A stand-in would wait behind any pop that went first. */
   private final Set<LettuceRequest> overdue = new LinkedHashSet<>();
 
+  /** Every thread's requests that block. */
+  private final TreeMap<Long, LettuceRequest> pops = new TreeMap<>();
+
   private final boolean isOneServer;
 
   LettuceOrder(boolean isOneServer) {
@@ -65,6 +68,9 @@ final class LettuceOrder {
     request.phaseStart = caller.phaseStart;
     caller.unsent.put(request.sequence, request);
     (request.call.mayBlock ? caller.unsentPops : caller.open).put(request.sequence, request);
+    if (request.call.mayBlock) {
+      pops.put(request.sequence, request);
+    }
     for (var tag : request.call.tags()) {
       caller.queues.computeIfAbsent(tag, it -> new Queue()).open.put(request.sequence, request);
     }
@@ -214,7 +220,7 @@ final class LettuceOrder {
     if (request.call.isFlush && request.call.mayHaveRun) {
       caller.unsent.tailMap(request.sequence, false).values().forEach(it -> it.call.state = Call.State.GIVEN_UP);
     }
-    List.of(caller.open, caller.unsent, caller.unsentPops).forEach(it -> it.remove(request.sequence));
+    List.of(caller.open, caller.unsent, caller.unsentPops, pops).forEach(it -> it.remove(request.sequence));
     if (--caller.unfinished == 0) {
       callers.remove(request.caller);
     }
@@ -236,6 +242,12 @@ final class LettuceOrder {
     }
     if (obstacle != null) {
       return obstacle;
+    }
+    // A write that cannot be settled must not grow old behind a pop. At a gateway it would wait for that anyway.
+    var mustBeFresh = isOneServer && call.ticket == null && call.hasTicket && !call.isRead && !call.maySettle();
+    var pop = mustBeFresh ? lastAwaited(pops, request.sequence) : null;
+    if (pop != null) {
+      return pop;
     }
     if (wire == null && call.mayBlock && !overdue.isEmpty()) {
       return overdue.iterator().next();
