@@ -10,6 +10,8 @@ Subject: memory. Kind: bug. State: current.
 
 I did not make a large request wait for room. It would lie in the input with no claim on its keys, where a later write of a client that has given up could pass it.
 
-**Cost.** Clients with such requests are now closed when the bound is passed, as the guide says. The default holds about a million parts.
+That alone closed a tenth of 1,500 clients with one `MGET` of 1,000 keys each, which 0.4.0 had served (bounds10-7). So an `MGET` or `EXISTS` whose parts do not fit now goes in slices of whole slots, one after another.
 
-**Test.** `reads_of_thousands_of_slots_keep_a_gateway_within_its_bound`.
+**Cost.** Clients that write thousands of slots in one request are closed when the bound is passed, as the guide says. The default holds about a million parts.
+
+**Tests.** `reads_of_thousands_of_slots_are_all_answered_within_the_bound` and `writes_of_thousands_of_slots_keep_a_gateway_within_its_bound`.

@@ -8,4 +8,6 @@ Subject: memory. Kind: bug. State: current.
 
 **Fix.** A thread posts two surveys at a time, and the others wait. It answers other threads' surveys while it waits for its own.
 
+That made a `CLIENT KILL` wait 10 s behind 200 lists (bounds10-6). A kill now needs no place, and a thread that has just answered a survey looks for the next every 10 ms.
+
 **Test.** `a_crowd_that_lists_the_clients_keeps_a_gateway_within_its_bound`.

@@ -8,6 +8,8 @@ Subject: clients. Kind: bug. State: current.
 
 **Fix.** Clients get seven eighths of the files. Beyond that, a newcomer displaces the oldest connection that has not logged in, or else is refused as at a node. A smaller fixed bound on strangers would have closed the idle connections of pools, which look the same.
 
+bounds10-1 then took all files with 2,200 blocked workers, each of which has a link of its own. Those links now count as clients' files, and a request that finds none gets an error. Shared links keep a sixteenth.
+
 **Cost.** A gateway takes an eighth fewer clients under the same limit.
 
 **Test.** `neither_strangers_nor_clients_take_the_files_that_links_need`.

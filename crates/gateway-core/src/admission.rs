@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -23,8 +22,6 @@ const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_PENDING_CLIENTS: usize = 2048;
 /// Those that wait for the cluster cannot be displaced. With this many in all, the thread takes no new client.
 const MAX_LOGINS: usize = 4 * MAX_PENDING_CLIENTS;
-/// One of so many files is kept for links to the nodes. Clients that are being refused may borrow half of those.
-const FILES_PER_LINK_FILE: usize = 8;
 /// How long a client that is being refused may take over its handshake.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -56,13 +53,8 @@ impl Admission {
             self.pending.retain(|place| !place.is_closed());
             self.pending.drain(..self.pending.len().saturating_sub(MAX_PENDING_CLIENTS));
         }
-        let (file, files) = (nodes.gateway.client_files.clone(), nodes.gateway.settings.files);
-        let link_files = files / FILES_PER_LINK_FILE;
-        let excess = (Arc::strong_count(&file) - 1).saturating_sub(files - link_files);
-        if excess > link_files / 2 {
-            return;
-        }
-        if excess > 0 && !self.displace_oldest() {
+        let Some(file) = nodes.gateway.client_files.take() else { return };
+        if nodes.gateway.client_files.are_short() && !self.displace_oldest() {
             let clock = nodes.clock.clone();
             return nodes.spawner.spawn(async move {
                 clock.within(REFUSAL_TIMEOUT, refuse(socket)).await;

@@ -680,7 +680,8 @@ impl Caller {
             Via::Shared => self.nodes.shared_link(node, &self.pool),
             Via::Own => {
                 self.own_link.take_if(|(other, link)| other != node || !link.is_usable());
-                let open = || (node.clone(), self.nodes.open_link(node, &self.pool, LinkUse::Own));
+                let open =
+                    || (node.clone(), self.nodes.open_clients_link(node, &self.pool, LinkUse::Own));
                 self.own_link.get_or_insert_with(open).1.clone()
             }
             // A worker whose queues are at several nodes must not open a connection for each job.

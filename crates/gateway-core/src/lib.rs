@@ -11,7 +11,7 @@
 //!    `short_way` forwards the usual requests while their session sleeps, and `shared_reads` joins
 //!    equal reads.
 //! 2. `connection`, `transaction`, `blocking`, `subscriber` and `every_node` run the commands that need more than
-//!    forwarding. `split` divides a command whose keys are in several slots, and `watch_reports` speaks to the
+//!    forwarding. `split` divides a command whose keys are in several slots, `wide_reads` slices one, and `watch_reports` speaks to the
 //!    nodes for clients that watch. `cluster_view` is what a cluster client is told.
 //! 3. `caller` sends requests to their nodes. `tickets` lets a write be sent again, `part` decides which are, and
 //!    `pacing` and `retries` when.
@@ -19,7 +19,7 @@
 //!    messages in order. `left_writes` keeps what it has left behind a long request ahead of its later writes.
 //! 4. `nodes` has the map and the pools of `link`s, and `scripts` the bodies of scripts. `shared` joins the threads,
 //!    and `roster` lists the clients of them all. `silent_nodes` finds a frozen node that the map still has.
-//! 5. `frames` and `budget`: replies as bytes, and the memory that they take. `process` notices a pause or a stop.
+//! 5. `frames` and `budget`: replies as bytes, and the memory that they take. `files` counts descriptors. `process` notices a pause or a stop.
 //! 6. `tasks`, `clock`, `socket`, `client_path` and `random` stand in for a runtime.
 
 mod admission;
@@ -33,6 +33,7 @@ mod cluster_view;
 mod connection;
 mod deliveries;
 mod every_node;
+mod files;
 mod frames;
 mod hangup;
 mod left_writes;
@@ -62,6 +63,7 @@ mod tickets;
 mod transaction;
 mod wait_limit;
 mod watch_reports;
+mod wide_reads;
 
 use std::rc::Rc;
 use std::sync::Arc;

@@ -17,6 +17,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::budget::{Account, Holding};
 use crate::clock::Clock;
+use crate::files::{ClientFile, NO_FILE};
 use crate::frames::{self, OwnPing};
 use crate::hangup::MIN_WAIT;
 use crate::nodes::Nodes;
@@ -100,8 +101,16 @@ pub struct LinkPlan {
     pub identity: Identity,
     pub purpose: LinkUse,
     pub pauses: Rc<Pauses>,
+    pub file: LinkFile,
     /// Is told for how long the node has left requests unanswered, and returns whether to give up on it.
     pub on_silence: Box<dyn Fn(Duration) -> bool>,
+}
+
+/// Whose file a link takes.
+pub enum LinkFile {
+    Gateways,
+    /// With none, the link fails at once.
+    Clients(Option<ClientFile>),
 }
 
 pub enum LinkUse {
@@ -463,6 +472,9 @@ impl LinkState {
         plan: &LinkPlan,
         ping: &OwnPing,
     ) -> Option<LinkFailure> {
+        if let LinkFile::Clients(None) = plan.file {
+            return Some(LinkFailure::LoginRefused(NO_FILE.into()));
+        }
         if let Err(end) = socket.await_open().await {
             return (end == InputEnd::Refused).then_some(LinkFailure::NodeGone);
         }

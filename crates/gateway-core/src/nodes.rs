@@ -15,7 +15,7 @@ use crate::Gateway;
 use crate::clock::Clock;
 use crate::deliveries::Deliveries;
 use crate::frames;
-use crate::link::{Identity, Link, LinkFailure, LinkPlan, LinkUse, Replies};
+use crate::link::{Identity, Link, LinkFailure, LinkFile, LinkPlan, LinkUse, Replies};
 use crate::overload::{BUSY_QUESTION_INTERVAL, Overload};
 use crate::process::{Pauses, Stop};
 use crate::random::RandomNumbers;
@@ -322,7 +322,7 @@ impl Nodes {
             .get_mut(address)
             .and_then(Vec::pop)
             .filter(|link| link.is_usable());
-        spare.unwrap_or_else(|| self.open_link(address, pool, LinkUse::Own))
+        spare.unwrap_or_else(|| self.open_clients_link(address, pool, LinkUse::Own))
     }
 
     /// Closes the links that a crowd has left behind. It never returns. If that were done at once, the crowd's next
@@ -340,10 +340,36 @@ impl Nodes {
         }
     }
 
-    /// A request may rightly take any time. So the link gives up on a silent node only once the cluster has, or the node
-    /// answers nothing else either.
+    /// A link that one client has asked for.
+    pub fn open_clients_link(
+        self: &Rc<Self>,
+        address: &Address,
+        pool: &Rc<LinkPool>,
+        purpose: LinkUse,
+    ) -> Rc<Link> {
+        self.open_link_on(
+            LinkFile::Clients(self.gateway.client_files.take()),
+            address,
+            pool,
+            purpose,
+        )
+    }
+
+    /// A link that is shared, or that the gateway needs for itself.
     pub fn open_link(
         self: &Rc<Self>,
+        address: &Address,
+        pool: &Rc<LinkPool>,
+        purpose: LinkUse,
+    ) -> Rc<Link> {
+        self.open_link_on(LinkFile::Gateways, address, pool, purpose)
+    }
+
+    /// A request may rightly take any time. So the link gives up on a silent node only once the cluster has, or the node
+    /// answers nothing else either.
+    fn open_link_on(
+        self: &Rc<Self>,
+        file: LinkFile,
         address: &Address,
         pool: &Rc<LinkPool>,
         purpose: LinkUse,
@@ -382,6 +408,7 @@ impl Nodes {
                 identity: pool.identity.clone(),
                 purpose,
                 pauses: self.pauses.clone(),
+                file,
                 on_silence: Box::new(on_silence),
             },
         ))

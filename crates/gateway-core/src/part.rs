@@ -394,6 +394,10 @@ impl Part {
                 self.next = NextTry::GivenUp;
                 return Some(Lesson::LoggedOut);
             }
+            LinkFailure::LoginRefused(error) if error == crate::files::NO_FILE => {
+                self.reply = error;
+                self.next = NextTry::GivenUp;
+            }
             _ => self.end(NO_NODE, NextTry::Later),
         }
         None

@@ -148,15 +148,19 @@ impl Roster {
 
     /// Answers other threads' surveys. It never returns.
     pub async fn serve(&self, clock: &Clock) {
+        let mut answered_at = None;
         loop {
-            self.answer_surveys(clock.now());
-            clock.sleep(HEARTBEAT_INTERVAL).await;
+            // Further surveys may be waiting for their places.
+            answered_at = self.answer_surveys(clock.now()).then(|| clock.now()).or(answered_at);
+            let is_busy = answered_at.is_some_and(|at| clock.now() - at < HEARTBEAT_INTERVAL);
+            clock.sleep(if is_busy { ANSWER_CHECK_INTERVAL } else { HEARTBEAT_INTERVAL }).await;
         }
     }
 
     /// The lines of the clients that match, in the order of their ids, unless some thread is stuck.
     pub async fn ask(&self, survey: Survey, clock: &Clock) -> Option<Vec<String>> {
-        let _place = self.places.acquire().await.expect("it is never closed");
+        // The clients that a kill lists are gone by the next.
+        let _place = if survey.kills { None } else { self.places.acquire().await.ok() };
         let posted = Arc::new(PostedSurvey { survey, answers: Mutex::default() });
         let threads = {
             let mut inboxes = self.board.0.lock().expect(UNPOISONED);
@@ -176,12 +180,14 @@ impl Roster {
         Some(BTreeMap::from_iter(answers.into_iter().flatten()).into_values().collect())
     }
 
-    fn answer_surveys(&self, now: MonoTime) {
+    /// Returns whether there were any.
+    fn answer_surveys(&self, now: MonoTime) -> bool {
         let inbox = std::mem::take(&mut self.board.0.lock().expect(UNPOISONED)[self.thread]);
         for posted in inbox.iter().filter_map(Weak::upgrade) {
             let answer = self.answer(&posted.survey, now);
             posted.answers.lock().expect(UNPOISONED).push(answer);
         }
+        !inbox.is_empty()
     }
 
     fn answer(

@@ -30,6 +30,7 @@ use crate::subscriber::{Delivery, Subscriber, replies_with_no_subscription};
 use crate::tickets::PartTicket;
 use crate::transaction::{Guard, Transaction};
 use crate::watch_reports::Receipts;
+use crate::wide_reads::{MIN_SLICE_KEYS, can_be_sliced, read_in_slices};
 use crate::{blocking, every_node, frames};
 
 const LIMITS_BEFORE_LOGIN: ParseLimits = ParseLimits { bytes: 16 << 10, words: 16 };
@@ -481,8 +482,14 @@ impl Session {
                 ticket => (commands::route(args), ticket.flatten()),
             };
             has_met_ticket |= ticket.is_some();
-            let is_forwarded =
-                |route: &Route| caller.is_some() && is_plain && is_only_forwarded(route);
+            let is_too_wide = |route: &Route| {
+                args.len() > MIN_SLICE_KEYS
+                    && can_be_sliced(route, &self.nodes.gateway)
+                    && args.len() > *most_parts
+            };
+            let is_forwarded = |route: &Route| {
+                caller.is_some() && is_plain && is_only_forwarded(route) && !is_too_wide(route)
+            };
             if !is_first
                 && !route.as_ref().is_ok_and(|it| {
                     is_forwarded(it)
@@ -860,6 +867,9 @@ impl SessionCommands {
             "asking" | "readonly" | "readwrite" => frames::OK,
             _ if route.may_block => blocking::run(caller, route, args, ticket).await,
             name if runs_alone(route) => connection::unsupported(name),
+            _ if can_be_sliced(route, &caller.nodes.gateway) => {
+                read_in_slices(caller, route, args).await
+            }
             // This is the request that the client was logged in for.
             _ => {
                 let mut parts = Vec::new();

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicI64, AtomicU64, AtomicUsize};
 
 use crate::budget::Budget;
 use crate::cluster_view::Endpoint;
+use crate::files::ClientFiles;
 use crate::left_writes::LongWaiters;
 use crate::random::RandomNumbers;
 use crate::resends::ExpectedRepeats;
@@ -35,8 +36,7 @@ pub struct Gateway {
     pub(crate) repeats: Arc<ExpectedRepeats>,
     pub(crate) long_waiters: Arc<LongWaiters>,
     pub(crate) outrunning_clients: AtomicUsize,
-    /// Each client's connection has a clone.
-    pub(crate) client_files: Arc<()>,
+    pub(crate) client_files: ClientFiles,
     pub(crate) surveys: Arc<SurveyBoard>,
     pub(crate) connections: AtomicU64,
     /// These two go into each [`commands::PublisherStamp`].
@@ -55,7 +55,7 @@ impl Gateway {
             repeats: ExpectedRepeats::new(random.draw()).into(),
             long_waiters: Arc::default(),
             outrunning_clients: AtomicUsize::new(0),
-            client_files: Arc::default(),
+            client_files: ClientFiles::new(settings.files),
             surveys: Arc::default(),
             connections: AtomicU64::default(),
             id: random.draw().cast_signed(),

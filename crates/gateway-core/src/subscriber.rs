@@ -50,7 +50,7 @@ impl Subscriber {
         let ((sender, frames), home) = (mpsc::channel(QUEUED_MESSAGES), caller.home());
         let (pool, account) = (caller.pool.clone(), caller.account.clone());
         let subscription = Subscription { frames: sender, account: account.clone() };
-        let link = caller.nodes.open_link(&home, &pool, LinkUse::Subscriber(subscription));
+        let link = caller.nodes.open_clients_link(&home, &pool, LinkUse::Subscriber(subscription));
         Self {
             marker: OwnPing::new(link.id(), &caller.nodes.random),
             link,

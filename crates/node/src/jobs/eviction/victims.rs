@@ -215,6 +215,7 @@ fn gather_candidates(
     options: TxnOptions,
     engine: &mut CommandEngine,
 ) -> Result<(), TxnDenial> {
+    let mut has_covered_key = false;
     let (cursor, mut found, mut progress) = (state_of(lane).cursor, Vec::new(), Default::default());
     transact(lane, options, |keys| {
         let mut consider = |SampledKey { name, bytes, expires_at_ms, idle_ms }: SampledKey<'_>| {
@@ -224,13 +225,15 @@ fn gather_candidates(
             }
         };
         progress = keys.sample_keys(cursor, SAMPLED_KEYS_PER_STEP, &mut consider)?;
+        // A key that is held for now does not make the lane barren.
+        has_covered_key = !found.is_empty();
         found.retain(|it| !engine.holds_key(keys, &it.name));
         Ok(())
     })?;
     let state = state_of(lane);
     state.cursor = progress.cursor;
     state.passed_records += u64::from(progress.records.max(1));
-    if !found.is_empty() {
+    if has_covered_key {
         state.has_met_covered_key = true;
         state.barren = None;
     }

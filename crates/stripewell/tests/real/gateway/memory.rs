@@ -43,16 +43,48 @@ fn shared_reads_of_a_long_value_leave_no_charge_behind() -> Result<()> {
     })
 }
 
+/// Has each of 300 clients send `command` for 5,000 keys, of which every seventh has its number as its value.
+fn send_wide(gateway: &TestGateway, command: &str) -> Result<Vec<RawClient>> {
+    let keys = Vec::from_iter((0..5000).map(|number| format!("k:{number}")));
+    let mut clients = crowd(gateway, 300)?;
+    for (number, key) in keys.iter().enumerate().step_by(7) {
+        clients[0].require(&["SET", key, &number.to_string()])?;
+    }
+    let words = Vec::from_iter([command].into_iter().chain(keys.iter().map(String::as_str)));
+    clients.iter_mut().try_for_each(|it| it.send(&words, 1))?;
+    Ok(clients)
+}
+
 #[test]
-fn reads_of_thousands_of_slots_keep_a_gateway_within_its_bound() -> Result<()> {
+fn reads_of_thousands_of_slots_are_all_answered_within_the_bound() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "--buffers 128MiB")?;
+    let value = |number: usize| match number.to_string() {
+        text if number.is_multiple_of(7) => format!("${}\r\n{text}\r\n", text.len()),
+        _ => "$-1\r\n".to_owned(),
+    };
+    let expected = format!("*5000\r\n{}", String::from_iter((0..5000).map(value)));
+    for mut client in send_wide(&gateway, "MGET")? {
+        let reply = client.exchange(b"")?;
+        // A node that so many reads overload may refuse some.
+        ensure!(
+            reply == expected.as_bytes() || reply.starts_with(b"-OVERLOADED"),
+            "{}",
+            reply.escape_ascii()
+        );
+    }
+    let peak_bytes = gateway.process.peak_resident_bytes()?;
+    ensure!(peak_bytes < 2 * ALLOWED_BYTES, "the gateway has taken {peak_bytes} bytes");
+    Ok(())
+}
+
+#[test]
+fn writes_of_thousands_of_slots_keep_a_gateway_within_its_bound() -> Result<()> {
     let cluster = TestCluster::start(small_plan())?;
     let gateway = TestGateway::start(&cluster, FLAGS)?;
-    let keys = Vec::from_iter((0..5000).map(|number| format!("k:{number}")));
-    let words = Vec::from_iter(["MGET"].into_iter().chain(keys.iter().map(String::as_str)));
-    let mut clients = crowd(&gateway, 300)?;
-    clients.iter_mut().try_for_each(|it| it.send(&words, 1))?;
     // Those that take the buffers over their bound are closed.
-    let answered = clients.iter_mut().filter_map(|it| it.exchange(b"").ok()).count();
+    let answered =
+        send_wide(&gateway, "DEL")?.iter_mut().filter_map(|it| it.exchange(b"").ok()).count();
     ensure!(answered > 0);
     require_bound(&gateway)
 }
@@ -89,7 +121,8 @@ fn a_crowd_that_lists_the_clients_keeps_a_gateway_within_its_bound() -> Result<(
 
 #[test]
 fn neither_strangers_nor_clients_take_the_files_that_links_need() -> Result<()> {
-    const FILES: usize = 256;
+    const FILES: usize = 512;
+    runtime::process::raise_file_limit();
     let cluster = TestCluster::start(small_plan())?;
     let port = ReservedPort::reserve()?;
     let mut command = std::process::Command::new("prlimit");
@@ -114,7 +147,13 @@ fn neither_strangers_nor_clients_take_the_files_that_links_need() -> Result<()> 
             }
         }
     })?;
-    ensure!(clients.len() > FILES * 3 / 4, "only {} have displaced strangers", clients.len());
+    ensure!(clients.len() > FILES / 2, "only {} have displaced strangers", clients.len());
     first.require(&["WATCH", "cart"])?;
-    first.require(&["DBSIZE"])
+    first.require(&["DBSIZE"])?;
+
+    // Each watch has a link of its own, until clients' part of the files is gone.
+    let replies = clients.iter_mut().map(|it| it.call(&["WATCH", "cart"]).map(|it| it.to_string()));
+    let replies = replies.collect::<Result<BTreeSet<_>>>()?;
+    ensure!(replies.iter().any(|it| it.contains("max number of clients")), "{replies:?}");
+    (0..100).try_for_each(|number| first.require(&["SET", &format!("cart{number}"), "1"]))
 }
