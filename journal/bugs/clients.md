@@ -269,4 +269,29 @@
 - [4519 Events of fields that expire](../4519-events-of-fields-that-expire.md). The commands that give fields an expiry name their own events.
 - [4521 An older ioredis went deaf when its slot moved](../4521-an-older-ioredis-went-deaf-when-its-slot-moved.md). A shard subscriber of ioredis before 6.2 is closed when its slot leaves.
 - [4603 Fresh pages for a crowd of subscribers](../4603-fresh-pages-for-a-crowd-of-subscribers.md). A turn's budget for delivering messages now counts the buffers that it allocates, and not only the bytes that it copies.
-- [4701 Crowds that write and close at a gateway](../4701-crowds-that-write-and-close-at-a-gateway.md). Since [4020](../4020-one-rule-at-every-hangup.md), a gateway drops unconfirmed writes of such crowds with no fault. Release 0.4.0 passes both loads. *Open.*
+- [4701 Crowds that write and close at a gateway](../4701-crowds-that-write-and-close-at-a-gateway.md). Since [4020](../4020-one-rule-at-every-hangup.md), a gateway drops unconfirmed writes of such crowds with no fault. Release 0.4.0 passes both loads.
+- [4901 The storm of subscribers](../4901-the-storm-of-subscribers.md). A stalled node no longer closes subscribers that have missed nothing, and no closing or stall starts a round of questions that finds the next stall.
+- [4902 Two owners' messages crossed](../4902-two-owners-messages-crossed.md). A subscriber is closed in place of getting a former owner's message behind one of the next owner's.
+- [4903 A burst closed subscribers that read](../4903-a-burst-closed-subscribers-that-read.md). A burst slows its publishers down for as long as its subscribers keep reading, up to 30 s, unless that holds up a quicker subscriber.
+- [5051 A crowd that closed held up itself](../5051-a-crowd-that-closed-held-up-itself.md). A wait for other clients' claims no longer makes a pipeline slow.
+- [5052 A crowd behind one claim lost writes](../5052-a-crowd-behind-one-claim-lost-writes.md). A crowd that waits for one key's claim is no overload, and its writes all run.
+- [5053 A claim on all keys gives way](../5053-a-claim-on-all-keys-gives-way.md). A left flush or script with no key holds up other writes for 0.5 s at most, and is then refused only if it would undo one.
+- [5054 Slowness was taken for a fault](../5054-slowness-was-taken-for-a-fault.md). A pipeline that advances is no fault, at a node or a gateway.
+- [5056 Withdrawn passwords delayed a failover](../5056-withdrawn-passwords-delayed-a-failover.md). A gateway reads the map with the login that last did so. If that is refused, it tries all the others at once.
+- [5057 A refused `WATCH` stayed in force](../5057-a-refused-watch-stayed-in-force.md). A connection's only `WATCH` ends if its reply turns into an error.
+- [5101 Writes that were left unread at a front did not run](../5101-unread-writes-at-a-front.md). A client that wrote and closed, or had its replies off, lost its writes while others read a key of their slot.
+- [5102 A round over all masters found a hot key twice](../5102-a-round-found-a-hot-key-twice.md). `KEYS` for a hot slot's tag, at every master, gave each key once for each front and once for the owner.
+- [5103 A subscriber at a front heard no events](../5103-no-events-at-a-front.md). A client that subscribed where its map showed a key heard 0 of that key's 10 events, and `SPUBLISH` did not count it.
+- [5104 An owner of 0.4.0 steered writes to new fronts](../5104-an-old-owner-steered-writes-to-new-fronts.md). In the upgrade, go-redis gave its program `MOVED` for 1 to 12 of 1,750 calls on a hot slot.
+- [5110 valkey-go swapped two writes](../5110-valkey-go-swapped-two-writes.md). A try with two commands of one slot now goes to each node's own client, which follows no redirection.
+- [5111 The packages' order rested on the right to run scripts](../5111-a-stand-in-needs-no-scripts.md). A node now takes the stand-in from any user who may write its key, and answers it with no Lua.
+- [5112 A call behind a long pop ended as uncertain](../5112-the-calls-behind-a-pop-are-settled.md). After each wait of a pop, the calls that were sent with it are settled, and take new numbers.
+- [5113 A repeated pop passed the write that it awaited](../5113-a-repeated-pop-passed-a-write.md). The rule that a pop or a script passes no earlier call now holds for repeats too.
+- [5114 A write ran twice after the application's own login](../5114-a-repeat-ran-after-a-login.md). Every package now notes each way to log in, and repeats no write in doubt after another user's.
+- [5115 A given-up pop took the job of a script that names no key](../5115-a-script-with-no-key-left-a-pop-open.md). Before such a script, a package now shuts out every given-up call that its fence would miss.
+- [5116 ioredis sent no reset with TLS](../5116-ioredis-sent-no-reset-with-tls.md). A flush that was given up in a cut arrived afterwards, and deleted a confirmed write.
+- [5118 A message behind a long pop was not sent](../5118-a-message-behind-a-pop-was-not-sent.md). A pop with no timeout is not sent again while a message waits behind it.
+- [5119 One node of a host could not hand over](../5119-one-node-of-a-host-could-not-hand-over.md). A stopping node's heir is now the best node of another host.
+- [5120 A lane's next owner held requests while a watch kept the lane](../5120-a-next-owner-held-requests-for-a-watch.md). It now holds a request for 0.5 s at most, and then redirects it.
+- [5121 valkey-go's second map kept a closed node](../5121-valkey-go-kept-a-closed-node.md). A pipeline's message was uncertain, and never sent, long after a drain.
+- [5158 Strangers took all of a gateway's files](../5158-strangers-took-a-gateways-files.md). **Found by** fronts8-14. With a limit of 4,096 files and 4,200 silent connections, nobody could log in, and clients that had done so got `CLUSTERDOWN`.

@@ -46,3 +46,6 @@
 - [4304 A slow recorder is better than none](../4304-a-slow-recorder-is-better-than-none.md). Slow and draining nodes record as a last resort, by the same search that finds heirs.
 - [4305 A damaged recorder costs one place](../4305-one-source-for-each-host.md). A return takes at most one place's pages from each host.
 - [4306 Recorders go on after a hiccup](../4306-recorders-go-on.md). Two recorders that are back go on with their last recording, so a pause or a restart adds no layer.
+- [5000 A recording is copied again](../5000-a-recording-is-copied-again.md). When a recorder has been away for 3 s, what it had recorded is copied from its twin to another node.
+- [5001 Wide recordings](../5001-wide-recordings.md). A recording that keeps an heir off the only free host gets copies on m+1 hosts, and the heir is then chosen.
+- [5002 An exposed map of 0.4.0 is mended](../5002-an-exposed-map-is-mended.md). A lane that shares a host with too many recordings is moved, even while its stripe has a stand-in.

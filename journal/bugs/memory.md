@@ -53,3 +53,10 @@
 - [4218 A full cache left no room for a rebuild](../4218-a-full-cache-left-no-room-to-rebuild.md). **Found by** studio8-5. Two of ten hosts died and were rebuilt, and then two more. The cluster stayed degraded, though nearly all its keys could have been evicted.
 - [4219 A restore evicted keys that fitted](../4219-a-restore-evicted-keys-that-fitted.md). **Found by** operator8-9. `restore --lost` into a full cache evicted a seventh of all keys, with no client writing.
 - [4220 A journal with no room](../4220-a-journal-with-no-room.md). **Found by** k79, in one seed of 1,700. A full cluster refused every write to a long script's slot. That seed no longer replays, so the simulator's script below stands for it.
+- [5150 A cache was emptied for room that it could not make](../5150-a-cache-was-emptied-for-nothing.md). **Found by** forks9-2, as new with [4218](../4218-a-full-cache-left-no-room-to-rebuild.md). Eight hosts at 3+2 lost two. Every page was evicted, and each new one within 3 s.
+- [5151 A second lost host got no time to be replaced](../5151-a-second-loss-got-no-patience.md). **Found by** forks9-3. Once one host was lost for good, a second that came back after 8 s cost an eighth of the cache.
+- [5152 A script's snapshot stopped the eviction that it waited for](../5152-a-snapshot-stopped-the-eviction.md). **Found by** forks9-1. In a full cache, beside heavy writes in another slot of its lane, a long script got `OOM` at every send.
+- [5154 A shared read left its charge behind](../5154-a-shared-read-left-its-charge.md). **Found by** fronts8-7. 400 clients read one value of 500 KB in turn, and a gateway with `--buffers 64MiB` closed 269 of them.
+- [5155 A gateway did not charge for the parts of its requests](../5155-parts-were-not-charged.md). **Found by** fronts8-8. 300 `MGET`s of 5,000 slots took a gateway with `--buffers 64MiB` to over 500 MiB.
+- [5156 A gateway's idle clients kept their buffers](../5156-idle-clients-kept-buffers.md). **Found by** fronts8-13. 6,000 clients that had each run one watched transaction took 275 MiB, of which 46 were counted.
+- [5157 A crowd of `CLIENT LIST`s bloated a gateway](../5157-lists-of-clients-bloated-a-gateway.md). **Found by** rights8-7. With 1,000 of them at once among 5,000 clients, a gateway with `--buffers 64MiB` grew by 330 MiB.

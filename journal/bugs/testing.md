@@ -40,3 +40,5 @@
 - [4601 A process for each real test](../4601-a-process-for-each-real-test.md). CI runs each test of real processes in a process of its own, so a close by one test is never delayed by another.
 - [4602 A test of memory that judged speed](../4602-a-test-of-memory-that-judged-speed.md). `unread_replies_under_tls_stay_within_the_bound` no longer needs a node to answer 900 pipelines within 1.5 s.
 - [4610 Tests that had lost their strictness](../4610-tests-that-had-lost-their-strictness.md). A review of every test changed since 0.4.0 found four that no longer showed all that they had.
+- [4904 The record excused a subscription's first channels](../4904-the-record-excused-a-subscription-s-first-channels.md). The recorded check holds each channel to promise 9 from that channel's own answer on.
+- [5153 A release's training met a front](../5153-the-training-met-a-front.md). **Found by** a study of 0.4.0's speed. `cargo xtask release` failed in three tries of three, with `MOVED`.

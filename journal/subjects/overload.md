@@ -22,3 +22,4 @@
 - [3004 The bystanders of a hot key](../3004-the-bystanders-of-a-hot-key.md). The line for a hot key now forms before any bystander has come, and fronts take a crowd of readers off the node.
 - [3404 A gateway judges its own queues](../3404-a-gateway-judges-its-own-queues.md). A gateway runs a node's code over its clients' waiting input, and refuses what is overdue once several clients outrun the cluster.
 - [4000 A front forwards only reads](../4000-a-front-forwards-only-reads.md). Any write, with a ticket or not, sends its client from a front to the owner.
+- [5100 Fronts are off by default](../5100-fronts-are-off-by-default.md). A stock client takes a front for the owner, and in three ways no front can answer as the owner does. So `--hot-key-reads` is now 0 unless an operator sets it.

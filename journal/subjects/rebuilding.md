@@ -30,3 +30,4 @@
 - [3152 An aim above the floor](../3152-an-aim-above-the-floor.md). A repair aims to end in 30 s, and to move three pages for each that is decoded for a client. Up to that rate its window goes by the median path, and not by the worst.
 - [3154 Rebuilds at a real size, and shorter batches](../3154-rebuilds-at-a-real-size.md). With nodes of 3 GB, a dead node is rebuilt in 5.3 s, and its busiest source meets the goal of 580 MB/s. Reads were three to nine times slower meanwhile. Batches of two spans halve their p99, and are now used on quick networks. *Open.*
 - [3650 The slowest source paced the rebuild](../3650-the-slowest-source-paced-the-rebuild.md). A node whose clients needed room sent its pages at the floor of five minutes, and every gather that read from it waited. Such a node now aims for one minute, and gathers pass over a source that keeps them waiting.
+- [4800 Where a rebuild's time goes, before the redesign](../4800-where-a-rebuilds-time-goes.md). On a quiet network a rebuild is near its limit. Beside overloaded sources, on links that are short of packets and on full links, it is 2.5 to over 20 times off, and its machines mostly wait.
