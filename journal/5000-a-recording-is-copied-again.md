@@ -1,10 +1,10 @@
 # 5000 A recording is copied again
 
-Subject: failures. Kind: bug. State: current.
+Subject: failures. Kind: bug. State: open.
 
 When a recorder has been away for 3 s, what it had recorded is copied from its twin to another node.
 
-**Found by** the list of known bugs (k17), from [2550](2550-recorders-for-a-lost-zone.md). In a zone's outage, two recorders and one holder failed, seconds apart. With three stripes on real processes, 1,237 of 3,000 saved keys were then refused for good.
+**Found by** the list of known bugs (k17), from [2550](2550-recorders-for-a-lost-zone.md). In a zone's outage, two recorders and one holder failed, seconds apart. With one stripe on real processes, 750 of 3,000 saved keys were then refused for good, in two runs of two. None is now.
 
 **Cause.** A new pair recorded only the later writes. The earlier ones stayed on one host for the rest of the outage.
 
@@ -27,7 +27,8 @@ A recorder that returns to the highest layer still goes on with it, and the new 
 
 ## What it cannot do
 
-- **A holder that fails in the outage still counts until the zone is back.** The stripe then has under k places, and the missing bytes are in no living zone. That is so under `wait` too. In a small cluster any three hosts of two zones hold some stripe together, so there this fix saves most stripes and not all. Only `rebuild` repairs such failures.
+- **A holder that fails in the outage still counts until the zone is back.** The stripe then has under k places, and the missing bytes are in no living zone. That is so under `wait` too. In a small cluster any three hosts of two zones hold some stripe together, so there this fix saves most stripes and not all. With nine hosts and three stripes, the same three failures took one stripe in nine runs of ten. Only `rebuild` repairs such failures, and `known_bug_holders_that_fail_one_by_one_in_an_outage_are_not_rebuilt` shows them.
+  A cure needs a fifth place in the living zones. The stand-ins' memory would pay for it, if a whole stand-in could be decoded from and a parity had one. That changes the proofs of leases, witnesses and votes, and was not tried.
 - A copy needs a version of the map. A zone and two more hosts of nine leave no quorum.
 - Nothing can check a recorder's pages, so damage in the source passes into its copies.
 

@@ -580,3 +580,17 @@ fn no_pair_of_hosts_takes_keys_with_it_after_heirs_on_both_recorders() {
         assert_outlasts(world, &absent, &[living[pair[0]], living[pair[1]]], "outage");
     }
 }
+
+/// The first failure leaves the stripe under k places, so nothing can be decoded until the zone is back.
+#[test]
+#[should_panic(expected = "a stripe stays halted")]
+fn known_bug_holders_that_fail_one_by_one_in_an_outage_are_not_rebuilt() {
+    let (mut world, absent) = outage_of_one_stripe();
+    let map = world.map();
+    let places = map.stripes[0].placed().filter(|(_, it)| it.whole).map(|(place, _)| place);
+    for holder in world.holders(places.take(3)) {
+        destroy(&mut world, holder, true);
+    }
+    world.start_all(&absent);
+    world.assert_heals();
+}
