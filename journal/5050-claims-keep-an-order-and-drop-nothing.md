@@ -31,6 +31,7 @@ That deleted the four stages of a pipeline, the listing's number, the second bou
 
 - With only rules 1 to 3 and 5, and rule 4 without "until that line is empty", the last 16 of a crowd took turns again. In the simulator a live write then had no answer in 0.2 s.
 - I took the remaining drops for the gateway's. A node's counters showed 4,289 `OVERLOADED`s in one run of 6,000 writes ([5052](5052-a-crowd-behind-one-claim-lost-writes.md)).
+- Nodes of 0.4.0 lack rule 4. Beside them, 1,000 clients a second with four transactions on one key ran 1,573 of 24,000 in 28 s. So for a minute after a node has refused `RELEASE`, the bound is 8 for clients that have not waited.
 
 ## Cost
 

@@ -571,7 +571,8 @@ impl Caller {
 
     /// The client has hung up. Claims the keys of the open `parts`, and those of all its input.
     pub async fn claim_left_writes(&self, parts: &[Part]) {
-        if !self.nodes.gateway.long_waiters.has_room_for_claims()
+        let (has_waited, now) = (self.status.has_waited.get(), self.nodes.clock.now());
+        if !self.nodes.gateway.long_waiters.has_room_for_claims(has_waited, now)
             || !follows_rule(Rule::GatewayClaimsLeftKeys)
         {
             self.status.claims.replace(Claims::Forgone);

@@ -45,6 +45,10 @@ const MAX_LISTED_PIPELINES: usize = 256;
 /// Claims take connections at the nodes, and send every other writer of their keys to a link of its own. A larger crowd
 /// could run out of those. So a client makes no claims while more than so many have hung up and have requests left.
 const MAX_LEAVERS: usize = 512;
+/// At a node of release 0.4.0 a crowd on one key takes turns, and would outrun its own line. So for a while after meeting
+/// one, this is the bound for clients that have closed without waiting.
+const MAX_LEAVERS_BESIDE_OLD_NODE: usize = 8;
+const OLD_NODE_MEMORY: Duration = Duration::from_secs(60);
 /// How often a new connection looks whether a closed one has its claims.
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -210,12 +214,16 @@ impl Drop for LeftClaims {
     /// `RELEASE`, and ends the claims with their link.
     fn drop(&mut self) {
         for (node, (agent, _)) in std::mem::take(&mut self.agents) {
-            let (clock, pool) = (self.nodes.clock.clone(), self.pool.clone());
+            let (nodes, pool) = (self.nodes.clone(), self.pool.clone());
             self.nodes.spawner.spawn(async move {
                 let release = agent.link.ask(&["STRIPEWELL", "GATEWAY", "RELEASE"]);
-                let outcome = clock.within(RENEWAL_INTERVAL, release).await;
-                if outcome.is_some_and(|it| it.replies.first() == Some(&frames::OK)) {
-                    pool.keep_spare(&node, agent.link.clone());
+                let outcome = nodes.clock.within(RENEWAL_INTERVAL, release).await;
+                match outcome.as_ref().and_then(|it| it.replies.first()) {
+                    Some(reply) if *reply == frames::OK => {
+                        pool.keep_spare(&node, agent.link.clone())
+                    }
+                    Some(_) => nodes.gateway.long_waiters.handle_old_node(nodes.clock.now()),
+                    None => {}
                 }
             });
         }
@@ -313,6 +321,7 @@ pub struct Leaver {
 struct WaiterList {
     sockets: BTreeMap<u64, Arc<dyn ClientSocket>>,
     count: u64,
+    old_node_until: MonoTime,
 }
 
 /// To drop this takes its client off the list.
@@ -334,8 +343,15 @@ impl LongWaiters {
         Leaver { _reference: self.leavers.clone() }
     }
 
-    pub fn has_room_for_claims(&self) -> bool {
-        Arc::strong_count(&self.leavers) <= MAX_LEAVERS
+    fn handle_old_node(&self, now: MonoTime) {
+        self.lock().old_node_until = now + OLD_NODE_MEMORY;
+    }
+
+    /// Whether a client may make claims. It `has_waited` if it stayed until its requests were slow.
+    pub fn has_room_for_claims(&self, has_waited: bool, now: MonoTime) -> bool {
+        let is_strict = !has_waited && (now < self.lock().old_node_until);
+        let most = if is_strict { MAX_LEAVERS_BESIDE_OLD_NODE } else { MAX_LEAVERS };
+        Arc::strong_count(&self.leavers) <= most
     }
 
     pub fn has_room(&self) -> bool {
@@ -368,5 +384,20 @@ impl LongWaiters {
 impl Drop for WaiterListing {
     fn drop(&mut self) {
         self.waiters.lock().sockets.remove(&self.number);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_crowd_that_has_not_waited_makes_no_claims_beside_an_old_node() {
+        let (waiters, now) = (LongWaiters::default(), MonoTime(0));
+        let _crowd = Vec::from_iter((0..20).map(|_| waiters.add_leaver()));
+        assert!(waiters.has_room_for_claims(false, now));
+        waiters.handle_old_node(now);
+        assert!(!waiters.has_room_for_claims(false, now) && waiters.has_room_for_claims(true, now));
+        assert!(waiters.has_room_for_claims(false, now + OLD_NODE_MEMORY));
     }
 }
