@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::net::{Shutdown, TcpStream};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use rustix::net::sockopt::set_tcp_cork;
@@ -78,6 +78,26 @@ fn a_write_that_arrives_after_its_client_has_timed_out_and_closed_undoes_nothing
         await_only_client(&mut client)?;
         assert_eq!(client.call(&["GET", key])?, "latest");
         Ok(())
+    })
+}
+
+#[test]
+fn known_bug_a_late_write_with_no_ticket_runs_if_its_connection_has_sent_a_ticket() -> Result<()> {
+    expect_failure(|| {
+        let cluster = TestCluster::start(small_plan())?;
+        let mut client = RawClient::connect(cluster.address(0))?;
+        let (key, mut leaver) = (client.own_key()?, RawClient::connect(cluster.address(0))?);
+        let now_us = SystemTime::UNIX_EPOCH.elapsed()?.as_micros();
+        leaver.require(&["ONCE", &format!("1.{now_us:x}.0.0"), "SET", &key, "first"])?;
+        lose_all_input(&leaver.stream)?;
+        sleep(OUTAGE);
+        SockRef::from(&leaver.stream).detach_filter()?;
+        client.require(&["SET", &key, "latest"])?;
+        write_with_hangup(&leaver.stream, &format!("SET {key} late\r\n"))?;
+        drop(leaver);
+        await_only_client(&mut client)?;
+        let is_undone = client.call(&["GET", &key])? == "late";
+        Ok(if is_undone { Outcome::Shown("the late write has run".into()) } else { Outcome::Held })
     })
 }
 
