@@ -16,4 +16,4 @@ Subject: memory. Kind: bug. State: current.
 
 **Cost.** A field in `RoomRequest`. Where the keys that must stay are just over an aim, the lanes that happen to have most pages still give those up.
 
-**Tests.** `a_cache_is_not_emptied_for_room_that_the_other_keys_take_anyway` and `a_cache_with_one_spare_host_makes_room_for_one_rebuild_only`.
+**Tests.** `a_cache_is_not_emptied_for_room_that_the_other_keys_take_anyway` and `a_cache_with_one_spare_host_makes_room_for_one_rebuild`. A count of the pages that stay there depended on the schedule, so `a_pod_keeps_room_only_for_the_losses_that_its_spare_hosts_could_repair` checks the aims themselves.

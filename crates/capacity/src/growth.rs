@@ -314,6 +314,34 @@ pub(crate) mod tests {
         }
     }
 
+    #[test]
+    fn a_pod_keeps_room_only_for_the_losses_that_its_spare_hosts_could_repair() {
+        let after_two_losses = |hosts: usize| {
+            let mut map = first_map(ErasureCode { k: 3, m: 2 }, &vec![1; hosts], 1);
+            let (&node, member) = map.members.first_key_value().unwrap();
+            let pod = member.pod;
+            for host in ["lost", "gone"].map(str::to_owned) {
+                let departure = cluster::Departure {
+                    host: host.clone(),
+                    rack: None,
+                    pod,
+                    since_unix_s: 0,
+                    memory_bytes: None,
+                };
+                map.settings.departures.insert(host, departure);
+            }
+            permilles_for_further_losses(&map, node, LaneRoom::of(NODE_BYTES))
+        };
+        // The limits are for the hosts that are left. Each further loss takes one of those.
+        for (hosts, survivors) in [(5, &[][..]), (6, &[5]), (7, &[5, 6])] {
+            let permilles = after_two_losses(hosts);
+            assert_eq!(permilles.len(), survivors.len(), "{hosts} hosts: {permilles:?}");
+            for (permille, left) in permilles.iter().zip(survivors) {
+                assert!(permille.abs_diff(1000 * left / hosts as u64) < 20, "{permilles:?}");
+            }
+        }
+    }
+
     /// Fills every slot evenly, and gives the lanes of the `lost` hosts to the emptiest nodes that may have
     /// them. Returns how many bytes the fullest then holds.
     fn fullest_without(map: &ClusterMap, slot_bytes: u64, lost: [&str; 2]) -> u64 {

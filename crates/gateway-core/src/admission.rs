@@ -53,7 +53,7 @@ impl Admission {
             self.pending.retain(|place| !place.is_closed());
             self.pending.drain(..self.pending.len().saturating_sub(MAX_PENDING_CLIENTS));
         }
-        let Some(file) = nodes.gateway.client_files.take() else { return };
+        let Some(file) = nodes.gateway.client_files.take_for_connection() else { return };
         if nodes.gateway.client_files.are_short() && !self.displace_oldest() {
             let clock = nodes.clock.clone();
             return nodes.spawner.spawn(async move {

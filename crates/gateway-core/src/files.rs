@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 /// What the process takes for itself, with some dozens of threads.
 const OWN_FILES: usize = 128;
-/// One of so many of the other files is not for clients' connections. Their own links, and clients that are being refused, may take
-/// half of those.
+/// One of so many of the other files is not for clients' connections. Their own links may take half of those, and clients
+/// that are being refused a further eighth.
 const FILES_PER_KEPT_FILE: usize = 8;
 
 /// The reply to a request that needs a link of its own, and finds no file.
@@ -30,9 +30,16 @@ impl ClientFiles {
         Self { limit: limit - OWN_FILES.min(limit / 2), holders: Arc::default() }
     }
 
-    pub fn take(&self) -> Option<ClientFile> {
-        let has_room = self.taken() < self.limit - self.limit / FILES_PER_KEPT_FILE / 2;
-        has_room.then(|| ClientFile { _holder: self.holders.clone() })
+    pub fn take_for_link(&self) -> Option<ClientFile> {
+        self.take_unless_left(self.limit / FILES_PER_KEPT_FILE / 2)
+    }
+
+    pub fn take_for_connection(&self) -> Option<ClientFile> {
+        self.take_unless_left(self.limit / FILES_PER_KEPT_FILE * 3 / 8)
+    }
+
+    fn take_unless_left(&self, files: usize) -> Option<ClientFile> {
+        (self.taken() < self.limit - files).then(|| ClientFile { _holder: self.holders.clone() })
     }
 
     /// Whether the latest client must make way, or go.

@@ -348,7 +348,7 @@ impl Nodes {
         purpose: LinkUse,
     ) -> Rc<Link> {
         self.open_link_on(
-            LinkFile::Clients(self.gateway.client_files.take()),
+            LinkFile::Clients(self.gateway.client_files.take_for_link()),
             address,
             pool,
             purpose,

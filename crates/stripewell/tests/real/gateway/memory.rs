@@ -155,5 +155,6 @@ fn neither_strangers_nor_clients_take_the_files_that_links_need() -> Result<()> 
     let replies = clients.iter_mut().map(|it| it.call(&["WATCH", "cart"]).map(|it| it.to_string()));
     let replies = replies.collect::<Result<BTreeSet<_>>>()?;
     ensure!(replies.iter().any(|it| it.contains("max number of clients")), "{replies:?}");
+    ensure!(gateway.client()?.reply()?.contains("max number of clients"));
     (0..100).try_for_each(|number| first.require(&["SET", &format!("cart{number}"), "1"]))
 }
