@@ -48,7 +48,7 @@ enum Standing {
     Up,
     /// It is waited for as long as it stays in the map, since its subscribers would only come back in the same doubt.
     Silent,
-    /// It publishes nothing, unless the map is wrong.
+    /// It may only be behind a firewall, and go on answering publishers. It is waited for as a silent one is.
     Dead,
 }
 
@@ -140,7 +140,7 @@ impl Latecomers {
                 let may_have_missed = match account.cleared {
                     Some((turn, _)) if turn == peers.now => return true,
                     Some((_, quiet_time)) => !account.is_cleared_by(quiet_time, peers.now),
-                    None if standing == Standing::Dead && peers.state_of(node).is_none() => false,
+                    None if peers.state_of(node).is_none() => true,
                     None if standing != Standing::Dead && peers.has_ended(node) => true,
                     None if is_timed && peers.now - account.timed_since >= DOUBT_TIMEOUT => true,
                     None => {

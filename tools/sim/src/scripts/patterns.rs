@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use cluster::MemberState;
 use probes::Rule;
 
 use super::CONTROLLERS;
@@ -272,4 +273,20 @@ fn known_bug_a_gateway_s_message_passes_one_that_a_silent_node_has_answered() {
         heard.contains("first") || !heard.contains("second"),
         "it has got the later message alone"
     );
+}
+
+#[test]
+fn a_subscriber_is_closed_if_a_node_that_was_wrongly_called_dead_leaves_the_map() {
+    let mut world = quiet_cluster();
+    let spares = world.spares();
+    let [publisher, subscriber] = [0, 1].map(|it| DirectClient::connect_to(&mut world, spares[it]));
+    assert_eq!(publisher.ask(&mut world, &["PUBLISH", "news", "census"]), ":0\r\n");
+    let others = [&CONTROLLERS[..], &world.nodes_except(&spares[..1])].concat();
+    world.reject(&spares[..1], &others, 60_000);
+    world.wait_until(|it| it.map().members.values().any(|it| it.state == MemberState::Dead));
+    world.wait(50);
+    assert!(subscriber.ask(&mut world, &["PSUBSCRIBE", "n*"]).contains("psubscribe"));
+    world.wait_until(|it| it.map().members.len() == 7);
+    world.wait(200);
+    assert_eq!(subscriber.take_replies_if_open(&mut world), None);
 }
