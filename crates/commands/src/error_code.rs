@@ -87,6 +87,7 @@ const CODES: &[ErrorCode] = &[
     code("SUPERSEDED", Fate::Refused),
     code("ERR ticket ahead", Fate::Refused),
     code("ERR invalid ticket", Fate::Refused),
+    code("ERR nothing was popped", Fate::Refused),
     code("DONE", Fate::Done),
     // Only a gateway's link gets the rest.
     code("SKIPPED", Fate::Refused).retried(Refusal::Skipped),

@@ -63,6 +63,17 @@ fn an_answer_that_changes_nothing_is_final_too() {
 }
 
 #[test]
+fn a_pop_that_was_refused_for_its_closed_connection_runs_when_it_is_repeated() {
+    let clients = &mut TestClients::new();
+    clients.ask("RPUSH list job");
+    clients.clients.handle_hangup(clients.ids[0]);
+    clients.clients.forbid_pops(clients.ids[0]);
+    let request = format!("{} BLPOP list 0", once(1));
+    assert!(clients.ask(&request).contains("nothing was popped"));
+    assert_eq!(clients.other_asks(&request), "[list job]");
+}
+
+#[test]
 fn a_request_that_has_passed_a_limit_does_not_run_later() {
     let clients = &mut TestClients::new();
     let script = "if not redis.call('get', KEYS[1]) then redis.call('setrange', KEYS[1], 9000000, 'x') end \
