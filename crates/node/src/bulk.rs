@@ -32,6 +32,6 @@ impl Node {
     pub fn handle_bulk_event(&mut self, event: BulkEvent, now: ClockReading) {
         self.set_time(now);
         self.load.pause_requests(now.instant);
-        self.lanes.handle_bulk_event(event);
+        self.lanes.handle_bulk_event(event, now.instant);
     }
 }

@@ -56,6 +56,11 @@ impl PageSet {
         (pair >> (span.first % 64) & ((1 << span.count) - 1)) as u64
     }
 
+    /// The pages with which `span` begins that are all in the set.
+    pub fn run_in(&self, span: PageSpan) -> PageSpan {
+        PageSpan { count: self.mask(span).trailing_ones(), ..span }
+    }
+
     /// The lowest page in the set at or above `from`.
     pub fn next(&self, from: u32) -> Option<u32> {
         let start = from as usize / 64;

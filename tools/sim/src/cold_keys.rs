@@ -265,6 +265,23 @@ fn a_rebuild_is_hurried_once_a_large_collection_is_deleted() {
 }
 
 #[test]
+fn a_rebuild_does_not_fetch_the_pages_that_clients_have_had_decoded() {
+    let mut lane = ColdLane::new();
+    (0..KEYS).step_by(5).for_each(|index| _ = lane.get(index..index + 1));
+    lane.wait(millis(1500));
+    let total = |lane: &mut ColdLane, bytes: fn(cluster::NodeStats) -> u64| {
+        lane.world.processes.nodes.values_mut().map(|it| bytes(it.node.stats())).sum::<u64>()
+    };
+    let lacking = total(&mut lane, |it| it.repair_pending_bytes);
+    let before = total(&mut lane, |it| it.repair_sent_bytes);
+    lane.set_repair_rate(1 << 30);
+    lane.world.wait_until(|world| !world.map().stripes[0].is_repairing());
+    let sent = total(&mut lane, |it| it.repair_sent_bytes) - before;
+    // The other data lanes are short, so only one or two parities send each page, with checksums and headers.
+    assert!(sent <= 9 * lacking / 4, "{sent} bytes were sent for {lacking}");
+}
+
+#[test]
 fn a_rebuild_is_hurried_once_a_few_bulky_keys_have_expired() {
     let words = ["SET", &VALUE.repeat(400), "EX", "10"];
     let mut lane = ColdLane::after(|world, client| write_each(world, client, 6, &words, "+OK"));

@@ -44,6 +44,9 @@ impl BulkWork for PageReceiver {
 
     fn handle_input(&mut self, conn: ConnId, input: &[u8], sink: &EventSink) -> io::Result<()> {
         let outcome = self.adder.handle_bytes(self.readers.entry(conn).or_default(), input);
+        while let Some((id, place)) = self.adder.poll_delivery() {
+            sink.report_without_waking(BulkEvent::Delivered(id, place));
+        }
         while let Some((id, sums)) = self.adder.poll_sums() {
             sink.report(BulkEvent::Sums(id, sums));
         }

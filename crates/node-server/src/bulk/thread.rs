@@ -32,9 +32,13 @@ pub struct EventSink {
 
 impl EventSink {
     pub fn report(&self, event: BulkEvent) {
-        // These fail only once the event loop is gone.
-        _ = self.events.send(event);
+        self.report_without_waking(event);
         _ = self.waker.wake();
+    }
+
+    /// The event loop finds the event in its next turn, unless the loop is gone.
+    pub fn report_without_waking(&self, event: BulkEvent) {
+        _ = self.events.send(event);
     }
 }
 

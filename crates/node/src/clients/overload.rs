@@ -148,6 +148,7 @@ impl ClientConns {
             standing_delay: outbox.take_standing_delay(),
             is_strained,
             cold_lanes: outbox.cold_lanes(),
+            urgent_repair_path: outbox.is_repair_urgent.then(|| outbox.shortest_round_trip()),
             input_bytes: stats.input_bytes,
             output_bytes: stats.output_bytes,
         };

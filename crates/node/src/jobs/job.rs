@@ -173,10 +173,6 @@ impl<'a> JobTable<'a> {
         self.table.outbox_mut()
     }
 
-    pub fn take_demand(&mut self) -> stripe::PageDemand {
-        self.table.take_demand()
-    }
-
     pub fn rate_limiter_mut(&mut self) -> &mut RepairRateLimiter {
         self.table.rate_limiter_mut()
     }

@@ -126,10 +126,9 @@ impl ScrubScheduler {
         }
     }
 
-    /// How many pages the round has asked for, and can expect soon.
+    /// How many pages the round has asked for on the links, and can expect soon.
     pub fn pages_in_flight(&self, table: &mut JobTable<'_>) -> u32 {
-        let pages =
-            |&id| table.parity_mut(id).map(|(parity, io)| parity.scrub_pages_in_flight(&io));
+        let pages = |&id| table.parity_mut(id).map(|(parity, io)| parity.link_pages_in_flight(&io));
         self.pending.iter().filter_map(pages).sum()
     }
 

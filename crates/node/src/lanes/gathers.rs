@@ -1,6 +1,6 @@
 //! Joins the lanes' gathers to the node's bulk connections.
 
-use cluster::{ClusterMap, LaneId, NodeId, Stripe};
+use cluster::{ClusterMap, LaneId, MonoTime, NodeId, Stripe};
 use rustc_hash::FxHashMap;
 use stripe::{BulkIo, BulkPath, GatherId, GatherPlan, GatherSums, HolderId};
 
@@ -14,19 +14,26 @@ impl BulkIo for NodeLaneIo<'_> {
         self.resources.outbox.bulk_path_from(NodeId(source.node))
     }
 
-    fn host_load(&self, source: HolderId) -> u32 {
-        self.resources.host_loads.get(&NodeId(source.node)).copied().unwrap_or(1)
+    fn cost_of(&self, source: HolderId) -> u32 {
+        let host_load = self.resources.host_loads.get(&NodeId(source.node)).copied().unwrap_or(1);
+        host_load * self.resources.outbox.bulk.debts.cost_of(NodeId(source.node))
+    }
+
+    fn room_at(&self, source: HolderId, wanted: u32) -> u32 {
+        self.resources.outbox.bulk.debts.room_at(NodeId(source.node), wanted)
     }
 
     fn start_gather(&mut self, sources: &[HolderId], plan: GatherPlan) -> GatherId {
-        let (lane, sources) = (self.lane(), sources.iter().map(|it| NodeId(it.node)).collect());
-        self.resources.outbox.bulk.start_gather(lane, sources, plan)
+        let sources = sources.iter().map(|it| (it.place, NodeId(it.node))).collect();
+        let (lane, outbox) = (self.lane(), &mut self.resources.outbox);
+        let now = outbox.now();
+        outbox.bulk.start_gather(lane, sources, plan, now)
     }
 
     fn has_room_for(&self, to: HolderId) -> bool {
         let outbox = &self.resources.outbox;
         !self.resources.rate_limiter.is_throttled()
-            && outbox.bulk.has_room_for(NodeId(to.node), outbox.budget.backlog_bytes / 4)
+            && outbox.bulk.has_room_for(NodeId(to.node), outbox.budget.backlog_bytes)
     }
 
     fn send_records(&mut self, to: HolderId, write: &mut dyn FnMut(&mut Vec<u8>)) {
@@ -36,8 +43,8 @@ impl BulkIo for NodeLaneIo<'_> {
 }
 
 impl LaneTable {
-    pub fn handle_bulk_event(&mut self, event: BulkEvent) {
-        if let Some((lane, id, sums)) = self.resources.outbox.bulk.handle_event(event) {
+    pub fn handle_bulk_event(&mut self, event: BulkEvent, now: MonoTime) {
+        if let Some((lane, id, sums)) = self.resources.outbox.bulk.handle_event(event, now) {
             self.deliver_sums(lane, id, Some(sums));
         }
         self.report_lost_gathers();

@@ -1,7 +1,6 @@
 //! A token bucket for the background pages that a node sends.
 //!
-//! Its rate is the operator's, or less while the node's own clients need room. The nodes that ask for the
-//! pages cannot tell that from a delay which a repair must not yield to for ever.
+//! Its rate is the operator's, or less while it sends only for moves and scrubs, and its own clients need room.
 
 use std::time::Duration;
 
@@ -10,7 +9,7 @@ use cluster::timeouts::HEARTBEAT_INTERVAL;
 
 /// The bucket holds the tokens of this much time.
 const TOKEN_BUCKET_BURST: Duration = Duration::from_millis(4);
-/// A node that makes room for its clients sends this share of what it was sending, so the repair still advances.
+/// A node that makes room for its clients sends this share of what it was sending, so the work still advances.
 const YIELD_DIVISOR: u64 = 8;
 const MIN_YIELDING_BYTES_PER_S: u64 = 256 << 10;
 
@@ -43,13 +42,12 @@ impl RepairRateLimiter {
         self.limit_bytes_per_s = bytes_per_s;
     }
 
-    /// A node that `must_yield` still sends `floor_bytes_per_s`, if the operator's limit allows.
-    pub fn tick(&mut self, must_yield: bool, floor_bytes_per_s: u64) {
+    pub fn tick(&mut self, must_yield: bool) {
         let sent_bytes = std::mem::take(&mut self.sent_since_tick_bytes);
         let sent_bytes_per_s = (sent_bytes as f64 / HEARTBEAT_INTERVAL.as_secs_f64()) as u64;
         let lowered = (sent_bytes_per_s / YIELD_DIVISOR).max(MIN_YIELDING_BYTES_PER_S);
         self.yielding_bytes_per_s =
-            must_yield.then(|| self.yielding_bytes_per_s.unwrap_or(lowered).max(floor_bytes_per_s));
+            must_yield.then(|| self.yielding_bytes_per_s.unwrap_or(lowered));
     }
 
     pub fn bytes_per_s(&self) -> u64 {
@@ -96,12 +94,12 @@ mod tests {
     fn a_source_sends_less_while_its_clients_need_room_and_never_nothing() {
         let (mut limiter, mut now) = (RepairRateLimiter::new(MonoTime(0)), MonoTime(0));
         limiter.set_limit(80_000_000);
-        let mut megabytes_in_a_second = |(must_yield, floor_bytes_per_s)| {
+        let mut megabytes_in_a_second = |must_yield| {
             let mut sent_bytes = 0;
             for ms in 0..1000 {
                 now.0 += 1000;
                 if ms % 100 == 0 {
-                    limiter.tick(must_yield, floor_bytes_per_s);
+                    limiter.tick(must_yield);
                 }
                 limiter.begin_turn(1 << 20, now);
                 while !limiter.is_throttled() {
@@ -111,7 +109,7 @@ mod tests {
             }
             (sent_bytes + 500_000) / 1_000_000
         };
-        let seconds = [(false, 0), (true, 0), (true, 0), (true, 30_000_000), (false, 0)];
-        assert_eq!(seconds.map(&mut megabytes_in_a_second), [80, 10, 10, 30, 80]);
+        let seconds = [false, true, true, false];
+        assert_eq!(seconds.map(&mut megabytes_in_a_second), [80, 10, 10, 80]);
     }
 }

@@ -10,6 +10,9 @@
 //!
 //! A failover congests an heir's links with decodes, just as it raises the heir's demand, from nothing if that
 //! held only parities. That is no surge of the clients, so the demand is *inherited*, and counts as calm (`journal/1062`).
+//!
+//! Clients usually yield only as far as they have caused the congestion. But a stripe with no slack cannot wait for them to
+//! calm down. On links that are far overfull, its repair then takes its share from them (`journal/4801`).
 
 use std::time::Duration;
 
@@ -18,6 +21,9 @@ use cluster::timeouts::HEARTBEAT_INTERVAL;
 
 /// How far beyond twice the calm round trip the answers may be. That is half of a lease.
 const DELAY_MARGIN: Duration = Duration::from_millis(30);
+/// While a stripe has no slack, clients give way to a delay that is this far beyond twice the path's, whoever has caused it.
+/// That is well over what the repair's own window adds.
+const URGENT_DELAY_MARGIN: Duration = Duration::from_millis(200);
 /// A pace begins after this many congested ticks in a row.
 const MIN_CONGESTED_TICKS: u32 = 3;
 /// TCP is strained if it was so in this many of the last 16 ticks.
@@ -55,6 +61,8 @@ pub struct LinkReading {
     pub is_strained: bool,
     /// How many lanes serve though they are still being rebuilt.
     pub cold_lanes: usize,
+    /// The typical path's round trip with no queue, while the node has a part in repairing a stripe with no slack.
+    pub urgent_repair_path: Option<Duration>,
     /// All that clients have sent and been sent, since the node started.
     pub input_bytes: u64,
     pub output_bytes: u64,
@@ -81,6 +89,8 @@ pub struct Pacer {
     /// A bit for each recent tick.
     strained_ticks: u16,
     congested_ticks: u32,
+    /// Whether the delay has been over [`URGENT_DELAY_MARGIN`] in the present repair of a stripe with no slack.
+    is_repair_starved: bool,
 }
 
 /// A token bucket. A request's size is known only once it has run, so the credit can go below zero.
@@ -153,7 +163,13 @@ impl Pacer {
         if reading.standing_delay.is_some() {
             self.learn_calm_delay(delay);
         }
-        let target = 2 * self.calm_delay() + DELAY_MARGIN;
+        let mut target = 2 * self.calm_delay() + DELAY_MARGIN;
+        let bearable = reading.urgent_repair_path.map(|path| 2 * path + URGENT_DELAY_MARGIN);
+        self.is_repair_starved = bearable.is_some_and(|it| self.is_repair_starved || (delay > it));
+        if let Some(bearable) = bearable.filter(|_| self.is_repair_starved) {
+            target = bearable;
+            self.inheriting_ticks = 0;
+        }
         if is_strained && delay > target {
             self.slow_down(1.0 - target.div_duration_f64(delay), now);
         } else {
@@ -194,7 +210,7 @@ impl Pacer {
 
     /// The demand that is no surge.
     fn usual_demand(&self) -> f64 {
-        self.calm_demand.max(self.inherited_demand)
+        if self.is_repair_starved { 0.0 } else { self.calm_demand.max(self.inherited_demand) }
     }
 
     /// A delay that the lowest pace does not shorten is not of the clients' making: the path is longer.

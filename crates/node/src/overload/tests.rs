@@ -443,6 +443,28 @@ fn clients_do_not_yield_to_congestion_that_others_cause() {
 }
 
 #[test]
+fn clients_yield_to_the_repair_of_a_stripe_with_no_slack_only_on_links_that_are_far_overfull() {
+    for (delay, is_urgent, must_yield) in
+        [(500 * MS, true, true), (500 * MS, false, false), (80 * MS, true, false)]
+    {
+        let mut link = Link { other_delay: delay, ..Link::calm_at(50) };
+        link.run(20, 50);
+        link.reading.urgent_repair_path = is_urgent.then_some(MS);
+        link.reading.cold_lanes = 10;
+        link.run(3, 50);
+        let served = link.run(10, 50).0;
+        assert!(
+            if must_yield { (1..10).contains(&served) } else { served >= 49 },
+            "{delay:?}: {served}%"
+        );
+
+        link.reading.urgent_repair_path = None;
+        link.run(3, 50);
+        assert!(link.run(1, 50).0 >= 49, "{delay:?}: the clients still yield");
+    }
+}
+
+#[test]
 fn an_heir_whose_links_are_full_of_decodes_does_not_take_its_new_clients_for_a_surge() {
     for calm in [0, 10] {
         let mut link = Link { other_delay: 300 * MS, ..Link::calm_at(calm) };

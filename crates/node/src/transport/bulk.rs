@@ -3,23 +3,35 @@
 //! A node that wants pages dials their source, with the usual handshake and a preamble that says what the
 //! connection is for. Each end then gives it to a thread of its driver, and the source says so on the link.
 //! Pages flow only from the source. Nothing is resent: when a connection ends, so do the gathers that use it,
-//! and their lanes ask on the links instead. The same goes for a peer that is on a detour.
+//! and their lanes ask on the links instead. The same goes for a peer that stays on a detour, or out of reach.
+//! A short stall of its link ends nothing: full links have those all the time (`journal/4802`).
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
-use cluster::{LaneId, NodeId};
+use cluster::timeouts::HEARTBEAT_INTERVAL;
+use cluster::{LaneId, MonoTime, NodeId};
 use probes::{Rule, follows_rule};
 use stripe::{BulkPath, GatherId, GatherPlan, GatherStage, GatherSums};
 
+use super::debts::SourceDebts;
 use crate::ConnId;
 
-/// Handshakes run on the nodes' threads, which have a failover to attend to.
-const MAX_DIALS: usize = 4;
+/// Handshakes run on the nodes' threads, which have a failover to attend to. This many reach one stripe's sources.
+const MAX_DIALS: usize = 8;
 /// A lane waits this many ticks for a connection, and then goes on without it.
 const PATIENCE_TICKS: u32 = 2;
-/// A connection is closed if it takes this many ticks to open, or to deliver what has been sent on it.
-const STALL_TICKS: u32 = 15;
-/// A peer is dialled again after as many ticks, doubled this often at most while its connections keep failing.
+/// Every limit on a wait is longer by so many of the links' present round trips. That allows for two dials in a row.
+/// The wait before a further dial is shorter by as much, since on full links a dial fails by chance.
+const PATIENT_ROUND_TRIPS: u32 = 16;
+/// For each so many ticks that this adds, a lane waits for one more dial. Its pages would fill a link that is slow already.
+const SLOW_TICKS_PER_RETRY: u32 = 20;
+/// A connection is closed if it takes this many ticks to open, or to deliver a batch that has been sent on it.
+const STALL_TICKS: u32 = 30;
+/// It is also closed once its peer's link has been stalled or on a detour for this many ticks in a row.
+const PATHLESS_TICKS: u32 = 10;
+/// A peer is dialled again after this many ticks, doubled so often at most while its connections keep failing.
+const BACKOFF_TICKS: u32 = 10;
 const MAX_BACKOFF_DOUBLINGS: u32 = 4;
 /// A connection that no lane has wanted for this many ticks is closed.
 const IDLE_TICKS: u32 = 100;
@@ -47,6 +59,8 @@ pub enum BulkTask {
 pub enum BulkEvent {
     /// Returns the buffer of a [`BulkTask::Send`].
     Sent(ConnId, Vec<u8>),
+    /// The source at this place has sent all its pages of a gather. The node need not be woken for this.
+    Delivered(GatherId, u8),
     /// The adder has finished a gather.
     Sums(GatherId, GatherSums),
     /// A connection has ended, or could not be taken.
@@ -58,7 +72,10 @@ pub struct BulkConns {
     pub is_enabled: bool,
     /// The most connections in each direction, since each takes a descriptor.
     pub most_conns: Option<usize>,
+    pub debts: SourceDebts,
     ticks: u32,
+    /// See [`PATIENT_ROUND_TRIPS`].
+    slow_ticks: u32,
     sources: BTreeMap<NodeId, Source>,
     /// Whether a source may be waiting for its dial.
     may_dial: bool,
@@ -80,7 +97,10 @@ struct Source {
     /// The ticks at which it entered that state, and at which a lane last wanted it.
     since: u32,
     wanted_at: u32,
-    /// How many of its connections have failed since the last sum.
+    /// The last ticks at which its link was direct and worked, and at which it delivered a batch.
+    had_path_at: u32,
+    delivered_at: u32,
+    /// How many of its connections have failed since its last delivery.
     failures: u32,
 }
 
@@ -101,11 +121,17 @@ struct Heir {
     unsent_batches: usize,
     /// When a batch was last sent, or there last was none to send.
     progressed_at: u32,
+    had_path_at: u32,
 }
 
 struct OpenGather {
     lane: LaneId,
-    sources: Vec<NodeId>,
+    /// The places and nodes of the sources that have yet to deliver, and how many there were at first.
+    awaited: Vec<(u8, NodeId)>,
+    source_count: u32,
+    /// How many pages each is to send, and when they were asked.
+    pages: u32,
+    asked_at: MonoTime,
     size_bytes: usize,
     /// For how many ticks all its pages have been on their way.
     ticks_since_sent: u32,
@@ -120,26 +146,43 @@ impl BulkConns {
         {
             return BulkPath::Closed;
         }
-        let wanted = Source { state: SourceState::Wanted, since: now, wanted_at: now, failures: 0 };
+        let wanted = Source {
+            state: SourceState::Wanted,
+            since: now,
+            wanted_at: now,
+            had_path_at: now,
+            delivered_at: now,
+            failures: 0,
+        };
         let source = self.sources.entry(peer).or_insert(wanted);
         source.wanted_at = now;
         let backoff_ticks =
-            STALL_TICKS << source.failures.saturating_sub(1).min(MAX_BACKOFF_DOUBLINGS);
+            BACKOFF_TICKS << source.failures.saturating_sub(1).min(MAX_BACKOFF_DOUBLINGS);
         if (source.state == SourceState::Failed)
             && (self.most_conns != Some(0))
-            && (now - source.since >= backoff_ticks)
+            && (now - source.since + self.slow_ticks >= backoff_ticks)
         {
             (source.state, source.since) = (SourceState::Wanted, now);
         }
         self.may_dial |= source.state == SourceState::Wanted;
         match source.state {
+            SourceState::Open(_) if source.had_path_at < now => BulkPath::Opening,
             SourceState::Open(_) => BulkPath::Open,
             SourceState::Failed => BulkPath::Closed,
-            _ if (source.failures == 0) && (now - source.since < PATIENCE_TICKS) => {
+            _ if (source.failures <= self.slow_ticks / SLOW_TICKS_PER_RETRY)
+                && (now - source.since < PATIENCE_TICKS + self.slow_ticks) =>
+            {
                 BulkPath::Opening
             }
             _ => BulkPath::Closed,
         }
+    }
+
+    /// How many pages the gathers wait for. One that waits for one of its six sources counts as a sixth of its size, so that
+    /// a slow source holds up only the lanes that need it.
+    pub fn awaited_pages(&self) -> u32 {
+        let awaited = |it: &OpenGather| it.pages * it.awaited.len() as u32 / it.source_count;
+        self.gathers.values().map(awaited).sum()
     }
 
     pub fn gathered_bytes(&self) -> usize {
@@ -149,8 +192,9 @@ impl BulkConns {
     pub fn start_gather(
         &mut self,
         lane: LaneId,
-        sources: Vec<NodeId>,
+        sources: Vec<(u8, NodeId)>,
         plan: GatherPlan,
+        now: MonoTime,
     ) -> GatherId {
         // Pages name only their gather, which has one epoch and one holder at each end. [fresh-gather-ids]
         if !follows_rule(Rule::FreshGatherIds) {
@@ -159,14 +203,26 @@ impl BulkConns {
         self.gathers_made += 1;
         let (id, size_bytes) = (GatherId(self.gathers_made), plan.size_bytes());
         self.gathered_bytes += size_bytes;
-        self.gathers.insert(id, OpenGather { lane, sources, size_bytes, ticks_since_sent: 0 });
+        sources.iter().for_each(|&(_, peer)| self.debts.record_request(peer, plan.pages()));
+        let gather = OpenGather {
+            lane,
+            source_count: sources.len() as u32,
+            awaited: sources,
+            pages: plan.pages(),
+            asked_at: now,
+            size_bytes,
+            ticks_since_sent: 0,
+        };
+        self.gathers.insert(id, gather);
         self.tasks.push_back(BulkTask::Start(id, plan));
         id
     }
 
-    /// Whether a batch may be queued for `peer`, if all the queued ones may take `most_bytes`.
+    /// Whether a batch may be queued for `peer`, if all the queued ones may take `most_bytes`. Most of that is kept for the
+    /// peers that have none queued, or one slow heir would hold up the others, and writes would spoil their gathers.
     pub fn has_room_for(&self, peer: NodeId, most_bytes: usize) -> bool {
         self.heirs.get(&peer).is_none_or(|heir| {
+            let most_bytes = if heir.unsent_batches == 0 { most_bytes } else { most_bytes / 4 };
             (heir.unsent_batches < UNSENT_BATCHES_PER_CONN) && (self.unsent_bytes <= most_bytes)
         })
     }
@@ -197,7 +253,11 @@ impl BulkConns {
     }
 
     /// Takes news from the driver. Returns sums with the lane that they are for.
-    pub fn handle_event(&mut self, event: BulkEvent) -> Option<(LaneId, GatherId, GatherSums)> {
+    pub fn handle_event(
+        &mut self,
+        event: BulkEvent,
+        now: MonoTime,
+    ) -> Option<(LaneId, GatherId, GatherSums)> {
         match event {
             BulkEvent::Sent(conn, mut buffer) => {
                 self.unsent_bytes -= buffer.capacity();
@@ -208,13 +268,16 @@ impl BulkConns {
                 heir.progressed_at = self.ticks;
             }
             BulkEvent::Closed(conn) => self.handle_close(conn),
-            BulkEvent::Sums(id, sums) => {
-                let gather = self.end_gather(id)?;
-                for peer in gather.sources {
-                    self.sources.entry(peer).and_modify(|source| source.failures = 0);
-                }
-                return Some((gather.lane, id, sums));
+            BulkEvent::Delivered(id, place) => {
+                let gather = self.gathers.get_mut(&id)?;
+                let index = gather.awaited.iter().position(|it| it.0 == place)?;
+                let (_, peer) = gather.awaited.swap_remove(index);
+                self.debts.record_delivery(peer, gather.pages, now - gather.asked_at);
+                let source = self.sources.get_mut(&peer)?;
+                source.failures = 0;
+                source.delivered_at = self.ticks;
             }
+            BulkEvent::Sums(id, sums) => return Some((self.end_gather(id)?.lane, id, sums)),
         }
         None
     }
@@ -241,7 +304,15 @@ impl BulkConns {
         if stage.is_none() {
             self.cancel_gather(id);
         } else if gather.ticks_since_sent > STALL_TICKS {
-            gather.sources.clone().into_iter().for_each(|peer| self.fail_source(peer));
+            for (_, peer) in gather.awaited.clone() {
+                if self
+                    .sources
+                    .get(&peer)
+                    .is_some_and(|it| self.ticks - it.delivered_at > STALL_TICKS + self.slow_ticks)
+                {
+                    self.fail_source(peer);
+                }
+            }
         }
     }
 
@@ -250,29 +321,45 @@ impl BulkConns {
         self.gathered_bytes + self.unsent_bytes + spare_bytes
     }
 
-    /// Closes the connections that have stalled or are idle, and those of the peers that `has_path` denies.
-    pub(super) fn tick(&mut self, has_path: impl Fn(NodeId) -> bool) {
+    /// Closes the connections that have stalled or are idle, and those of the peers that `has_path` keeps denying.
+    pub(super) fn tick(&mut self, round_trip: Duration, has_path: impl Fn(NodeId) -> bool) {
+        let slow_ticks =
+            (PATIENT_ROUND_TRIPS * round_trip).div_duration_f32(HEARTBEAT_INTERVAL) as u32;
+        self.slow_ticks = slow_ticks;
         self.ticks += 1;
         let now = self.ticks;
-        let is_stuck =
-            |heir: &Heir| (heir.unsent_batches > 0) && (now - heir.progressed_at > STALL_TICKS);
-        for (_, heir) in self.heirs.extract_if(.., |&peer, heir| !has_path(peer) || is_stuck(heir))
-        {
+        let has_lost_path = |peer, had_path_at: &mut u32| {
+            if has_path(peer) {
+                *had_path_at = now;
+            }
+            now - *had_path_at >= PATHLESS_TICKS + slow_ticks
+        };
+        let is_stuck = |heir: &Heir| {
+            (heir.unsent_batches > 0) && (now - heir.progressed_at > STALL_TICKS + slow_ticks)
+        };
+        let is_over = |&peer: &_, heir: &mut Heir| {
+            has_lost_path(peer, &mut heir.had_path_at) || is_stuck(heir)
+        };
+        for (_, heir) in self.heirs.extract_if(.., is_over) {
             self.tasks.push_back(BulkTask::Close(heir.conn));
         }
         for peer in Vec::from_iter(self.sources.keys().copied()) {
-            let Source { state, since, wanted_at, .. } = self.sources[&peer];
+            let source = self.sources.get_mut(&peer).expect("it has just been listed");
+            let is_pathless = has_lost_path(peer, &mut source.had_path_at);
+            let Source { state, since, wanted_at, .. } = *source;
             let is_overdue = matches!(state, SourceState::Dialled(_) | SourceState::Greeted(_))
-                && (now - since > STALL_TICKS);
-            let is_in_use = || self.gathers.values().any(|it| it.sources.contains(&peer));
-            let is_idle = (now - wanted_at > IDLE_TICKS) && !is_in_use();
-            if is_overdue || is_idle || !has_path(peer) {
+                && (now - since > STALL_TICKS + slow_ticks);
+            let is_in_use = || self.gathers.values().any(|it| it.awaits(peer));
+            let is_idle = (now - wanted_at > IDLE_TICKS + 4 * slow_ticks) && !is_in_use();
+            if is_overdue || is_idle || is_pathless {
                 self.fail_source(peer);
             }
             if is_idle {
                 self.sources.remove(&peer);
+                self.debts.forget(peer);
             }
         }
+        self.debts.tick();
         // Buffers are needed again within moments, if at all.
         self.spare_buffers.pop();
     }
@@ -310,7 +397,8 @@ impl BulkConns {
 
     /// `peer` has dialled this node for pages, and so has given any earlier connection up.
     pub(super) fn handle_accept(&mut self, peer: NodeId, conn: ConnId) {
-        let heir = Heir { conn, unsent_batches: 0, progressed_at: self.ticks };
+        let heir =
+            Heir { conn, unsent_batches: 0, progressed_at: self.ticks, had_path_at: self.ticks };
         self.tasks.extend(self.heirs.insert(peer, heir).map(|it| BulkTask::Close(it.conn)));
         self.tasks.push_back(BulkTask::SendOn(conn));
     }
@@ -326,8 +414,9 @@ impl BulkConns {
 
     /// Closes every connection, as the node takes a new id.
     pub(super) fn close_all(&mut self) {
-        self.tick(|_| false);
+        (0..PATHLESS_TICKS).for_each(|_| self.tick(Duration::ZERO, |_| false));
         self.sources.clear();
+        self.debts = SourceDebts::default();
     }
 
     fn fail_source(&mut self, peer: NodeId) {
@@ -343,7 +432,7 @@ impl BulkConns {
         source.failures += 1;
         self.may_dial = true;
         for (lane, id) in self.gathers() {
-            if self.gathers[&id].sources.contains(&peer) {
+            if self.gathers[&id].awaits(peer) {
                 self.cancel_gather(id);
                 self.lost.push((lane, id));
             }
@@ -356,7 +445,16 @@ impl BulkConns {
     }
 
     fn end_gather(&mut self, id: GatherId) -> Option<OpenGather> {
-        self.gathers.remove(&id).inspect(|gather| self.gathered_bytes -= gather.size_bytes)
+        let gather = self.gathers.remove(&id)?;
+        self.gathered_bytes -= gather.size_bytes;
+        gather.awaited.iter().for_each(|&(_, peer)| self.debts.cancel(peer, gather.pages));
+        Some(gather)
+    }
+}
+
+impl OpenGather {
+    fn awaits(&self, peer: NodeId) -> bool {
+        self.awaited.iter().any(|it| it.1 == peer)
     }
 }
 
@@ -376,8 +474,8 @@ mod tests {
 
         // A node that is out of descriptors does not dial its former sources again either.
         bulk.most_conns = Some(0);
-        bulk.tick(|_| false);
-        (0..4 * STALL_TICKS).for_each(|_| bulk.tick(|_| true));
+        (0..PATHLESS_TICKS).for_each(|_| bulk.tick(Duration::ZERO, |_| false));
+        (0..4 * STALL_TICKS).for_each(|_| bulk.tick(Duration::ZERO, |_| true));
         assert!(bulk.path_from(node_id(1)) == BulkPath::Closed);
         bulk.dial_sources(|_| panic!("it has no descriptor"));
     }

@@ -112,10 +112,14 @@ impl GatherPlan {
         &self.spans
     }
 
+    /// How many pages each source is to send.
+    pub fn pages(&self) -> u32 {
+        self.spans.iter().map(|span| span.count).sum()
+    }
+
     /// The most memory that the sums take.
     pub fn size_bytes(&self) -> usize {
-        let pages = self.spans.iter().map(|span| span.count).sum();
-        self.geometry.bytes_of(pages) as usize * (1 + self.verified_lanes.len())
+        self.geometry.bytes_of(self.pages()) as usize * (1 + self.verified_lanes.len())
     }
 }
 
@@ -140,6 +144,7 @@ pub struct PageAdder {
     geometry: Geometry,
     hash_of_zeros: u64,
     open: BTreeMap<GatherId, OpenGather>,
+    deliveries: Vec<(GatherId, u8)>,
     finished: Vec<(GatherId, GatherSums)>,
 }
 
@@ -206,7 +211,13 @@ impl PageAdder {
     /// An adder with no gather.
     pub fn new(geometry: Geometry) -> Self {
         let hash_of_zeros = crate::xxh3(&vec![0; geometry.page_bytes()]);
-        Self { geometry, hash_of_zeros, open: BTreeMap::new(), finished: Vec::new() }
+        Self {
+            geometry,
+            hash_of_zeros,
+            open: BTreeMap::new(),
+            deliveries: Vec::new(),
+            finished: Vec::new(),
+        }
     }
 
     /// Begins a gather. This must come before its first record, since those of unknown gathers are skipped.
@@ -224,6 +235,11 @@ impl PageAdder {
     /// Forgets a gather.
     pub fn cancel(&mut self, id: GatherId) {
         self.open.remove(&id);
+    }
+
+    /// The next source, by its place, that has sent all its records of a gather. Call this before [`Self::poll_sums`].
+    pub fn poll_delivery(&mut self) -> Option<(GatherId, u8)> {
+        self.deliveries.pop()
     }
 
     /// The next gather that has all its records.
@@ -331,6 +347,9 @@ impl PageAdder {
 
     fn end_record(&mut self, record: RecordHeader) {
         let Some(OpenGather { plan, spans }) = self.open.get_mut(&record.gather) else { return };
+        if spans.iter().filter(|it| it.unfinished >> record.place & 1 != 0).count() == 1 {
+            self.deliveries.push((record.gather, record.place));
+        }
         let sum = sum_of(spans, record).expect("the record has begun");
         sum.unfinished &= !(1 << record.place);
         if sum.unfinished != 0 {

@@ -26,9 +26,6 @@ use crate::pages::PageBuf;
 use crate::snapshot::CommonVersions;
 use crate::{BulkPath, Epoch, HolderId, LaneIo, LaneMessage};
 
-/// About as many spans as a lane gathers in a tick, if no source holds it up.
-const SPANS_PER_AWAITED_TICK: u64 = 64;
-
 /// Identifies a gather among all those of its node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct GatherId(pub u64);
@@ -46,7 +43,7 @@ pub enum GatherStage {
 pub(crate) enum Route {
     /// From some of these holders, on bulk connections.
     Bulk(Vec<HolderId>),
-    /// Enough bulk connections will be open in a moment.
+    /// Enough bulk connections will be open in a moment, or their sources will answer again.
     Wait,
     Links,
 }
@@ -59,15 +56,15 @@ impl Route {
         spans: u32,
         io: &mut dyn LaneIo,
     ) -> Self {
-        let candidates = Vec::from_iter(candidates);
+        let candidates = Vec::from_iter(candidates.map(|it| (it, io.is_reachable(it))));
         let is_worthwhile =
             (spans > 1) && (candidates.len() >= needed) && probes::takes_shortcuts();
         let Some(bulk) = io.bulk().filter(|_| is_worthwhile) else { return Self::Links };
         let (mut open, mut opening_count) = (Vec::new(), 0);
-        for source in candidates {
+        for (source, is_reachable) in candidates {
             match bulk.path_from(source) {
-                BulkPath::Open => open.push(source),
-                BulkPath::Opening => opening_count += 1,
+                BulkPath::Open if is_reachable => open.push(source),
+                BulkPath::Open | BulkPath::Opening => opening_count += 1,
                 BulkPath::Closed => {}
             }
         }
@@ -85,8 +82,8 @@ impl Route {
 #[derive(Default)]
 pub(crate) struct Gathers {
     open: Vec<Gather>,
-    /// How many spans each place has been asked for, and has been charged for keeping gathers waiting.
-    asked_spans: Vec<u64>,
+    /// The cost of all that each place has been asked for.
+    charges: Vec<u64>,
 }
 
 pub(crate) struct Gather {
@@ -98,8 +95,6 @@ pub(crate) struct Gather {
     shared_with: Option<HolderId>,
     /// The sources whose versions have yet to come.
     awaited: Vec<HolderId>,
-    /// Whether a tick has passed since it began.
-    has_met_tick: bool,
     spans: Vec<GatheredSpan>,
     sums: Option<GatherSums>,
 }
@@ -119,23 +114,29 @@ pub(crate) struct SharedSpan {
 }
 
 impl Gathers {
-    /// The `count` of the `open` holders that are to send the next batch. It passes over those that answer late,
-    /// since a gather waits for the slowest. A holder whose host has twice the work is chosen half as often, as far as
-    /// the others can make up for that.
+    /// The `count` of the `open` holders that are to send the next batch, and how many of the `wanted` pages they all
+    /// have room for. A gather waits for its slowest source, so this passes over those that are busy or answer late.
+    /// A holder whose pages cost twice as much is chosen half as often, as far as the others can make up for that.
     pub fn choose_sources(
         &self,
         open: &[HolderId],
         count: usize,
+        wanted: u32,
         io: &mut dyn LaneIo,
-    ) -> Vec<HolderId> {
+    ) -> (Vec<HolderId>, u32) {
+        let room_at =
+            |source, io: &mut dyn LaneIo| io.bulk().map_or(0, |it| it.room_at(source, wanted));
         let mut sources = open.to_vec();
         sources.sort_by_cached_key(|&source| {
-            let asked = self.asked_spans.get(usize::from(source.place)).unwrap_or(&0);
-            let host_load = io.bulk().map_or(1, |bulk| bulk.host_load(source));
-            (io.is_late(source), (asked + 1) * u64::from(host_load))
+            let charge = self.charges.get(usize::from(source.place)).unwrap_or(&0);
+            let cost = cost_of(source, io);
+            // To wait until a prompt source has room is better than to ask a late one.
+            let lateness = if io.is_late(source) || io.is_slow_source(source) { cost } else { 0 };
+            (lateness, wanted - room_at(source, io), charge + u64::from(wanted) * cost)
         });
         sources.truncate(count);
-        sources
+        let pages = sources.iter().map(|&source| room_at(source, io)).min().unwrap_or(0);
+        (sources, pages)
     }
 
     /// Asks `sources` for the spans of `plan`.
@@ -146,15 +147,15 @@ impl Gathers {
         (epoch, purpose): (Epoch, BatchPurpose),
         io: &mut dyn LaneIo,
     ) -> GatherId {
-        let spans = plan.spans().to_vec();
+        let (spans, pages) = (plan.spans().to_vec(), plan.pages());
         let (ignored_lane, shared_with) = (plan.ignored_lane, plan.shared_with);
         let id = io.bulk().expect("the route was a bulk one").start_gather(&sources, plan);
         let request = BatchRequest { gather: id, epoch, purpose, spans: spans.clone() };
         let request = LaneMessage::Batch(BatchMessage::Request(request));
         for &source in &sources {
             let place = usize::from(source.place);
-            self.asked_spans.resize(self.asked_spans.len().max(place + 1), 0);
-            self.asked_spans[place] += spans.len() as u64;
+            self.charges.resize(self.charges.len().max(place + 1), 0);
+            self.charges[place] += u64::from(pages) * cost_of(source, io);
             io.send(source, &request);
         }
         let gathered = |span| GatheredSpan {
@@ -169,7 +170,6 @@ impl Gathers {
             ignored_lane,
             shared_with,
             awaited: sources,
-            has_met_tick: false,
             spans,
             sums: None,
         });
@@ -218,18 +218,6 @@ impl Gathers {
         Some(if gather.awaited.is_empty() { GatherStage::Sent } else { GatherStage::Requested })
     }
 
-    /// Counts a whole tick's wait for a source as if it had sent more, so that others are asked in its place. A source
-    /// that makes room for its own clients answers questions as promptly as any, and only this wait shows it (`journal/3650`).
-    pub fn tick(&mut self) {
-        for gather in &mut self.open {
-            if std::mem::replace(&mut gather.has_met_tick, true) {
-                for source in &gather.awaited {
-                    self.asked_spans[usize::from(source.place)] += SPANS_PER_AWAITED_TICK;
-                }
-            }
-        }
-    }
-
     /// How many pages are being gathered for `purpose`.
     pub fn pages_for(&self, purpose: BatchPurpose) -> u32 {
         let gathers = self.open.iter().filter(|it| it.purpose == purpose);
@@ -245,6 +233,10 @@ impl Gathers {
         let own_pages = self.open.iter().flat_map(|it| &it.spans).flat_map(|it| &it.own_pages);
         own_pages.map(PageBuf::size_bytes).sum()
     }
+}
+
+fn cost_of(source: HolderId, io: &mut dyn LaneIo) -> u64 {
+    io.bulk().map_or(1, |bulk| bulk.cost_of(source).into())
 }
 
 impl GatheredSpan {

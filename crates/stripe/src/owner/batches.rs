@@ -20,12 +20,18 @@ impl Owner {
 
     pub(super) fn rebuild_route(&self, io: &mut dyn LaneIo) -> Route {
         let spans_left = self.absent.count().div_ceil(self.pages.geometry().background_span_pages);
-        Route::choose(self.snapshot_sources(io).into_iter(), self.config.k(), spans_left, io)
+        let whole = self.config.holders().filter(|it| it.is_whole() && it.id.place != self.place);
+        let sources = whole.map(|it| it.id).filter(|&it| !self.holds_back_stream(it));
+        Route::choose(sources, self.config.k(), spans_left, io)
     }
 
-    /// Starts to decode some spans from k of the `open` holders.
-    pub(super) fn gather(&mut self, open: &[HolderId], spans: &[PageSpan], io: &mut dyn LaneIo) {
-        let sources = self.gathers.choose_sources(open, self.config.k(), io);
+    /// Starts to decode some spans from k `sources`.
+    pub(super) fn gather(
+        &mut self,
+        sources: Vec<HolderId>,
+        spans: &[PageSpan],
+        io: &mut dyn LaneIo,
+    ) {
         let plan = GatherPlan::of_data(self.place, &sources, spans, *self.pages.geometry());
         let plan = match self.waiting_heir(io) {
             Some(heir) => plan.shared_with(heir, &sources),
@@ -100,7 +106,7 @@ impl Owner {
             if let Some((heir, shared)) = gather.take_shared() {
                 self.offer(heir, id, shared, io);
             }
-            self.install_gathered(id, gather.into_sums(), io);
+            self.install_gathered(id, gather.purpose, gather.into_sums(), io);
         }
     }
 }

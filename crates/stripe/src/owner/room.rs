@@ -92,7 +92,12 @@ impl Owner {
 
     /// Whether a request to `holder` would be answered soon. One to a full follower waits behind the stream.
     pub(super) fn may_answer(&self, holder: HolderId, io: &dyn LaneIo) -> bool {
-        io.is_reachable(holder) && !self.followers.iter().any(|it| it.id == holder && it.is_full())
+        io.is_reachable(holder) && !self.holds_back_stream(holder)
+    }
+
+    /// Whether `holder` has no room for this lane's deltas, and so leaves the requests behind them unread.
+    pub(super) fn holds_back_stream(&self, holder: HolderId) -> bool {
+        self.followers.iter().any(|it| it.id == holder && it.is_full())
     }
 
     /// A follower with no room for the cut is as good as absent: witnesses keep the cut in its place.

@@ -20,19 +20,22 @@ use crate::{BulkPath, Contents, GatherId, HolderId, LaneIo, LaneMessage};
 /// A lane keeps as many offers as it can have gathers in flight, and drops the oldest.
 const MAX_OFFERS: usize = 8;
 
+/// The offers are dropped this many ticks after the latest. On full links, the request that takes one can be a second away.
+const OFFER_TICKS: u32 = 15;
+
 /// The spans that have been decoded for another heir, by the gather that brought them.
 #[derive(Default)]
 pub struct Offers {
     kept: VecDeque<(GatherId, Vec<SharedSpan>)>,
-    /// How many of them were there at the last tick already.
-    old_count: usize,
+    ticks_since_latest: u32,
 }
 
 impl Offers {
-    /// Drops those that have not been taken in a whole tick.
     pub fn tick(&mut self) {
-        self.kept.drain(..self.old_count.min(self.kept.len()));
-        self.old_count = self.kept.len();
+        self.ticks_since_latest = self.ticks_since_latest.saturating_add(1);
+        if self.ticks_since_latest > OFFER_TICKS {
+            self.kept.clear();
+        }
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -40,7 +43,6 @@ impl Offers {
     }
 
     fn remove(&mut self, index: usize) -> Vec<SharedSpan> {
-        self.old_count -= usize::from(index < self.old_count);
         self.kept.remove(index).map(|(_, spans)| spans).unwrap_or_default()
     }
 }
@@ -71,6 +73,7 @@ impl Owner {
         let (epoch, spans) = (self.config.epoch, shared.iter().map(|it| it.pages.span()).collect());
         io.send(to, &LaneMessage::Batch(BatchMessage::Offer { offer: id, epoch, spans }));
         self.offers.kept.push_back((id, shared));
+        self.offers.ticks_since_latest = 0;
     }
 
     pub(super) fn take_offer(

@@ -7,7 +7,7 @@ use super::Parity;
 use crate::gather::{GatherPlan, Route};
 use crate::geometry::PageSpan;
 use crate::message::{BatchMessage, BatchPurpose};
-use crate::{GatherId, GatherStage, GatherSums, HolderId, LaneIo};
+use crate::{GatherId, GatherStage, GatherSums, HolderId, LaneIo, SpanAllowance};
 
 impl Parity {
     /// Takes the sums of one of the lane's gathers, or the news that there will be none.
@@ -31,17 +31,28 @@ impl Parity {
         Route::choose(owners.chain(parities), self.sources().count(), spans, io)
     }
 
-    /// Starts to find the errors of some spans, from some of the `open` holders.
+    /// Which of the `open` holders are to send the next batch, and how much of the `allowance` they have room for.
+    pub(super) fn choose_sources(
+        &self,
+        open: &[HolderId],
+        allowance: SpanAllowance,
+        io: &mut dyn LaneIo,
+    ) -> (Vec<HolderId>, SpanAllowance) {
+        let (sources, pages) =
+            self.gathers.choose_sources(open, self.sources().count(), allowance.pages, io);
+        (sources, allowance.cut_to(pages))
+    }
+
+    /// Starts to find the errors of some spans.
     pub(super) fn gather(
         &mut self,
-        open: &[HolderId],
+        sources: Vec<HolderId>,
         spans: &[PageSpan],
         purpose: BatchPurpose,
         io: &mut dyn LaneIo,
     ) {
         // Writes are recorded only from the first version on, which must not be later than the sources'.
         self.versions_of(spans[0]);
-        let sources = self.gathers.choose_sources(open, self.sources().count(), io);
         let factors = Vec::from_iter(self.log.streams().iter().map(|stream| stream.factor));
         let plan = GatherPlan::of_sum(&factors, &sources, spans, *self.pages.geometry());
         self.gathers.start(sources, plan, (self.config.epoch, purpose), io);

@@ -15,12 +15,23 @@ pub struct TestBulk {
     records: Vec<u8>,
     /// The nodes that no bulk connection reaches.
     pub cut_off: Vec<u64>,
+    /// The nodes that have lately sent late, and those that owe all that they may.
+    pub slow: Vec<u64>,
+    pub busy: Vec<u64>,
 }
 
 impl TestBulk {
     pub fn new() -> Self {
         let adder = PageAdder::new(Geometry::MINIATURE);
-        Self { adder, caller: 0, heirs: BTreeMap::new(), records: Vec::new(), cut_off: Vec::new() }
+        Self {
+            adder,
+            caller: 0,
+            heirs: BTreeMap::new(),
+            records: Vec::new(),
+            cut_off: Vec::new(),
+            slow: Vec::new(),
+            busy: Vec::new(),
+        }
     }
 
     /// Adds up the records that are on their way, in pieces that fit nothing. Returns the sums, with their nodes.
@@ -44,8 +55,12 @@ impl BulkIo for TestBulk {
         if self.cut_off.contains(&source.node) { BulkPath::Closed } else { BulkPath::Open }
     }
 
-    fn host_load(&self, _: HolderId) -> u32 {
-        1
+    fn cost_of(&self, source: HolderId) -> u32 {
+        if self.slow.contains(&source.node) { 16 } else { 1 }
+    }
+
+    fn room_at(&self, source: HolderId, wanted: u32) -> u32 {
+        if self.busy.contains(&source.node) { 0 } else { wanted }
     }
 
     fn start_gather(&mut self, _: &[HolderId], plan: GatherPlan) -> GatherId {

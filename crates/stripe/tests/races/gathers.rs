@@ -232,26 +232,19 @@ fn an_offer_does_not_bring_back_a_page_that_has_been_written_and_then_damaged() 
 }
 
 #[test]
-fn a_source_that_keeps_a_gather_waiting_is_passed_over() {
-    for slow in [1, 2, NODE_P] {
+fn a_source_that_is_busy_or_slow_is_passed_over() {
+    for (source, is_busy) in [1, 2, NODE_P].into_iter().flat_map(|it| [(it, true), (it, false)]) {
         let mut stripe = degraded(0);
-        let heir = stripe.at(0);
-        stripe.stall(heir, slow);
+        let (heir, bulk) = (stripe.at(0), stripe.bulk());
+        if is_busy {
+            bulk.busy.push(source)
+        } else {
+            bulk.slow.push(source)
+        }
+        stripe.stall(heir, source);
         stripe.gather_next_spans(heir);
-        assert!(stripe.in_flight(heir, slow) > 0, "{slow} was never asked");
-        stripe.deliver();
-        stripe.answer_rebuild_requests();
-        stripe.deliver();
-        (0..2).for_each(|_| stripe.tick_owner(heir));
-        stripe.heal();
-        stripe.deliver();
-        stripe.answer_rebuild_requests();
-        stripe.deliver_bulk();
-
-        stripe.stall(heir, slow);
-        stripe.gather_next_spans(heir);
-        assert!(stripe.in_flight(heir, NODE_Q) > 0, "no pages were left to ask for");
-        assert_eq!(stripe.in_flight(heir, slow), 0, "{slow} was asked again");
+        assert!(stripe.in_flight(heir, NODE_Q) > 0, "nothing was asked for");
+        assert_eq!(stripe.in_flight(heir, source), 0, "{source} was asked");
         finish(&mut stripe);
         stripe.assert_coded();
     }

@@ -120,6 +120,9 @@ impl SimBulkThreads {
         for conn in Vec::from_iter(self.conns.keys().copied()) {
             self.transfer(conn, network);
         }
+        while let Some((id, place)) = self.adder.poll_delivery() {
+            self.events.push(BulkEvent::Delivered(id, place));
+        }
         while let Some((id, sums)) = self.adder.poll_sums() {
             self.events.push(BulkEvent::Sums(id, sums));
         }

@@ -114,7 +114,8 @@ fn a_restarted_node_takes_back_together_all_the_lanes_that_hold_watches_for_it()
     });
     world.stop_clients().unwrap();
     DirectClient::fill_every_lane(&mut world, 60, &"y".repeat(200));
-    set_repair_rate(&mut world, 200);
+    // No heir may finish its rebuild, or that lane would have to be moved back.
+    set_repair_rate(&mut world, 20);
     let home = world.holder(0);
     let mut tags = DirectClient::tag_of_every_lane(&world);
     tags.retain(|tag| owner_of(&world, tag) == home);

@@ -8,6 +8,7 @@ mod blocked_clients;
 mod brief_absences;
 mod broken_links;
 mod bursts;
+mod busy_rebuilds;
 mod checkpoints;
 mod client_pause;
 mod closed_reads;

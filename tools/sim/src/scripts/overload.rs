@@ -184,6 +184,30 @@ fn an_overloaded_node_serves_what_it_can_in_time_and_applies_nothing_that_it_ref
 }
 
 #[test]
+fn a_rebuild_passes_over_a_source_that_is_overloaded_throughout() {
+    for shortage in [Shortage::Cpu, Shortage::Bandwidth] {
+        let mut crowd = Crowd::new(shortage, false);
+        let key = crowd.world.key_at(0);
+        let loader = DirectClient::connect_to(&mut crowd.world, crowd.node);
+        let tag = &crowd.clients[0].prefixes[OWN_SLOT];
+        loader.fill(&mut crowd.world, 400, |index| format!("{tag}{key}{index}"), &"v".repeat(500));
+        crowd.offer(2 * CAPACITY, 5000);
+        crowd.world.kill(&[3]);
+        let (mut seconds, mut good) = (0, 0);
+        while (seconds == 0) || crowd.world.map().stripes[0].is_repairing() {
+            let surge = crowd.offer(2 * CAPACITY, 1000);
+            assert!((surge.refused > 0) && (seconds < 20), "{shortage:?}, {seconds} s: {surge:?}");
+            (seconds, good) = (seconds + 1, good + surge.good);
+        }
+        let sent = super::busy_rebuilds::sent_bytes(&mut crowd.world, crowd.node);
+        // The pacer keeps the queue at a full link so short that its node is hardly slower than the others.
+        let is_passed_over = matches!(shortage, Shortage::Bandwidth) || (sent < 200_000);
+        assert!(is_passed_over, "{shortage:?}: the busy source has sent {sent} bytes");
+        assert!(good >= seconds * CAPACITY / 2, "{shortage:?}: {good} in {seconds} s");
+    }
+}
+
+#[test]
 fn a_node_is_not_called_slow_for_the_replies_that_a_surge_has_left_in_its_sockets() {
     for (factor, ms) in [(2, 2000), (2, 5000), (3, 1500), (4, 800), (4, 6000)] {
         let mut crowd = Crowd::new(Shortage::Bandwidth, false);

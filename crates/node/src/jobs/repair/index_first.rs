@@ -20,13 +20,13 @@ const PAGES_OF_A_BLOCK: u32 = 2;
 const MIN_BLOCKS: u32 = 8;
 
 /// Starts to decode more index blocks of `lanes`, with about `most_pages` in all. Returns how many pages
-/// it has asked for, or `None` if no lane has more to come.
+/// it has asked for.
 pub fn decode_indexes(
     table: &mut JobTable<'_>,
     lanes: impl Iterator<Item = LaneId>,
     most_pages: u32,
     options: TxnOptions,
-) -> Option<u32> {
+) -> u32 {
     let (mut unfinished, mut in_flight) = (Vec::new(), 0);
     for id in lanes.filter(|_| probes::takes_shortcuts()) {
         let Some((data, io)) = table.data_mut(id) else { continue };
@@ -66,5 +66,5 @@ pub fn decode_indexes(
             table.mark_dirty(id);
         }
     }
-    has_more.then_some(pages)
+    pages
 }

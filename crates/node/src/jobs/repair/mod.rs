@@ -5,19 +5,21 @@
 //!
 //! 1. Answers to other nodes' decodes and fills, since a rebuild is waiting for each.
 //! 2. In a stripe with no slack, the one lane that will regain some. While a node has a part in
-//!    such a repair, it starts no other.
-//! 3. The indexes of lanes that are being decoded. The node starts no other decode meanwhile.
+//!    such a repair, it starts no other, and the pod's other repairs keep off its hosts (`urgency.rs`).
+//! 3. The indexes of lanes that are being decoded.
 //! 4. Other rebuilds, a few at a time. Every node takes the lowest stripes first, so that all work on
 //!    the same few, and each is whole again as early as it can be.
 //! 5. Scrubs, and the answers to them.
 //!
 //! What a node asks for is bounded by its one window (`window.rs`), and what it sends by the operator's
-//! rate limit (`rate_limiter.rs`). Both yield to clients, down to a floor (`floor.rs`).
+//! rate limit (`rate_limiter.rs`). A repair keeps a share of each path and of each source's thread, whatever clients
+//! ask for (`share.rs`). Moves and scrubs restore no protection, and so yield to clients that need room.
 
-mod floor;
 mod hurry;
 mod index_first;
 mod postponed;
+mod share;
+mod urgency;
 mod window;
 
 use std::time::Duration;
@@ -26,10 +28,10 @@ use cluster::timeouts::HEARTBEAT_INTERVAL;
 use cluster::{ClusterMap, LaneId, MonoTime, NodeId, Stripe};
 use stripe::{Geometry, RepairScope, SpanAllowance};
 
-use self::floor::RepairFloor;
 use self::hurry::RebuildHurrier;
 use self::index_first::decode_indexes;
 use self::postponed::PostponedRepairs;
+use self::urgency::UrgentRepairs;
 use self::window::{BackgroundWindow, Conditions, LANES_AT_ONCE};
 use super::scrub::ScrubScheduler;
 use crate::jobs::JobTable;
@@ -37,11 +39,14 @@ use crate::lanes::held::LaneRole;
 use crate::lanes::io::NodeLaneIo;
 use crate::lanes::table::LaneTable;
 use crate::lanes::txn::TxnOptions;
-use crate::transport::PathDelay;
+use crate::transport::{Outbox, PathDelay};
 
-/// Other repairs wait this long after the last pages for a stripe with no slack. The wait is short
+/// Other repairs wait this long, and two round trips, after the last pages for a stripe with no slack. The wait is short
 /// so that an urgent repair that is stuck holds up nothing.
 const URGENT_REPAIR_PRIORITY_WINDOW: Duration = Duration::from_millis(20);
+/// A source copies a further turn's worth of pages for each such time that its clients keep a turn. That takes about an
+/// eighth of its thread, however overloaded it is.
+const REQUEST_TIME_PER_TURN_BYTES: Duration = Duration::from_micros(500);
 /// The largest window, in full spans, if the ledger has room for it.
 const MAX_WINDOW_SPANS: u32 = 128;
 /// An answer waits for a core at both ends.
@@ -52,12 +57,18 @@ pub struct RepairScheduler {
     lanes: Vec<(u8, LaneId)>,
     /// Until this time, only stripes with no slack are repaired.
     urgent_until: MonoTime,
+    /// See [`URGENT_REPAIR_PRIORITY_WINDOW`].
+    priority_window: Duration,
     window: BackgroundWindow,
     /// As of the last tick.
     conditions: Conditions,
-    floor: RepairFloor,
+    /// How long the node has lately waited for a core, or for its clients.
+    core_wait: Duration,
     hurrier: RebuildHurrier,
     postponed: PostponedRepairs,
+    /// Whether some stripe in which this node has a place is being repaired.
+    is_in_repair: bool,
+    urgent: UrgentRepairs,
     /// Whether another node of this host is taking in a lane, over the link that they share.
     is_neighbour_filling: bool,
 }
@@ -67,11 +78,14 @@ impl RepairScheduler {
         Self {
             lanes: Vec::new(),
             urgent_until: MonoTime(0),
+            priority_window: URGENT_REPAIR_PRIORITY_WINDOW,
             window: BackgroundWindow::new(geometry),
             conditions: Conditions::default(),
-            floor: RepairFloor::default(),
+            core_wait: Duration::ZERO,
             hurrier: RebuildHurrier::default(),
             postponed: PostponedRepairs::default(),
+            is_in_repair: false,
+            urgent: UrgentRepairs::default(),
             is_neighbour_filling: false,
         }
     }
@@ -81,25 +95,25 @@ impl RepairScheduler {
         let has_slack = self.lanes.first().is_none_or(|&(slack, _)| slack > 0);
         let is_urgent = !has_slack || table.options.now - self.urgent_until < HEARTBEAT_INTERVAL;
         let clients_need_room = table.outbox_mut().take_clients_need_room();
+        let must_yield = clients_need_room && !self.is_in_repair && !is_urgent;
+        table.rate_limiter_mut().tick(must_yield);
         let Geometry { page_shift, background_span_pages, .. } = table.limits().geometry;
-        let demand = table.take_demand();
-        self.floor
-            .tick(demand, page_shift, |id| table.get(id).map_or(0, |lane| lane.reserved_bytes()));
-        let span_bytes = u64::from(background_span_pages) << page_shift;
-        let RepairFloor { heirs, sources } = &self.floor;
-        let least_sent =
-            sources.least_bytes_per_s(is_urgent).max(sources.aim_bytes_per_s(true, span_bytes));
-        table.rate_limiter_mut().tick(clients_need_room && !is_urgent, least_sent);
         // A fill may take two buffers for each span.
         let memory_pages = (table.budget().backlog_bytes / 2) >> page_shift;
-        self.conditions = Conditions {
-            floor_pages_per_s: heirs.least_bytes_per_s(is_urgent) >> page_shift,
-            aim_pages_per_s: heirs.aim_bytes_per_s(clients_need_room, span_bytes) >> page_shift,
-            most_pages: (MAX_WINDOW_SPANS * background_span_pages).min(memory_pages as u32),
-            is_urgent,
-            clients_need_room,
-        };
+        let most_pages = (MAX_WINDOW_SPANS * background_span_pages).min(memory_pages as u32);
+        self.conditions = Conditions { most_pages, is_urgent, must_yield };
         self.window.tick(!self.is_idle(scrub));
+        let (now, outbox) = (table.options.now, table.outbox_mut());
+        if !self.is_idle(scrub) {
+            self.priority_window = URGENT_REPAIR_PRIORITY_WINDOW + 2 * outbox.present_round_trip();
+        }
+        self.urgent.tick(now);
+        outbox.is_repair_urgent = self.urgent.has_part();
+        // A round is long while its sources' allowances are small, and those must still grow.
+        if self.window.is_in_use() {
+            self.record_delays(outbox, self.conditions, now);
+        }
+        outbox.bulk.debts.set_allowances(self.window.allowances());
         self.hurrier.tick();
         let cold_lanes = table.data_lanes().filter(|(_, data)| data.lacks_pages()).count();
         table.outbox_mut().set_cold_lanes(cold_lanes);
@@ -118,20 +132,21 @@ impl RepairScheduler {
     /// Every lane is now dirty, so the next flush queues the repairs again by their new slack.
     pub fn handle_map(&mut self, map: &ClusterMap, node: NodeId, now: MonoTime) {
         self.lanes.clear();
-        self.floor.handle_map(map, node);
+        self.is_in_repair = is_in_repair(map, node);
+        self.urgent.handle_map(map, node, now);
         self.postponed.handle_map(map, node, now);
         self.is_neighbour_filling = is_neighbour_filling(map, node);
     }
 
     /// When a repair that is resting, or waiting for tokens or for a more urgent repair can go on.
     pub fn deadline(&self, table: &LaneTable, now: MonoTime) -> Option<MonoTime> {
-        let rest_ends = self.window.rest_ends().filter(|&until| now < until);
+        let window_due = self.window.deadline(now);
         if self.lanes.is_empty() {
-            return rest_ends;
+            return window_due;
         }
         let urgent_until = Some(self.urgent_until).filter(|&until| now < until);
         let throttled_until = table.rate_limiter().throttled_until();
-        [throttled_until, urgent_until, rest_ends, self.postponed.deadline(now)]
+        [throttled_until, urgent_until, window_due, self.postponed.deadline(now)]
             .into_iter()
             .flatten()
             .min()
@@ -146,17 +161,31 @@ impl RepairScheduler {
     ) {
         let options = table.options;
         let now = options.now;
+        let (clocks, outbox) = (table.clocks, table.outbox_mut());
+        if self.window.review_lulls(clocks, |peer| outbox.probe(peer)) {
+            outbox.bulk.debts.set_allowances(self.window.allowances());
+        }
         if self.is_idle(scrub) {
             return;
         }
-        let turn_bytes = table.limits().repair_turn_bytes;
+        let turns = 1 + core_wait.div_duration_f32(REQUEST_TIME_PER_TURN_BYTES) as usize;
+        let turn_bytes =
+            table.limits().repair_turn_bytes * if self.is_in_repair { turns } else { 1 };
         table.rate_limiter_mut().begin_turn(turn_bytes, now);
+        self.core_wait = core_wait;
 
         self.hurrier.run(table, options);
-        let in_flight = self.answer_rebuilds(table, now) + scrub.pages_in_flight(table);
+        let on_links = self.answer_rebuilds(table, now) + scrub.pages_in_flight(table);
+        let in_flight = on_links + table.outbox().bulk.awaited_pages();
         let (mut batches, batch) = (self.window.begin_turn(in_flight, now), self.window.batch());
-        let mut requested = self.request_repairs(table, &mut batches, options);
+        let mut requested = self.request_urgent_repairs(table, &mut batches, now);
+        let is_reserving = self.urgent.is_reserving();
+        self.lend_reservations(table, is_reserving);
+        if self.urgent_until <= now {
+            requested += self.request_other_repairs(table, &mut batches, options);
+        }
         requested += scrub.run(table, batches, batch);
+        self.lend_reservations(table, is_reserving);
         self.for_each_lane(table, |role, _, io| {
             if let LaneRole::Data(data) = role {
                 data.owner_mut().answer_scrub_requests(io);
@@ -176,34 +205,56 @@ impl RepairScheduler {
             outbox.ping_untimed_urgent_frames();
         }
         if (requested > 0) && self.window.record_request(requested, now) {
-            let core_waits = CORE_WAITS_PER_ANSWER * core_wait;
-            let delays =
-                outbox.take_delays().map(|it| PathDelay { target: it.target + core_waits, ..it });
             let is_urgent = self.conditions.is_urgent || (now < self.urgent_until);
-            self.window.end_round(delays, Conditions { is_urgent, ..self.conditions }, now);
+            let conditions = Conditions { is_urgent, ..self.conditions };
+            self.record_delays(outbox, conditions, now);
+            self.window.end_round(conditions, now);
+            outbox.bulk.debts.set_allowances(self.window.allowances());
         }
     }
 
-    /// Sends the pages that other nodes' rebuilds wait for. Returns how many this node's own wait for.
+    /// Sends the pages that other nodes' rebuilds wait for. Returns how many this node's own wait for on the links.
     fn answer_rebuilds(&mut self, table: &mut JobTable<'_>, now: MonoTime) -> u32 {
         let (mut in_flight, mut urgent_until) = (0, self.urgent_until);
+        let priority_window = self.priority_window;
         self.for_each_lane(table, |role, slack, io| {
             let has_sent = match role {
                 LaneRole::Data(data) => data.owner_mut().answer_rebuild_requests(io),
                 LaneRole::Parity(parity) => parity.answer_rebuild_requests(io),
             };
             if has_sent && slack == 0 {
-                urgent_until = now + URGENT_REPAIR_PRIORITY_WINDOW;
+                urgent_until = now + priority_window;
             }
-            in_flight += pages_in_flight(role, io);
+            in_flight += match role {
+                LaneRole::Data(data) => data.owner().link_pages_in_flight(),
+                LaneRole::Parity(parity) if parity.is_whole() => 0,
+                LaneRole::Parity(parity) => parity.link_pages_in_flight(io),
+            };
         });
         self.urgent_until = urgent_until;
         in_flight
     }
 
-    /// Starts decodes and fills, in at most so many `batches`. Returns how many pages they ask for.
-    fn request_repairs(
+    /// Starts the decodes and fills that regain slack, in at most so many `batches`. Returns how many pages they ask for.
+    fn request_urgent_repairs(
         &mut self,
+        table: &mut JobTable<'_>,
+        batches: &mut u32,
+        now: MonoTime,
+    ) -> u32 {
+        if self.lanes.first().is_none_or(|&(slack, _)| slack > 0) {
+            return 0;
+        }
+        let requested = self.start_batches(table, RepairScope::NextToBeWhole, batches);
+        if requested > 0 {
+            self.urgent_until = now + self.priority_window;
+        }
+        requested
+    }
+
+    /// The same for indexes, and then for all other decodes and fills.
+    fn request_other_repairs(
+        &self,
         table: &mut JobTable<'_>,
         batches: &mut u32,
         options: TxnOptions,
@@ -211,40 +262,54 @@ impl RepairScheduler {
         if *batches == 0 {
             return 0;
         }
-        let (window, batch) = (self.window.pages(), self.window.batch());
-        let (room_pages, mut requested) = (*batches * batch.pages, 0);
-        // Starts batches until the node's window is full, or the lane has its `share` of that.
-        let mut advance = |role: &mut LaneRole, scope, share: u32, io: &mut NodeLaneIo<'_>| {
-            let before = requested;
-            while (*batches > 0)
-                && (pages_in_flight(role, io) + batch.pages <= share)
-                && let pages @ 1.. = start_batch(role, scope, batch, io)
-            {
-                requested += pages;
-                *batches -= 1;
-            }
-            requested > before
-        };
-        let mut is_urgent = false;
-        self.for_each_repair(table, options.now, |role, slack, io| {
-            is_urgent |= slack == 0 && advance(role, RepairScope::NextToBeWhole, window, io);
-        });
-        if is_urgent {
-            self.urgent_until = options.now + URGENT_REPAIR_PRIORITY_WINDOW;
-        } else if self.urgent_until <= options.now {
-            let lanes = self.repairs(options.now).map(|(_, id)| id);
-            if let Some(pages) = decode_indexes(table, lanes, room_pages, options) {
-                *batches = batches.saturating_sub(pages.div_ceil(batch.pages));
-                return pages;
-            }
-            // If there are too few lanes, the first takes what is left.
-            for share in [batch.pages.max(window / LANES_AT_ONCE), window] {
-                self.for_each_repair(table, options.now, |role, _, io| {
-                    advance(role, RepairScope::All, share, io);
-                });
-            }
+        let (lanes, batch) = (self.repairs(options.now).map(|(_, id)| id), self.window.batch());
+        let index_pages = decode_indexes(table, lanes, *batches * batch.pages, options);
+        *batches = batches.saturating_sub(index_pages.div_ceil(batch.pages));
+        index_pages + self.start_batches(table, RepairScope::All, batches)
+    }
+
+    /// Starts batches until the window is full, or each lane has its share of that. If there are too few lanes, the first
+    /// takes what is left. Returns how many pages they ask for.
+    fn start_batches(
+        &self,
+        table: &mut JobTable<'_>,
+        scope: RepairScope,
+        batches: &mut u32,
+    ) -> u32 {
+        let (window, batch, mut requested) = (self.window.pages(), self.window.batch(), 0);
+        for share in [batch.pages.max(window / LANES_AT_ONCE), window] {
+            self.for_each_repair(table, table.options.now, |role, slack, io| {
+                while (*batches > 0)
+                    && ((scope == RepairScope::All) || (slack == 0))
+                    && (pages_in_flight(role) + batch.pages <= share)
+                    && let pages @ 1.. = start_batch(role, scope, batch, io)
+                {
+                    requested += pages;
+                    *batches -= 1;
+                }
+            });
         }
         requested
+    }
+
+    /// Has the lanes keep off the reserved sources, or at the next call, lets them use those again.
+    fn lend_reservations(&mut self, table: &mut JobTable<'_>, is_reserving: bool) {
+        if is_reserving {
+            std::mem::swap(&mut self.urgent.reserved, &mut table.outbox_mut().bulk.debts.reserved);
+        }
+    }
+
+    /// Has the window follow the paths that have answered since the last call.
+    fn record_delays(&mut self, outbox: &mut Outbox, conditions: Conditions, now: MonoTime) {
+        let core_waits = CORE_WAITS_PER_ANSWER * self.core_wait;
+        let allow = |it: PathDelay| PathDelay { target: it.target + core_waits, ..it };
+        let delays = Vec::from_iter(outbox.take_delays().map(|(peer, delay)| (peer, allow(delay))));
+        self.window.record_delays(
+            delays.into_iter(),
+            |peer| outbox.bulk.debts.owed_by(peer),
+            conditions,
+            now,
+        );
     }
 
     fn is_idle(&self, scrub: &ScrubScheduler) -> bool {
@@ -273,6 +338,13 @@ impl RepairScheduler {
     fn repairs(&self, now: MonoTime) -> impl Iterator<Item = (u8, LaneId)> {
         self.lanes.iter().copied().filter(move |&(_, id)| !self.postponed.contains(id, now))
     }
+}
+
+fn is_in_repair(map: &ClusterMap, node: NodeId) -> bool {
+    map.stripes.iter().any(|stripe| {
+        let holders = || stripe.placed().map(|(_, it)| it).filter(|it| !it.stand_in);
+        holders().any(|it| it.node == node) && holders().any(|it| !it.whole)
+    })
 }
 
 fn is_neighbour_filling(map: &ClusterMap, node: NodeId) -> bool {
@@ -309,9 +381,9 @@ fn start_batch(
 }
 
 /// How many background pages a lane has asked for, and can expect soon.
-fn pages_in_flight(role: &LaneRole, io: &NodeLaneIo<'_>) -> u32 {
+fn pages_in_flight(role: &LaneRole) -> u32 {
     match role {
         LaneRole::Data(data) => data.owner().background_pages_in_flight(),
-        LaneRole::Parity(parity) => parity.fill_pages_in_flight(io),
+        LaneRole::Parity(parity) => parity.fill_pages_in_flight(),
     }
 }

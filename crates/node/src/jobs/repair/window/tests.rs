@@ -12,13 +12,14 @@ const MS: Duration = Duration::from_millis(1);
 
 const STEP: Duration = Duration::from_micros(50);
 
-const ROOMY: Conditions = Conditions {
-    floor_pages_per_s: 0,
-    aim_pages_per_s: 0,
-    most_pages: 128 * 64,
-    is_urgent: false,
-    clients_need_room: false,
-};
+const ROOMY: Conditions = Conditions { most_pages: 128 * 64, is_urgent: false, must_yield: false };
+
+/// The one peer of a node on a [`SharedLink`].
+const SOURCE: NodeId = NodeId(0);
+
+fn clocks(now: MonoTime) -> ClockReading {
+    ClockReading { instant: now, unix_us: now.0 }
+}
 
 /// A link that some nodes share, and that sends their pages in the order in which they were asked for.
 struct SharedLink {
@@ -42,9 +43,9 @@ struct SharedLink {
     /// When each of the clients' pages will have been sent.
     client_queue: VecDeque<MonoTime>,
     is_urgent: bool,
-    clients_need_room: bool,
-    /// Each node's.
-    aim_pages_per_s: u64,
+    must_yield: bool,
+    /// When a lull ends, all the nodes ask at once.
+    ignores_ends_of_lulls: bool,
     nodes: Vec<Heir>,
     now: MonoTime,
     /// When all that has been asked for will have been sent.
@@ -54,7 +55,8 @@ struct SharedLink {
 struct Heir {
     window: BackgroundWindow,
     rtt: RttEstimator,
-    floor_pages_per_s: u64,
+    /// How far its clock is ahead.
+    skew: Duration,
     /// When each request's pages arrive, and how many they are.
     requests: VecDeque<(MonoTime, u32)>,
     /// When the ping's answer arrives, and how long it has then taken.
@@ -75,8 +77,8 @@ impl SharedLink {
             client_pages: 0,
             client_queue: VecDeque::new(),
             is_urgent: false,
-            clients_need_room: false,
-            aim_pages_per_s: 0,
+            must_yield: false,
+            ignores_ends_of_lulls: false,
             nodes: Vec::new(),
             now: MonoTime(0),
             free_at: MonoTime(0),
@@ -92,7 +94,7 @@ impl SharedLink {
         self.nodes.push(Heir {
             window,
             rtt,
-            floor_pages_per_s: 0,
+            skew: Duration::ZERO,
             requests: VecDeque::new(),
             ping: None,
         });
@@ -110,7 +112,10 @@ impl SharedLink {
                 let sending = self.take_turn(node, round_trip);
                 if !sending.is_zero() {
                     busy += sending;
-                    longest = longest.max(round_trip);
+                    let follows_lull = self.now.0 % 2_000_000 < 50_000;
+                    if !(follows_lull && self.ignores_ends_of_lulls) {
+                        longest = longest.max(round_trip);
+                    }
                 }
             }
             if self.now.0.is_multiple_of(HEARTBEAT_INTERVAL.as_micros() as u64) {
@@ -133,13 +138,17 @@ impl SharedLink {
 
     /// Returns how long the link takes for the pages that the node asks for.
     fn take_turn(&mut self, node: usize, round_trip: Duration) -> Duration {
-        let (Heir { window, rtt, floor_pages_per_s, requests, ping }, now) =
-            (&mut self.nodes[node], self.now);
+        let (Heir { window, rtt, skew, requests, ping }, now) = (&mut self.nodes[node], self.now);
         if let Some((_, wait)) = ping.take_if(|(answered_at, _)| *answered_at <= now) {
             rtt.record(wait);
             rtt.handle_long_turns(self.long_turn);
         }
         requests.retain(|&(arrives_at, _)| now < arrives_at);
+        let reading = ClockReading { unix_us: (now + *skew).0, ..clocks(now) };
+        window.review_lulls(reading, |_| {
+            ping.get_or_insert((now + round_trip, round_trip));
+            rtt.take_shortest_wait()
+        });
         let in_flight = requests.iter().map(|&(_, pages)| pages).sum();
         let (batches, batch) = (window.begin_turn(in_flight, now), window.batch());
         let pages = batches * batch.pages;
@@ -167,14 +176,15 @@ impl SharedLink {
         if (pages > 0) && window.record_request(pages, now) {
             let delay = rtt.take_delay(Duration::ZERO);
             let delay = delay.map(|it| PathDelay { target: it.target + 2 * self.core_wait, ..it });
-            let conditions = Conditions {
-                floor_pages_per_s: *floor_pages_per_s,
-                aim_pages_per_s: self.aim_pages_per_s,
-                is_urgent: self.is_urgent,
-                clients_need_room: self.clients_need_room,
-                ..ROOMY
-            };
-            window.end_round(delay.into_iter(), conditions, now);
+            let conditions =
+                Conditions { is_urgent: self.is_urgent, must_yield: self.must_yield, ..ROOMY };
+            window.record_delays(
+                delay.map(|it| (SOURCE, it)).into_iter(),
+                |_| pages,
+                conditions,
+                now,
+            );
+            window.end_round(conditions, now);
         }
         sending
     }
@@ -187,9 +197,12 @@ fn a_hosts_heirs_fill_its_shaped_link_and_queue_under_half_a_span_each() {
     for (nodes, burst) in [(2, 20 * MS), (4, 20 * MS), (2, Duration::ZERO), (4, Duration::ZERO)] {
         let mut link = SharedLink { burst, ..SharedLink::new(pages_per_ms, MS / 3, nodes) };
         link.run(2000 * MS);
+        let (_, longest) = link.run(20_000 * MS);
+        assert!(longest < nodes as u32 * span_time, "{nodes}, {burst:?}: {longest:?}");
+        link.ignores_ends_of_lulls = true;
         let (used, longest) = link.run(20_000 * MS);
         let is_short = longest < nodes as u32 * span_time / 2;
-        assert!(used > 0.99 && is_short, "{nodes}, {burst:?}: {used}, {longest:?}");
+        assert!(used > 0.97 && is_short, "{nodes}, {burst:?}: {used}, {longest:?}");
     }
 }
 
@@ -201,7 +214,8 @@ fn a_steady_delay_just_over_the_target_does_not_hold_a_repair_back_for_ever() {
         link.delay = delay;
         link.run(4000 * MS);
         let (used, _) = link.run(4000 * MS);
-        assert!(used > 0.99, "{delay:?}: {used}");
+        // The lulls take the rest.
+        assert!(used > 0.96, "{delay:?}: {used}");
     }
 }
 
@@ -212,9 +226,10 @@ fn any_number_of_nodes_fill_a_link_and_together_queue_little_more_than_one() {
             let mut link = SharedLink::new(pages_per_ms, delay, nodes);
             link.run(2000 * MS);
             let (used, longest) = link.run(5000 * MS);
-            // All the nodes' smallest spans may arrive together.
-            let bound = 3 * delay + MS + MS.mul_f32(16.0 * (nodes - 1) as f32 / pages_per_ms);
-            assert!(used > 0.99 && longest < bound, "{nodes}: {used}, {longest:?}");
+            // All the nodes' smallest batches may arrive together.
+            let least = link.nodes[0].window.least_batch.max(16.0);
+            let bound = 3 * delay + MS + MS.mul_f32(least * (nodes - 1) as f32 / pages_per_ms);
+            assert!(used > 0.97 && longest < bound, "{nodes}: {used}, {longest:?}");
         }
     }
 }
@@ -264,50 +279,50 @@ fn a_source_that_is_busy_in_bursts_is_not_taken_for_a_full_link() {
 }
 
 #[test]
-fn a_repair_keeps_its_floor_while_clients_are_refused() {
-    for pages_per_s in [1000, 5000, 20_000] {
-        let mut link = SharedLink { clients_need_room: true, ..SharedLink::new(100.0, MS, 1) };
-        link.delay = 30 * MS;
-        link.nodes[0].floor_pages_per_s = pages_per_s;
-        link.run(5000 * MS);
-        let (used, _) = link.run(20_000 * MS);
-        let share_of_floor = used * 100_000.0 / pages_per_s as f32;
-        assert!((0.95..1.5).contains(&share_of_floor), "{pages_per_s}: {share_of_floor}");
+fn a_repair_keeps_its_rate_while_clients_are_refused() {
+    let mut link = SharedLink::new(100.0, MS, 1);
+    link.delay = 30 * MS;
+    link.run(5000 * MS);
+    let (used, longest) = link.run(20_000 * MS);
+    assert!(used > 0.8 && longest < 100 * MS, "{used}, {longest:?}");
+}
+
+#[test]
+fn a_repair_builds_no_long_queue_on_a_thin_link() {
+    for delay in [MS / 3, 10 * MS] {
+        let (used, longest) = SharedLink::new(3.5, delay, 2).run(60_000 * MS);
+        assert!(used > 0.9 && longest < 150 * MS, "{delay:?}: {used}, {longest:?}");
     }
 }
 
 #[test]
-fn a_floor_that_the_link_cannot_carry_builds_no_long_queue() {
-    let mut link = SharedLink::new(3.5, MS / 3, 2);
-    link.nodes.iter_mut().for_each(|heir| heir.floor_pages_per_s = 50_000);
-    let (used, longest) = link.run(60_000 * MS);
-    assert!(used > 0.99 && longest < 150 * MS, "{used}, {longest:?}");
-}
-
-#[test]
-fn heirs_that_start_one_by_one_do_not_take_each_others_floors_for_clients() {
-    let mut link = SharedLink::new(3.5, MS / 3, 0);
-    for _ in 0..4 {
-        link.add_node();
-        link.nodes.last_mut().unwrap().floor_pages_per_s = 50_000;
-        link.run(5000 * MS);
+fn heirs_that_start_one_by_one_do_not_take_each_others_queues_for_clients() {
+    for skew in [Duration::ZERO, 10 * MS] {
+        let mut link = SharedLink::new(3.5, MS / 3, 0);
+        for node in 0..4 {
+            link.add_node();
+            link.nodes[node].skew = skew * node as u32;
+            link.run(5000 * MS);
+        }
+        let (used, longest) = link.run(120_000 * MS);
+        assert!(used > 0.9 && longest < 200 * MS, "{skew:?}: {used}, {longest:?}");
     }
-    let (used, longest) = link.run(120_000 * MS);
-    assert!(used > 0.99 && longest < 200 * MS, "{used}, {longest:?}");
 }
 
 #[test]
-fn a_repair_keeps_its_floor_however_long_clients_make_the_links_queue() {
-    for (queue_ms, heirs) in [80, 200, 500].into_iter().flat_map(|it| [(it, 1), (it, 4)]) {
+fn a_repair_keeps_its_share_however_long_clients_make_the_links_queue() {
+    for (queue_ms, heirs) in
+        [20, 80, 200, 500].into_iter().flat_map(|it| [(it, 1), (it, 4), (it, 16)])
+    {
         let mut link = SharedLink::new(20.0, MS, heirs);
-        link.clients_need_room = true;
         link.client_pages = 20 * queue_ms;
-        link.nodes.iter_mut().for_each(|heir| heir.floor_pages_per_s = 1000);
         link.run(15_000 * MS);
         let (used, longest) = link.run(60_000 * MS);
-        let share_of_floor = used * 20.0 / heirs as f32;
-        println!("{queue_ms} ms, {heirs} heirs: {share_of_floor}, {longest:?}");
-        assert!((0.95..1.5).contains(&share_of_floor) && (longest < 2 * queue_ms * MS));
+        // Many heirs' least batches can arrive together.
+        let most_ms = 2 * queue_ms + 20 + if heirs > 1 { 30 * heirs as u32 } else { 0 };
+        let least_used = if queue_ms < 500 { 0.2 } else { 0.048 * heirs.min(4) as f32 };
+        let is_fair = (least_used..0.75).contains(&used) && (longest < most_ms * MS);
+        assert!(is_fair, "{queue_ms} ms, {heirs} heirs: {used}, {longest:?}");
     }
 }
 
@@ -346,7 +361,9 @@ fn a_repair_yields_to_a_delay_of_others_making_but_not_for_long() {
 
         // The next repair, a minute later.
         link.delay = MS;
-        for Heir { window, rtt, .. } in &mut link.nodes {
+        link.free_at = link.now;
+        for Heir { window, rtt, ping, .. } in &mut link.nodes {
+            *ping = None;
             (0..600).for_each(|_| rtt.tick(true));
             window.tick(false);
         }
@@ -357,11 +374,11 @@ fn a_repair_yields_to_a_delay_of_others_making_but_not_for_long() {
 }
 
 #[test]
-fn a_repair_yields_for_as_long_as_clients_are_refused_and_still_advances() {
+fn a_move_yields_for_as_long_as_clients_are_refused_and_still_advances() {
     let mut link = SharedLink::new(100.0, MS, 2);
     link.delay = 30 * MS;
     assert!(link.run(60_000 * MS).0 > 0.5);
-    link.clients_need_room = true;
+    link.must_yield = true;
     link.run(2000 * MS);
     let (used, _) = link.run(60_000 * MS);
     assert!(used > 0.0 && used < 0.05, "{used}");
@@ -397,32 +414,12 @@ fn a_window_stays_modest_while_its_requests_wait_for_the_rate_limit() {
     for round in 1..100 {
         let (delay, now) = (MS / 5, MonoTime(0) + round * 100 * MS);
         window.record_request(window.pages(), now);
-        window.end_round(
-            [PathDelay { standing: delay, latest: delay, target: MS }].into_iter(),
-            ROOMY,
-            now,
-        );
+        let delay = PathDelay { standing: delay, latest: delay, target: MS };
+        window.record_delays([(SOURCE, delay)].into_iter(), |_| 0, ROOMY, now);
+        window.end_round(ROOMY, now);
     }
     assert_eq!(window.pages(), 16 * 64);
 }
-
-#[test]
-fn an_aim_that_the_link_cannot_carry_does_not_lengthen_the_queue() {
-    for (pages_per_ms, delay, nodes) in [(3.5, MS / 3, 4), (20.0, MS, 18), (100.0, 5 * MS, 2)] {
-        let [without, with] = [0, 200_000].map(|aim_pages_per_s| {
-            let mut link =
-                SharedLink { aim_pages_per_s, ..SharedLink::new(pages_per_ms, delay, nodes) };
-            link.run(2000 * MS);
-            link.run(20_000 * MS)
-        });
-        assert!(
-            with.0 > 0.99 && with.1 < without.1.mul_f32(1.25),
-            "{nodes}: {without:?}, {with:?}"
-        );
-    }
-}
-
-const AIM_PAGES_PER_S: u64 = 6000;
 
 /// What a minute of repair has come to.
 #[derive(Debug)]
@@ -432,37 +429,36 @@ struct PodRepair {
     longest_wait: Duration,
 }
 
-/// One heir among twenty peers, whose calm round trips take 5 ms. It asks six of them for a whole window, and waits for
-/// the slowest. `extra_wait` is given the peer, the time and the size of the window.
-fn repair_in_a_pod(
-    conditions: Conditions,
-    extra_wait: impl Fn(usize, MonoTime, u32) -> Duration,
-) -> PodRepair {
+/// One heir among twenty peers, whose calm round trips take 5 ms. It asks six of them for a whole window, as far as
+/// their allowances go, and waits for the slowest. `extra_wait` is given the peer, the time and the pages asked for.
+fn repair_in_a_pod(extra_wait: impl Fn(usize, MonoTime, u32) -> Duration) -> PodRepair {
     let (mut window, mut now) = (BackgroundWindow::new(&Geometry::REAL), MonoTime(0));
     let mut rtts: [RttEstimator; 20] = Default::default();
     rtts.iter_mut().for_each(|rtt| rtt.record(5 * MS));
+    let is_source = |peer: usize| peer.is_multiple_of(3) && (peer < 18);
     let (mut pages, mut batches, mut longest_wait) = (0, 0, Duration::ZERO);
     while now < MonoTime(0) + 60_000 * MS {
-        let count = window.begin_turn(0, now);
-        let asked = count * window.batch().pages;
+        window.review_lulls(clocks(now), |peer| rtts[peer.0 as usize].take_shortest_wait());
+        let allowances = window.allowances().filter(|(peer, _)| is_source(peer.0 as usize));
+        let room = allowances.map(|(_, pages)| pages).min().unwrap_or(u32::MAX);
+        let asked = (window.begin_turn(0, now) * window.batch().pages).min(room);
         let waits: [Duration; 20] =
             std::array::from_fn(|peer| 5 * MS + extra_wait(peer, now, asked));
         rtts.iter_mut().zip(waits).for_each(|(rtt, wait)| rtt.record(wait));
-        (pages, batches) = (pages + asked, batches + count);
-        if (count > 0) && window.record_request(asked, now) {
-            let delays = rtts.iter_mut().filter_map(|rtt| rtt.take_delay(Duration::ZERO));
-            window.end_round(delays, conditions, now);
+        (pages, batches) = (pages + asked, batches + asked.div_ceil(window.batch().pages));
+        let delays = (0..).zip(&mut rtts);
+        let delays =
+            delays.filter_map(|(peer, rtt)| Some((NodeId(peer), rtt.take_delay(Duration::ZERO)?)));
+        window.record_delays(delays, |_| asked, ROOMY, now);
+        if (asked > 0) && window.record_request(asked, now) {
+            window.end_round(ROOMY, now);
         }
-        let wait = *waits.iter().step_by(3).take(6).max().unwrap();
+        let wait = (0..20).filter(|&it| is_source(it)).map(|it| waits[it]).max().unwrap();
         longest_wait = longest_wait.max(wait);
-        now = now + if count > 0 { wait } else { MS };
+        now = now + if asked > 0 { wait } else { 5 * MS };
     }
     let (pages_per_s, pages_per_batch) = (pages as f32 / 60.0, pages as f32 / batches as f32);
     PodRepair { pages_per_s, pages_per_batch, longest_wait }
-}
-
-fn with_aim(aim_pages_per_s: u64) -> Conditions {
-    Conditions { floor_pages_per_s: AIM_PAGES_PER_S / 10, aim_pages_per_s, ..ROOMY }
 }
 
 /// A number below 100 that is drawn anew for each peer in each `period`.
@@ -472,42 +468,39 @@ fn lot(peer: usize, now: MonoTime, period: Duration) -> u32 {
 }
 
 #[test]
-fn hosts_that_are_late_by_turns_do_not_keep_a_repair_from_its_aim() {
-    for (robbed_count, most_ms) in [(4, 40), (6, 40), (6, 100), (4, 300)] {
-        let robbed = |peer, now, _| {
+fn hosts_that_are_late_by_turns_do_not_make_a_repair_crawl() {
+    for (robbed_count, most_ms) in [(4, 40), (6, 40), (6, 100), (4, 300), (6, 300)] {
+        let repair = repair_in_a_pod(|peer, now, _| {
             let share =
                 lot(peer, now, 500 * MS).saturating_sub(50) * u32::from(peer < robbed_count);
             MS * lot(peer, now, STEP) / 20 + MS * most_ms * share * share / 2500
-        };
-        let [without, with] =
-            [0, AIM_PAGES_PER_S].map(|aim| repair_in_a_pod(with_aim(aim), robbed));
-        let least_per_s = (AIM_PAGES_PER_S as f32).max(2.0 * without.pages_per_s);
-        let is_met = (with.pages_per_s > least_per_s) && (with.pages_per_batch > 64.0);
-        assert!(is_met, "{robbed_count}, {most_ms}: {without:?}, {with:?}");
+        });
+        let is_met = (repair.pages_per_s > 100_000.0) && (repair.pages_per_batch > 256.0);
+        assert!(is_met, "{robbed_count}, {most_ms}: {repair:?}");
     }
 }
 
 #[test]
-fn a_repair_that_has_reached_its_aim_still_finds_out_that_one_paths_delay_is_not_its_own() {
-    let repair =
-        repair_in_a_pod(with_aim(AIM_PAGES_PER_S), |peer, _, _| 15 * MS * u32::from(peer == 0));
-    assert!(repair.pages_per_s > 10.0 * AIM_PAGES_PER_S as f32, "{repair:?}");
+fn a_repair_finds_out_that_one_paths_delay_is_not_its_own() {
+    for (delay, least_per_s) in [(15 * MS, 60_000.0), (60 * MS, 10_000.0)] {
+        let repair = repair_in_a_pod(|peer, _, _| delay * u32::from(peer == 0));
+        assert!(repair.pages_per_s > least_per_s, "{delay:?}: {repair:?}");
+    }
 }
 
 #[test]
-fn an_aim_builds_no_long_queue_at_one_source_whose_link_cannot_carry_it() {
+fn a_repair_builds_no_long_queue_at_one_source_whose_link_is_thin() {
     for pages_per_s in [500, 2000, 5000] {
         let thin = |peer, _, pages| 1000 * MS * pages * u32::from(peer == 0) / pages_per_s;
-        let repair = repair_in_a_pod(with_aim(AIM_PAGES_PER_S), thin);
+        let repair = repair_in_a_pod(thin);
         assert!(repair.longest_wait < 150 * MS, "{pages_per_s}: {repair:?}");
     }
 }
 
 #[test]
-fn a_repair_keeps_an_aim_for_the_sake_of_clients_that_need_room() {
-    let conditions = Conditions { clients_need_room: true, ..with_aim(AIM_PAGES_PER_S) };
-    let repair = repair_in_a_pod(conditions, |_, _, _| 25 * MS);
-    assert!((0.9..1.5).contains(&(repair.pages_per_s / AIM_PAGES_PER_S as f32)), "{repair:?}");
+fn a_repair_goes_on_in_full_batches_when_every_path_is_late() {
+    let repair = repair_in_a_pod(|_, _, _| 25 * MS);
+    assert!((repair.pages_per_s > 60_000.0) && (repair.pages_per_batch > 256.0), "{repair:?}");
 }
 
 #[test]
