@@ -1,6 +1,6 @@
 # 1403 A floor under every rebuild
 
-Subject: rebuilding. State: current.
+Subject: rebuilding. State: replaced by 4801.
 
 A node checks by experiment that its rests are needed, and a repair yields to clients only down to the rate that ends it in five minutes.
 

@@ -1,6 +1,6 @@
 # 2501 One rule for the window
 
-Subject: rebuilding. State: current.
+Subject: rebuilding. State: replaced in part by 4801.
 
 The window of background pages follows one rule, and is asked for in batches. The pacer of spans, its audit, the floor's own window and the rising targets of each path are gone.
 

@@ -1,6 +1,6 @@
 # 3152 An aim above the floor
 
-Subject: rebuilding. State: current.
+Subject: rebuilding. State: replaced by 4801.
 
 A repair aims to end in 30 s, and to move three pages for each that is decoded for a client. Up to that rate its window goes by the median path, and not by the worst.
 

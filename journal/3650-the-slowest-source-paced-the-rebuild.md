@@ -1,6 +1,6 @@
 # 3650 The slowest source paced the rebuild
 
-Subject: rebuilding. State: current.
+Subject: rebuilding. State: replaced by 4801.
 
 A node whose clients needed room sent its pages at the floor of five minutes, and every gather that read from it waited. Such a node now aims for one minute, and gathers pass over a source that keeps them waiting.
 

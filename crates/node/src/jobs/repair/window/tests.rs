@@ -279,7 +279,7 @@ fn a_source_that_is_busy_in_bursts_is_not_taken_for_a_full_link() {
 }
 
 #[test]
-fn a_repair_keeps_its_rate_while_clients_are_refused() {
+fn a_repair_keeps_its_rate_when_the_path_grows_longer() {
     let mut link = SharedLink::new(100.0, MS, 1);
     link.delay = 30 * MS;
     link.run(5000 * MS);
