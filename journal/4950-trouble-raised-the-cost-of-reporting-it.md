@@ -52,6 +52,7 @@ These phantoms flood as 0.4.0 does. Nodes of this release send at most 23,000 me
 So the sockets are now read every 2 ms in place of 0.24, calm reviews are 192 ms apart in place of 50, and the answer about the time serves as the keepalive. What is left is mostly the cost of 13,000 packets. Only [sentries](3052-a-sentry-for-each-host.md) would lower that, and they notice a hung node later.
 
 **A change of the map** costs the controller about 50 ms at 960 nodes and 2,730 stripes. The plan has half of that, a third of it in `Placement::of`. Sending the change has a quarter, and storing it a seventh. Routine changes are batched for 116 ms, and that is not changed.
+It costs a node about 1.4 ms, as measured on one real node with no keys among the phantoms. At eight changes a second, that is 1% of a core.
 
 ## What it costs
 
