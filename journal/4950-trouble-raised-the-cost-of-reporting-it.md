@@ -19,7 +19,7 @@ A controller got 13,000 packets and 2 MB a second in calm, 68,000 and 25 MB in a
 |A connection was read 1 KB at a time, and every report in it was decoded and handled.|All that waits is read at once. Only the newest report of each kind is decoded.|
 |Nodes of 0.4.0 go on flooding.|A connection that keeps bringing reports is read once in 40 µs times the nodes, and in 40 ms at most.|
 |A stall's age was the time for which the controller had known of it. Read slowly, a stall of 3 s lasted 10.|It is never older than its node says.|
-|Nothing told a report's age.|Each node asks for the time once a second, and gives its own. That shows how far its connection has fallen behind. A report that is a second old accuses nobody, and while most are that old, nobody is called silent or cut off.|
+|Nothing told a report's age.|Each node asks for the time once a second, and gives its own. That shows how far its connection has fallen behind. A report that is a second old accuses nobody, and while most are that old, nobody is called silent or cut off. That puts a verdict off for 30 s at most.|
 |A review goes over every stalled link, every 20 ms.|Reviews are 20 µs apart for each such link, and 100 ms at most.|
 
 ## Options for a report's age

@@ -13,7 +13,7 @@
 //! ```
 //!
 //! A pause looks the same. So the silence must also be far longer than those that the pod's hosts have lately come back
-//! from. A wrong finding is one of those, and so makes the next less likely.
+//! from. A wrong finding is one of those, and so makes the next less likely. No finding may halt a stripe.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -118,6 +118,9 @@ impl Canvasses {
                 pod.quiet.iter().filter(|it| it.1.iter().any(|it| due.contains(it)))
             {
                 match inquiry.weigh(host, &pod, self.longest_return(id, host), evidence) {
+                    Outcome::Silent if self.would_halt_a_stripe(nodes, evidence) => {
+                        waits.push(MAX_TESTIMONY_AGE)
+                    }
                     Outcome::Silent => {
                         reach(RarePath::SilenceFoundByCanvass);
                         self.found.extend(nodes.iter().map(|&it| (it, evidence.silence(it))));
@@ -131,6 +134,22 @@ impl Canvasses {
             }
             self.inquiries.insert(id, inquiry);
         }
+    }
+
+    /// Whether some stripe of these nodes would have fewer than k places, without them and the others that are silent.
+    /// Their early replacement would then serve no key, and more than m hosts are likelier to stall than to die.
+    fn would_halt_a_stripe(&self, nodes: &[NodeId], evidence: &Evidence) -> bool {
+        let is_there = |node: NodeId| {
+            evidence.map.members.get(&node).is_some_and(|it| it.state == MemberState::Up)
+                && evidence.silence(node) < TOTAL_SILENCE
+                && !self.has_found(node)
+        };
+        let stripes = evidence.map.stripes.iter();
+        stripes.filter(|it| it.placed().any(|(_, it)| nodes.contains(&it.node))).any(|stripe| {
+            let stacks = (0..stripe.places.len() as u8).map(|place| stripe.stack(place));
+            let sound = stacks.filter(|it| !it.is_empty() && it.iter().all(|it| is_there(it.node)));
+            sound.count() < stripe.code.k.into()
+        })
     }
 
     fn ask(&mut self, pod: &PodView, evidence: &Evidence) {

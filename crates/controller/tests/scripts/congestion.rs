@@ -125,6 +125,21 @@ fn hosts_that_come_back_from_silence_make_a_congested_pod_wait_for_the_next() {
 }
 
 #[test]
+fn three_hosts_of_a_stripe_that_fall_silent_in_a_congested_pod_do_not_halt_it() {
+    for gap in [ms(0), ms(2000)] {
+        let (mut cluster, mut jam, before) = congested();
+        cluster.hold_rebuilds(true);
+        for (_, holder) in before.stripes[0].placed().take(3) {
+            cluster.set([holder.node.0 as usize], Paused);
+            jam.last(&mut cluster, gap, |_| false);
+        }
+        jam.last(&mut cluster, ms(3000), |_| false);
+        assert!(cluster.map().stripes.iter().all(|it| !it.halted));
+        assert_eq!(cluster.ever_away().len(), if gap.is_zero() { 0 } else { 2 });
+    }
+}
+
+#[test]
 fn a_node_that_nobody_hears_keeps_its_lanes_while_its_peers_hardly_hear_each_other() {
     let (mut cluster, mut jam, _) = congested();
     let links = (0..NODES).flat_map(|one| (0..one).map(move |other| (one, other)));
@@ -170,7 +185,6 @@ fn a_node_that_is_out_for_a_broken_link_stays_out_when_a_congestion_begins() {
 #[test]
 fn in_a_halt_a_node_is_not_kept_out_for_its_link_to_one_that_has_fallen_silent() {
     let (mut cluster, mut jam) = (TestCluster::of(NODES), CongestedNetwork::default());
-    cluster.nodes.iter_mut().for_each(|node| node.testifies = false);
     cluster.hold_rebuilds(true);
     (1..3).for_each(|peer| cluster.cut(0, peer));
     cluster.until("it is replaced", |cluster| cluster.lanes(0) == 0);

@@ -50,8 +50,9 @@ fn it_replaces_a_dead_node_that_has_a_state_directory_too() {
 
 #[test]
 fn stalls_of_the_controller_or_the_store_do_not_restart_the_long_wait_of_a_congested_pod() {
-    for is_store_down in [false, true] {
-        let (mut cluster, mut jam, _) = congested_with_no_canvass();
+    let pods: [fn() -> _; 2] = [congested, congested_with_no_canvass];
+    for (pod, is_store_down) in pods.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (mut cluster, mut jam, _) = pod();
         cluster.set([0], Paused);
         let rhythm = if is_store_down { [2000, 1200] } else { [2000, 260] };
         let took = running_time_to_replace(&mut cluster, 0, rhythm.map(ms), |cluster, span| {
@@ -106,6 +107,15 @@ fn old_reports_cost_no_lane_until_the_controller_has_caught_up() {
         run_behind(&mut cluster, lagging, 2, 1000);
         assert_eq!((cluster.lanes(0), cluster.ever_away()), (0, vec![0]));
     }
+}
+
+#[test]
+fn reports_that_stay_old_put_a_verdict_off_for_half_a_minute_only() {
+    let mut cluster = TestCluster::of(12);
+    run_behind(&mut cluster, 0..12, 4, 300);
+    cluster.set([0], Paused);
+    let took = cluster.until("it is replaced", |cluster| cluster.lanes(0) == 0);
+    assert!((ms(29_000)..ms(31_000)).contains(&took), "{took:?}");
 }
 
 #[test]
