@@ -30,10 +30,10 @@ impl Budget {
         self.clients.load(Relaxed)
     }
 
-    /// What a client may take on without risk of being closed: what is free of one half of the limit, or else half of its share.
+    /// What a client may take on without risk of being closed: what is free of a quarter of the limit, or else a quarter of its share.
     pub fn spare_bytes(&self) -> usize {
-        let free_bytes = (self.limit_bytes / 2).saturating_sub(self.used_bytes());
-        free_bytes.max(self.limit_bytes / 2 / self.clients().max(1))
+        let free_bytes = (self.limit_bytes / 4).saturating_sub(self.used_bytes());
+        free_bytes.max(self.limit_bytes / 4 / self.clients().max(1))
     }
 
     /// How many clients have been closed for holding too much.

@@ -21,34 +21,37 @@ pub fn can_be_sliced(route: &Route, gateway: &Gateway) -> bool {
 
 /// The keys of one slot stay in one slice, and so are read at one moment.
 pub async fn read_in_slices(caller: &mut Caller, route: &Route, args: RequestArgs<'_>) -> Bytes {
-    let mut order = Vec::from_iter((1..args.len()).map(|it| (commands::slot_of(&args[it]), it)));
+    let slot_and_index = |index: usize| (commands::slot_of(&args[index]), index as u32);
+    let mut order = Vec::from_iter((1..args.len()).map(slot_and_index));
     order.sort_unstable();
-    let mut slots = order.chunk_by(|one, other| one.0 == other.0);
-    let (mut values, mut count) = (Vec::new(), 0);
-    loop {
+    caller.account.add(Holding::Replies, size_of_val(&order[..]));
+    let (mut rest, mut replies) = (&order[..], Vec::new());
+    while !rest.is_empty() {
         let gateway = &caller.nodes.gateway;
         let most_slots = (gateway.budget.spare_bytes() / PART_BYTES).max(MIN_SLICE_KEYS);
-        let indexes = Vec::from_iter(slots.by_ref().take(most_slots).flatten().map(|it| it.1));
-        if indexes.is_empty() {
-            break;
-        }
+        let slots = rest.chunk_by(|one, other| one.0 == other.0).take(most_slots);
+        let keys = rest.split_off(..slots.map(<[_]>::len).sum()).expect("they are of the rest");
         let (mut slice, mut parts) = (OwnedArgs::default(), Vec::new());
-        [0].iter().chain(&indexes).for_each(|&index| slice.push(&args[index]));
-        let joining =
-            split(route, slice.as_args(), frames::request_of(slice.as_args()), gateway, &mut parts);
+        slice.push(&args[0]);
+        keys.iter().for_each(|&(_, index)| slice.push(&args[index as usize]));
+        let request = frames::request_of(slice.as_args());
+        let joining = split(route, slice.as_args(), request, gateway, &mut parts);
+        drop(slice);
         caller.account.add(Holding::Replies, parts.len() * PART_BYTES);
         caller.call_all(&mut parts, Via::Shared).await;
         caller.account.remove(Holding::Replies, parts.len() * PART_BYTES);
-        let reply = joining.join(&mut parts);
-        match (frames::parse(&reply).as_integer(), frames::items(&reply)) {
-            (Some(found), _) => count += found,
-            (_, Some(items)) => values.extend(indexes.into_iter().zip(items)),
-            _ => return reply,
+        match joining.join(&mut parts) {
+            error if frames::is_error(&error) => return error,
+            reply => replies.push(reply),
         }
     }
     if route.name == "exists" {
-        return frames::integer(count);
+        return frames::integer(
+            replies.iter().filter_map(|it| frames::parse(it).as_integer()).sum(),
+        );
     }
-    values.sort_unstable_by_key(|&(index, _)| index);
-    frames::array(&Vec::from_iter(values.into_iter().map(|(_, value)| value)))
+    let mut values = vec![Bytes::new(); order.len()];
+    let items = replies.iter().flat_map(|reply| frames::items(reply).unwrap_or_default());
+    order.iter().zip(items).for_each(|(&(_, index), value)| values[index as usize - 1] = value);
+    frames::array(&values)
 }

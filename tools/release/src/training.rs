@@ -153,6 +153,7 @@ fn train_cluster(plan: ClusterPlan) -> anyhow::Result<()> {
 fn run_commands(address: &str, loads: &[(KeySet, &[&'static str])]) -> anyhow::Result<()> {
     for &(keys, operations) in loads {
         let mut load = CommandLoad::fill(address, keys, 24)?;
+        load.allow_refusals();
         if keys.script == TRADE {
             load.run(operations[2], 4, TIME_TO_TRAIN_DICTIONARY)?;
         }

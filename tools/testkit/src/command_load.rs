@@ -61,6 +61,7 @@ pub struct CommandLoad {
 }
 
 struct Connection {
+    allows_refusals: bool,
     socket: TcpStream,
     input: Vec<u8>,
 }
@@ -75,7 +76,13 @@ impl CommandLoad {
         let key = |number: usize| {
             slots[number * 7919 % slots.len()].key(&format!("{}:{number}", set.name))
         };
-        let connect = |_| Ok(Connection { socket: raw_client::connect(owner)?, input: Vec::new() });
+        let connect = |_| {
+            Ok(Connection {
+                allows_refusals: false,
+                socket: raw_client::connect(owner)?,
+                input: Vec::new(),
+            })
+        };
         let mut load = Self {
             connections: (0..connections).map(connect).collect::<Result<_>>()?,
             keys: (0..set.keys).map(key).collect(),
@@ -141,6 +148,11 @@ impl CommandLoad {
         }
     }
 
+    /// From now on, a request may be refused as a busy node refuses it.
+    pub fn allow_refusals(&mut self) {
+        self.connections.iter_mut().for_each(|it| it.allows_refusals = true);
+    }
+
     /// Appends a request. Each word of its template comes with the number for a `#`, unless that is random.
     fn encode<'t>(
         &mut self,
@@ -174,6 +186,8 @@ impl CommandLoad {
     }
 }
 
+const REFUSALS: [&str; 3] = ["OVERLOADED", "TRYAGAIN", "EXECABORT"];
+
 impl Connection {
     /// Reads so many replies, and fails if any is an error or holds one. It builds nothing, to keep up with a node.
     fn read_replies(&mut self, mut values: usize) -> Result<()> {
@@ -185,7 +199,12 @@ impl Connection {
                 continue;
             };
             let (kind, line) = (rest[0], &rest[1..length - 1]);
-            ensure!(kind != b'-', "the reply is the error {}", line.escape_ascii());
+            let is_refusal = || REFUSALS.iter().any(|code| line.starts_with(code.as_bytes()));
+            ensure!(
+                kind != b'-' || (self.allows_refusals && is_refusal()),
+                "the reply is the error {}",
+                line.escape_ascii()
+            );
             at += length + 1;
             values -= 1;
             match (kind, resp::parse_integer(line)) {

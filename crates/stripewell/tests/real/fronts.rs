@@ -109,7 +109,14 @@ fn by_default_a_crowd_changes_nothing_that_another_client_sees() -> Result<()> {
     let shown = shown_node(&cluster, SLOT)?;
     let mut subscriber = RawClient::connect(&shown)?;
     subscriber.require(&["SUBSCRIBE", &format!("__keyspace@0__:{counter}")])?;
-    RawClient::connect(&shown)?.send(&["INCR", &counter], 1)?;
+    // A node that the crowd has overloaded may still refuse writes.
+    wait_for("a write to be taken", TEST_TIMEOUT, || {
+        writer.require(&["SET", &SLOT.key("other"), "1"])
+    })?;
+    let mut leaver = RawClient::connect(&shown)?;
+    leaver.require(&["PING"])?;
+    leaver.send(&["INCR", &counter], 1)?;
+    drop(leaver);
     wait_for("the unread write to run", TEST_TIMEOUT, || {
         let reply = RawClient::connect(&shown)?.call(&["GET", &counter])?;
         ensure!(reply == "1", "the counter is {reply}");

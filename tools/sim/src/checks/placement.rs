@@ -105,7 +105,7 @@ fn check_holders(before: Option<&ClusterMap>, map: &ClusterMap) -> Result<(), Vi
 }
 
 /// Tries every set of up to m hosts of a stripe that has recordings: none may take more places than it has hosts. A
-/// recording that has lost a copy has already met a failure, and is left out until its copies have been renewed.
+/// recording that has lost a copy has already met a failure, and is left out.
 fn check_recorders(
     id: StripeId,
     stripe: &Stripe,

@@ -64,29 +64,34 @@ fn reads_of_thousands_of_slots_are_all_answered_within_the_bound() -> Result<()>
         _ => "$-1\r\n".to_owned(),
     };
     let expected = format!("*5000\r\n{}", String::from_iter((0..5000).map(value)));
-    for mut client in send_wide(&gateway, "MGET")? {
-        let reply = client.exchange(b"")?;
-        // A node that so many reads overload may refuse some.
-        ensure!(
-            reply == expected.as_bytes() || reply.starts_with(b"-OVERLOADED"),
-            "{}",
-            reply.escape_ascii()
-        );
-    }
+    let replies = send_wide(&gateway, "MGET")?
+        .iter_mut()
+        .map(|it| it.exchange(b""))
+        .collect::<Result<BTreeSet<_>>>()?;
+    // A node that so many reads overload may refuse some.
+    let answers = Vec::from_iter(replies.iter().filter(|it| !it.starts_with(b"-OVERLOADED")));
+    ensure!(answers == [expected.as_bytes()], "there are {} kinds of answer", answers.len());
     let peak_bytes = gateway.process.peak_resident_bytes()?;
     ensure!(peak_bytes < 2 * ALLOWED_BYTES, "the gateway has taken {peak_bytes} bytes");
     Ok(())
 }
 
+/// Reads each client's reply. Those that take the buffers over their bound are closed, but some must get an answer.
+fn require_some_answer(clients: &mut [RawClient]) -> Result<()> {
+    let replies = clients.iter_mut().filter_map(|it| it.exchange(b"").ok());
+    ensure!(replies.filter(|it| !it.starts_with(b"-")).count() > 0, "no client got an answer");
+    Ok(())
+}
+
 #[test]
-fn writes_of_thousands_of_slots_keep_a_gateway_within_its_bound() -> Result<()> {
+fn requests_of_thousands_of_slots_keep_a_gateway_within_its_bound() -> Result<()> {
     let cluster = TestCluster::start(small_plan())?;
-    let gateway = TestGateway::start(&cluster, FLAGS)?;
-    // Those that take the buffers over their bound are closed.
-    let answered =
-        send_wide(&gateway, "DEL")?.iter_mut().filter_map(|it| it.exchange(b"").ok()).count();
-    ensure!(answered > 0);
-    require_bound(&gateway)
+    for command in ["MGET", "DEL"] {
+        let gateway = TestGateway::start(&cluster, FLAGS)?;
+        require_some_answer(&mut send_wide(&gateway, command)?)?;
+        require_bound(&gateway)?;
+    }
+    Ok(())
 }
 
 #[test]
@@ -113,9 +118,7 @@ fn a_crowd_that_lists_the_clients_keeps_a_gateway_within_its_bound() -> Result<(
     let mut clients = crowd(&gateway, 3000)?;
     let askers = &mut clients[..500];
     askers.iter_mut().try_for_each(|it| it.send(&["CLIENT", "LIST"], 1))?;
-    // Those whose unread replies take the buffers over their bound are closed.
-    let answered = askers.iter_mut().filter_map(|it| it.exchange(b"").ok()).count();
-    ensure!(answered > 0);
+    require_some_answer(askers)?;
     require_bound(&gateway)
 }
 
