@@ -464,6 +464,17 @@ fn clients_yield_to_the_repair_of_a_stripe_with_no_slack_only_on_links_that_are_
     }
 }
 
+/// The repair's protection outranks the promise that a rebuild makes room for clients (`journal/4801`).
+#[test]
+#[should_panic(expected = "of the clients' requests")]
+fn known_bug_a_stripe_with_no_slack_on_overfull_links_leaves_clients_little_room() {
+    let mut link = Link { other_delay: 500 * MS, ..Link::calm_at(50) };
+    link.reading.urgent_repair_path = Some(MS);
+    link.run(3, 50);
+    let served = link.run(10, 50).0;
+    assert!(served >= 25, "only {served} in 50 of the clients' requests are served");
+}
+
 #[test]
 fn an_heir_whose_links_are_full_of_decodes_does_not_take_its_new_clients_for_a_surge() {
     for calm in [0, 10] {
