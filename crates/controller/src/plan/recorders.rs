@@ -108,7 +108,7 @@ impl Placement {
         let hosts = BTreeSet::from_iter(
             self.heirs_but_for_recordings(lane, stripe).iter().map(|it| it.host),
         );
-        let mut halves = halves_beside(lane, stripe).filter(|it| it.0 == place);
+        let mut halves = self.halves_beside(lane, stripe).filter(|it| it.0 == place);
         halves.any(|(_, node)| hosts.contains(&self.member_load(node).host))
             && BTreeSet::from_iter(self.hosts_barred_by_recordings(lane, stripe))
                 .is_superset(&hosts)
@@ -174,13 +174,13 @@ impl Placement {
     /// How many other places of the stripe have changes on the host of `node`.
     pub(super) fn halves_on_host(&self, node: &MemberLoad, lane: LaneId, stripe: &Stripe) -> usize {
         let on_host =
-            halves_beside(lane, stripe).filter(|it| self.member_load(it.1).host == node.host);
+            self.halves_beside(lane, stripe).filter(|it| self.member_load(it.1).host == node.host);
         on_host.fold(0_u16, |places, (place, _)| places | 1 << place).count_ones() as usize
     }
 
     /// The hosts that have changes of other places, and so must not hold `lane`. [recordings-bar-hosts]
     pub(super) fn hosts_barred_by_recordings(&self, lane: LaneId, stripe: &Stripe) -> Vec<usize> {
-        let hosts = halves_beside(lane, stripe).map(|(_, node)| self.member_load(node).host);
+        let hosts = self.halves_beside(lane, stripe).map(|(_, node)| self.member_load(node).host);
         let mut hosts = Vec::from_iter(hosts);
         if !hosts.is_empty() {
             let exposure = self.exposure(lane, stripe);
@@ -191,18 +191,19 @@ impl Placement {
         }
         hosts
     }
-}
 
-/// The place and the node of each copy of a recording, running or ended, of the stripe's other places. Wide ones are
-/// left out.
-fn halves_beside(lane: LaneId, stripe: &Stripe) -> impl Iterator<Item = (u8, NodeId)> {
-    let running = stripe.recordings.iter().filter(|it| it.extra_recorders == 0);
-    let running = running.flat_map(|it| it.recorders.iter().map(|copy| (it.place, copy.node)));
-    let most = usize::from(stripe.code.m).max(2);
-    let ended = stripe
-        .layers
-        .iter()
-        .filter(move |it| it.recorded.is_some() && it.keepers().count() <= most);
-    let ended = ended.flat_map(|it| it.keepers().map(|copy| (it.place, copy.node)));
-    running.chain(ended).filter(move |it| it.0 != lane.place)
+    /// The place and the node of each copy of a recording, running or ended, of the stripe's other places. Wide ones are
+    /// left out. That goes by hosts, since a replaced node's copy may be listed beside its successor's (`journal/5010`).
+    fn halves_beside(&self, lane: LaneId, stripe: &Stripe) -> impl Iterator<Item = (u8, NodeId)> {
+        let running = stripe.recordings.iter().filter(|it| it.extra_recorders == 0);
+        let running = running.flat_map(|it| it.recorders.iter().map(|copy| (it.place, copy.node)));
+        let most = usize::from(stripe.code.m).max(2);
+        let ended = stripe.layers.iter().filter(move |layer| {
+            let hosts = layer.keepers().map(|it| self.member_load(it.node).host);
+            layer.recorded.is_some()
+                && (layer.keepers().count() <= most || hosts.unique().count() <= most)
+        });
+        let ended = ended.flat_map(|it| it.keepers().map(|copy| (it.place, copy.node)));
+        running.chain(ended).filter(move |it| it.0 != lane.place)
+    }
 }

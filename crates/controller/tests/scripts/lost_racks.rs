@@ -296,3 +296,26 @@ fn lanes_that_release_0_4_0_has_put_on_both_recorders_hosts_are_moved() {
         map.version() > version && !has_heirs_on_both_recorders(&map) && takes_all_writes(&map)
     );
 }
+
+/// A recording then has three copies on two hosts. The rig fails any script in which a plan breaks a rule of the map.
+#[test]
+fn a_host_fails_over_after_a_recorders_host_was_replaced() {
+    for (replaced, paused) in [(8, 2), (2, 5), (5, 8), (4, 7), (8, 4), (4, 8)] {
+        let keeping = |n| NodeProfile { keeps_lanes: true, ..profile(n, 1, Some(3)) };
+        let config = BootstrapConfig { stripes: Some(48), ..bootstrap_config(FOUR_TWO, 9) };
+        let mut cluster = TestCluster::new(config);
+        (0..9).for_each(|node| cluster.start(keeping(node)));
+        cluster.settle();
+        cluster.set([3, 6], Paused);
+        cluster.run(ms(4000));
+        cluster.set([1], Killed);
+        cluster.run(ms(7000));
+        cluster.set([replaced], Killed);
+        cluster.run(ms(100));
+        cluster.start(keeping(replaced));
+        cluster.run(ms(4500));
+        cluster.set([paused], Paused);
+        cluster.run(ms(6000));
+        assert_eq!(holders_where(&cluster.map(), |it| it.node.0 == paused as u64), 0);
+    }
+}
