@@ -30,7 +30,7 @@ A recorder that returns to the highest layer still goes on with it, and the new 
 - **A holder that fails in the outage still counts until the zone is back.** The stripe then has under k places, and the missing bytes are in no living zone. That is so under `wait` too. In a small cluster any three hosts of two zones hold some stripe together, so there this fix saves most stripes and not all. With nine hosts and three stripes, the same three failures took one stripe in nine runs of ten. Only `rebuild` repairs such failures, and `known_bug_holders_that_fail_one_by_one_in_an_outage_are_not_rebuilt` shows them.
   A cure needs a fifth place in the living zones. The stand-ins' memory would pay for it, if a whole stand-in could be decoded from and a parity had one. That changes the proofs of leases, witnesses and votes, and was not tried.
 - A copy needs a version of the map. A zone and two more hosts of nine leave no quorum.
-- Nothing can check a recorder's pages, so damage in the source passes into its copies.
+- Nothing can check a recorder's pages, so damage in the source passes into its copies. So [the originals stay](5011-originals-outlast-copies.md).
 
 ## Cost
 

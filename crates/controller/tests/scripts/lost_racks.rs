@@ -319,3 +319,37 @@ fn a_host_fails_over_after_a_recorders_host_was_replaced() {
         assert_eq!(holders_where(&cluster.map(), |it| it.node.0 == paused as u64), 0);
     }
 }
+
+/// A copy has its source's damage. So if both recorders' pages gave way to copies, one host could damage two places.
+#[test]
+fn a_recorder_that_comes_back_still_has_its_copy_in_the_map() {
+    for (absence, node) in [Paused, Killed].into_iter().flat_map(|it| [(it, 1), (it, 2)]) {
+        let keeping = |n| NodeProfile { keeps_lanes: true, ..profile(n, 1, Some(3)) };
+        let mut cluster = TestCluster::formed(FOUR_TWO, (0..12).map(keeping));
+        cluster.set((0..12).step_by(3), Paused);
+        cluster.run(ms(3000));
+        let before = cluster.map();
+        cluster.set([node], absence);
+        cluster.run(ms(9000));
+        let away = cluster.map();
+        match absence {
+            Killed => _ = cluster.restart(node),
+            _ => cluster.set([node], Running),
+        }
+        cluster.run(ms(3000));
+        let (after, mut copied_count) = (cluster.map(), 0);
+        for (id, stripe) in before.stripes_with_ids() {
+            for Recording { place, recorders, .. } in &stripe.recordings {
+                let origins = |map: &ClusterMap| {
+                    let layer =
+                        map.stripe(id).stack(*place).into_iter().find(|it| it.recorded.is_some());
+                    Vec::from_iter(layer.unwrap().keepers().map(|it| it.origin))
+                };
+                let originals = Vec::from_iter(recorders.iter().map(|it| it.origin));
+                assert!(origins(&after).starts_with(&originals), "{:?}", after.stripe(id));
+                copied_count += usize::from(origins(&away) != originals);
+            }
+        }
+        assert!(copied_count > 0);
+    }
+}

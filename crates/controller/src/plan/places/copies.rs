@@ -3,7 +3,11 @@
 //! Nobody can tell a recorder that is away from one that is gone. So the copies that are *present* must do by
 //! themselves: they are in two racks, and keep the map's [rule](cluster::Exposure). If they do not, one more is made,
 //! and then another. Once they do, the others are dropped (`journal/5000`).
+//!
+//! But a copy has any damage that its source has. So the two oldest stay for as long as they may be of use
+//! (`journal/5011`).
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use cluster::{
@@ -107,9 +111,11 @@ impl PlacePlanner<'_> {
         if layer.keepers().count() == MAX_RECORDING_COPIES {
             let host = |node| &self.builder.map.members[&node].profile.host;
             let absent = layer.keepers().filter(|it| !self.is_present(it.node));
-            let Some(dropped) = absent.min_by_key(|it| host(it.node) != host(node)) else {
-                return layer;
+            let originals = self.originals(layer);
+            let worth = |it: &Recorder| {
+                (host(it.node) != host(node), originals.contains(it), Reverse(it.origin))
             };
+            let Some(dropped) = absent.min_by_key(worth) else { return layer };
             layer = layer.keeping_copies(|it| it.origin != dropped.origin).expect("it has others");
         }
         reach(RarePath::RecordingCopied);
@@ -140,7 +146,26 @@ impl PlacePlanner<'_> {
         stripe
     }
 
-    /// The layer with only as many of its `present` copies as it needs, which are enough.
+    /// The two oldest copies of a recording, unless their pages have gone with their nodes. No later copy makes up for one.
+    fn originals(&self, layer: Layer) -> Vec<Recorder> {
+        let members = &self.builder.map.members;
+        let may_have_pages = |copy: &Recorder| {
+            let profile = &members[&copy.node].profile;
+            // A successor that had the pages would be named as their keeper.
+            let has_successor = || {
+                members.iter().any(|(&node, it)| {
+                    it.profile.client_address == profile.client_address
+                        && self.input.is_living(node)
+                })
+            };
+            !matches!(self.input.liveness(copy.node), Liveness::Dead { .. })
+                || (profile.keeps_lanes && !has_successor())
+        };
+        layer.keepers().sorted_by_key(|it| it.origin).take(2).filter(may_have_pages).collect()
+    }
+
+    /// The layer with its [originals](Self::originals), and only as many of its `present` copies as it needs, which are
+    /// enough.
     fn without_surplus(&mut self, lane: LaneId, layer: Layer, present: &[Recorder]) -> Layer {
         let stripe = self.stripe(lane.stripe);
         // Its recorders may yet come back and go on with it, which spares the place a layer.
@@ -158,9 +183,14 @@ impl PlacePlanner<'_> {
             let (placement, builder) = self.placement();
             !placement.heirs_but_for_recordings(other, builder.map.stripe(lane.stripe)).is_empty()
         });
-        let mut pairs = present.iter().copied().combinations(2).filter(|_| !is_heir_due);
+        let mut pairs = present
+            .iter()
+            .copied()
+            .sorted_by_key(|it| it.origin)
+            .combinations(2)
+            .filter(|_| !is_heir_due);
         let pair = pairs.find(|pair| self.are_enough(lane, pair, false));
-        let kept = pair.as_deref().unwrap_or(present);
+        let kept = [pair.as_deref().unwrap_or(present), &self.originals(layer)].concat();
         layer.keeping_copies(|copy| kept.iter().any(|it| it.origin == copy.origin)).unwrap_or(layer)
     }
 
