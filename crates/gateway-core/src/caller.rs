@@ -197,7 +197,8 @@ impl Caller {
             if !closed.is_empty() && !self.status.has_claims() {
                 // That also takes this client off the list, so that none waits for one that waits.
                 self.status.sent_at.set(None);
-                Box::pin(gateway.long_waiters.await_claims(&closed, clock)).await;
+                let has_hung_up = || self.has_hung_up();
+                Box::pin(gateway.long_waiters.await_claims(&closed, has_hung_up, clock)).await;
                 self.status.excused_at.set(clock.now());
             }
         }

@@ -367,11 +367,19 @@ impl LongWaiters {
         sockets.into_keys().collect()
     }
 
-    /// Returns once the `closed` clients have made their claims, or need none.
-    pub async fn await_claims(&self, closed: &[u64], clock: &Clock) {
-        let deadline = clock.now() + LOCK_TIMEOUT;
+    /// Returns once the `closed` clients have made their claims, or need none. A silent node can delay that for seconds.
+    /// The waiter has no claims meanwhile, so it waits only for a moment if it `has_hung_up` itself.
+    pub async fn await_claims(
+        &self,
+        closed: &[u64],
+        has_hung_up: impl Fn() -> bool,
+        clock: &Clock,
+    ) {
+        let began = clock.now();
+        let may_wait =
+            || clock.now() - began < if has_hung_up() { SLOW_TIME } else { LOCK_TIMEOUT };
         let is_listed = |number| self.lock().sockets.contains_key(number);
-        while closed.iter().any(is_listed) && (clock.now() < deadline) {
+        while closed.iter().any(is_listed) && may_wait() {
             clock.sleep(LOOK_INTERVAL).await;
         }
     }

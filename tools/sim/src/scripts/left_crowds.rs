@@ -97,6 +97,21 @@ fn a_write_that_waits_for_a_claim_on_its_slot_is_ahead_of_later_ones() {
     }
 }
 
+#[test]
+fn a_write_that_is_left_behind_a_stranger_s_unanswered_claim_undoes_nothing() {
+    let (mut world, [board, _]) = cluster_with_a_gateway();
+    let (far_key, key) = (world.key_at(1), format!("{board}:other"));
+    let stranger = DirectClient::connect_to(&mut world, ActorId::GATEWAY);
+    world.inject(Fault::Stall(vec![ActorId::GATEWAY], vec![world.holder(1)], millis(1500)));
+    send(&mut world, stranger, &format!("{}; SET $value 1", steps(30)), &board, &far_key);
+    stranger.hang_up(&mut world);
+    world.wait(60);
+    play_crowd(&mut world, 1, 40, "SET @ old", &key);
+    assert_eq!(call(&mut world, &key, &format!("SET {key} new")), "+OK");
+    world.wait(3500);
+    assert_eq!(call(&mut world, &key, &format!("GET {key}")), "$3\r\nnew");
+}
+
 /// Leaves a slow pipeline that ends with `last`, and has a stranger set a key of another node meanwhile. In `last`,
 /// `$value` is that key. Returns the world once the pipeline has ended, and the key.
 fn pass_claim_on_all_keys(last: &str) -> (World, String) {
