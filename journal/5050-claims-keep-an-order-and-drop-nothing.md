@@ -2,7 +2,7 @@
 
 Subject: clients. State: current.
 
-A closed client's writes are stopped only by a fault or a move. Claims are cheap, no wait for them begets more of them, and whoever gets none runs anyway.
+A closed client's writes are stopped only by a fault or a move. Claims are cheap, no wait for them begets more of them, and whoever makes none in a crowd runs anyway.
 
 **Problem.** [4020](4020-one-rule-at-every-hangup.md) had a gateway claim the keys of every slow pipeline that is left. That cost a new connection to each node and a reading of the map, which takes at least 20 ms. A pipeline is slow after 10 ms. So whoever waited for a claim became slow, and claimed in turn. Five exceptions held that back, and each mend of the order removed one, or found a way round it ([4701](4701-crowds-that-write-and-close-at-a-gateway.md)).
 
@@ -11,8 +11,8 @@ A closed client's writes are stopped only by a fault or a move. Claims are cheap
 1. **A pipeline's clock starts when it is first sent to a node.** A wait for a login, or for others' claims, is before that.
 2. **A client that has hung up claims once that clock shows 10 ms.** It decides once, and makes no claims if over 512 clients have hung up and have requests left.
 3. **A claim costs a round trip or two.** Its link is a spare one, and `RELEASE` gives it back. The node's reply names its map, which is read only if it differs.
-4. **A crowd on one key does not take turns.** Once 17 agents are in a key's line, agents pass each other there until that line is empty. Every other write still waits for them all, so no write of a client that stays is undone.
-5. **Only a fault or a move stops a write.** A request is held up when its link has stood still for 0.2 s, and not when it has taken that long. A node that has no room for an agent's link is no fault.
+4. **A crowd on one key does not take turns.** Once 17 agents are in a key's line, agents pass each other there, but for [the first](5062-a-crowd-passed-the-pipeline-it-waited-for.md), until that line is empty. Every other write still waits for them all, so no write of a client that stays is undone.
+5. **Only a fault or a move stops a write.** A request is held up when its link has stood still for 0.2 s, and not when it has taken that long. A node that has no room for an agent's link counts as a fault ([5061](5061-a-full-node-let-a-left-write-run-late.md)).
 
 That deleted the four stages of a pipeline, the listing's number, the second bound of 32, the exemption of long waits from the bound, the delay of 0.2 s for clients that had not waited, and the exception for logins.
 

@@ -13,7 +13,7 @@
 //! (journal/2801). Such clients take turns at the pace of their gateway's round trips, which a crowd would outrun. So
 //! those of a crowd on one key do not wait for each other, and all other writes still wait for them all (journal/5050).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cluster::{HashSlot, MonoTime};
@@ -62,8 +62,9 @@ pub struct KeyLocks {
     unread_claimants: BTreeMap<Ticket, ClientId>,
     /// The agent of each of the gateways' clients that has one.
     agents: BTreeMap<GatewayClient, Agent>,
-    /// The keys whose lines have had a crowd of agents since they were last empty.
-    crowded_keys: BTreeSet<u64>,
+    /// The keys whose lines have had a crowd of agents since they were last empty, each with the ticket of the agent
+    /// that was first in line. The crowd has queued behind that one, and does not pass it.
+    crowded_keys: BTreeMap<u64, Ticket>,
     /// Whose requests each link has said that it carries.
     senders: BTreeMap<ClientId, GatewayClient>,
     /// It is kept while some claim has given way.
@@ -229,9 +230,13 @@ impl KeyLocks {
     fn claimant_before(&self, key: u64, place: Place) -> Option<ClientId> {
         let bulk = self.bulk_claimants.range(..place.ticket).map(|(_, client)| client);
         let unlisted = bulk.filter(|client| self.claimants[client].unlisted_keys.contains(&key));
-        let passes_agents = place.has_agent && self.crowded_keys.contains(&key);
+        let head = self.crowded_keys.get(&key).filter(|_| place.has_agent);
+        let is_passed = |client: &ClientId| {
+            let Claimant { is_agent, ticket, .. } = &self.claimants[client];
+            *is_agent && head.is_some_and(|head| ticket > head)
+        };
         let mut earlier = self.line_of(key, place.ticket).chain(unlisted);
-        earlier.find(|it| !(passes_agents && self.claimants[it].is_agent)).copied()
+        earlier.find(|it| head.is_none() || !is_passed(it)).copied()
     }
 
     /// The listed claimants of `key` whose tickets are lower than `end`.
@@ -307,8 +312,9 @@ impl KeyLocks {
         let ticket = claimant.ticket;
         for &key in &self.claimants[&link].keys {
             let agents = || self.line_of(key, Ticket::MAX).filter(|it| self.claimants[it].is_agent);
-            if !self.crowded_keys.contains(&key) && agents().nth(MAX_AGENTS_IN_TURN).is_some() {
-                self.crowded_keys.insert(key);
+            if !self.crowded_keys.contains_key(&key) && agents().nth(MAX_AGENTS_IN_TURN).is_some() {
+                let head = self.claimants[agents().next().expect("there are many")].ticket;
+                self.crowded_keys.insert(key, head);
             }
         }
         let rank = rank.min(MAX_RANK).max(ticket);

@@ -168,7 +168,7 @@ impl Caller {
     }
 
     /// Call this before each try. A left write that has lost its claim could undo later ones.
-    fn check_claims(&self, parts: &[Part]) {
+    pub fn check_claims(&self, parts: &[Part]) {
         let has_lost_claim = matches!(&*self.status.claims.borrow(), Claims::Made(claims)
             if parts.iter().any(|part| part.is_open() && !claims.cover(part)));
         if has_lost_claim {

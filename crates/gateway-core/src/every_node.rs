@@ -77,6 +77,7 @@ async fn complete_round(
     let (began, mut has_written, mut lost_links) = (caller.nodes.clock.now(), false, Vec::new());
     caller.nodes.refresh(&caller.pool).await;
     loop {
+        caller.check_claims(&[Part::new(None, Bytes::new(), !is_write)]);
         if is_write && (caller.has_given_up() || (caller.has_hung_up() && !lost_links.is_empty())) {
             return Err(frames::error(if has_written { PARTLY_FLUSHED } else { ABANDONED }));
         }

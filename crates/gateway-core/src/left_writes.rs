@@ -4,7 +4,7 @@
 //! the pipeline writes, as they would for a client of their own, and then goes on with it as usual. Each node's claims
 //! belong to one link, the client's *agent*.
 //!
-//! Claims only keep an order, so a client that can get none still has its writes run (journal/5050).
+//! Claims only keep an order, so a client that makes none in a crowd still has its writes run (journal/5050).
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,7 +22,7 @@ use rustc_hash::FxHashMap;
 use crate::client_path::{ClientSocket, PeerState};
 use crate::clock::Clock;
 use crate::frames;
-use crate::link::{Link, LinkFailure, Replies};
+use crate::link::{Link, Replies};
 use crate::nodes::{ASK_VERSION, Address, LinkPool, Nodes};
 use crate::part::{LIMITS, NextTry, Part};
 use crate::socket::SocketState;
@@ -70,6 +70,8 @@ pub struct LeftClaims {
     pool: Rc<LinkPool>,
     /// Where each slot's keys have been claimed.
     owners: FxHashMap<HashSlot, Option<Address>>,
+    /// If all keys are claimed, how many moves the thread had seen by then.
+    all_keys_since: Option<u64>,
     /// Each has a task that renews its claims.
     agents: BTreeMap<Address, (Rc<Agent>, OwnedTask)>,
 }
@@ -82,8 +84,6 @@ struct Agent {
     ticket: Cell<Option<i64>>,
     rank: Cell<i64>,
     trusted_until: Cell<MonoTime>,
-    /// Whether the node or the gateway has had no room for its link, which is no fault.
-    is_turned_away: Cell<bool>,
 }
 
 type KeysByNode = BTreeMap<Address, NodeKeys>;
@@ -98,7 +98,14 @@ struct NodeKeys {
 
 impl LeftClaims {
     pub fn new(name: i64, nodes: Rc<Nodes>, pool: Rc<LinkPool>) -> Self {
-        Self { name, nodes, pool, owners: FxHashMap::default(), agents: BTreeMap::new() }
+        Self {
+            name,
+            nodes,
+            pool,
+            owners: FxHashMap::default(),
+            all_keys_since: None,
+            agents: BTreeMap::new(),
+        }
     }
 
     /// Claims the keys that `requests` write, and those of the client's whole input.
@@ -117,7 +124,9 @@ impl LeftClaims {
             if !is_map_current {
                 self.nodes.refresh(&self.pool).await;
             }
-            if self.owners.iter().all(|(slot, owner)| self.nodes.owner(*slot) == *owner) {
+            let is_unmoved =
+                |(slot, owner): (&HashSlot, &Option<Address>)| self.nodes.owner(*slot) == *owner;
+            if self.owners.iter().all(is_unmoved) && !self.has_moved_any_key() {
                 break;
             }
         }
@@ -129,8 +138,16 @@ impl LeftClaims {
         join_all(outranked.map(|agent| agent.renew())).await;
     }
 
+    /// Whether all keys are claimed, and some have moved since. Their new owner does not know which writes have passed.
+    fn has_moved_any_key(&self) -> bool {
+        self.all_keys_since.is_some_and(|moves| moves != self.nodes.moves())
+    }
+
     /// Whether `part` is no write, or has lost no claim through a fault or a move.
     pub fn cover(&self, part: &Part) -> bool {
+        if part.slot.is_none() && !part.is_repeatable && self.all_keys_since.is_some() {
+            return !self.has_moved_any_key() && self.agents.values().all(|it| it.0.is_sound());
+        }
         let slot = part.slot.filter(|_| !part.is_repeatable);
         let Some((slot, claimed_at)) = slot.and_then(|slot| self.owners.get_key_value(&slot))
         else {
@@ -171,7 +188,10 @@ impl LeftClaims {
         let reached = match reach {
             None => Vec::new(),
             Some(WriteReach::Slot(slot)) => Vec::from_iter(nodes.owner(slot)),
-            Some(WriteReach::Everything) => nodes.masters(),
+            Some(WriteReach::Everything) => {
+                self.all_keys_since = Some(nodes.moves());
+                nodes.masters()
+            }
         };
         reached.into_iter().for_each(|node| keys.entry(node).or_default().reaches.extend(reach));
         for key in named {
@@ -232,13 +252,12 @@ impl Drop for LeftClaims {
 
 impl Agent {
     fn new(name: i64, link: Rc<Link>, nodes: Rc<Nodes>) -> Self {
-        let (ticket, rank, trusted_until, is_turned_away) = Default::default();
-        Self { name, link, nodes, ticket, rank, trusted_until, is_turned_away }
+        let (ticket, rank, trusted_until) = Default::default();
+        Self { name, link, nodes, ticket, rank, trusted_until }
     }
 
     fn is_sound(&self) -> bool {
-        self.is_turned_away.get()
-            || (self.link.is_usable() && (self.nodes.clock.now() < self.trusted_until.get()))
+        self.link.is_usable() && (self.nodes.clock.now() < self.trusted_until.get())
     }
 
     async fn keep_renewing(self: Rc<Self>) {
@@ -274,7 +293,7 @@ impl Agent {
             }
             resp::encode_request(out, ASK_VERSION);
         };
-        let (clock, was_usable) = (&self.nodes.clock, self.link.is_usable());
+        let clock = &self.nodes.clock;
         let until = clock.now() + TRUSTED_TIME;
         // A node of release 0.4.0 refuses `WIDEN`, and claims only the keys that are named.
         let pending = self.link.send(write, reaches.len() + groups.len() + 1, None);
@@ -284,19 +303,13 @@ impl Agent {
             self.ticket.update(|known| known.or(ticket));
             ticket.is_some() && (ticket == self.ticket.get())
         };
-        match &clock.until(until, pending.without_first(reaches.len()).receive()).await {
-            Some(Replies { replies, failure: None })
-                if let [tickets @ .., version] = &replies[..]
-                    && tickets.iter().all(has_same_ticket) =>
-            {
-                self.trusted_until.update(|known| known.max(until));
-                return self.nodes.has_map_of(version);
-            }
-            Some(Replies {
-                failure: Some(LinkFailure::NotSent | LinkFailure::LoginRefused(_)),
-                ..
-            }) if was_usable && self.ticket.get().is_none() => self.is_turned_away.set(true),
-            _ => {}
+        let outcome = clock.until(until, pending.without_first(reaches.len()).receive()).await;
+        if let Some(Replies { replies, failure: None }) = &outcome
+            && let [tickets @ .., version] = &replies[..]
+            && tickets.iter().all(has_same_ticket)
+        {
+            self.trusted_until.update(|known| known.max(until));
+            return self.nodes.has_map_of(version);
         }
         self.link.reset();
         false

@@ -173,9 +173,11 @@ impl Nodes {
     }
 
     pub fn handle_move(&self, slot: HashSlot, owner: Address) {
-        self.owners.borrow_mut()[usize::from(slot.0)] = Some(owner);
-        self.map_version.set(None);
-        self.moves.update(|moves| moves + 1);
+        // A script that names no key is redirected though nothing has moved.
+        if self.owners.borrow_mut()[usize::from(slot.0)].replace(owner.clone()) != Some(owner) {
+            self.map_version.set(None);
+            self.moves.update(|moves| moves + 1);
+        }
     }
 
     /// Whether the map has shown `node` as an owner.

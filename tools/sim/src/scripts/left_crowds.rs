@@ -112,6 +112,70 @@ fn a_write_that_is_left_behind_a_stranger_s_unanswered_claim_undoes_nothing() {
     assert_eq!(call(&mut world, &key, &format!("GET {key}")), "$3\r\nnew");
 }
 
+/// So many clients leave slow pipelines that end by appending to a key. A crowd then appends to it too.
+fn assert_crowd_follows(slow_clients: usize) {
+    let (mut world, [board, _]) = cluster_with_a_gateway();
+    let key = format!("{board}:log");
+    for number in 1..=slow_clients {
+        let slow = format!("{}; APPEND $value o", steps(20 * number));
+        let leaver = DirectClient::connect_to(&mut world, ActorId::GATEWAY);
+        send(&mut world, leaver, &slow, &format!("{board}{number}"), &key);
+        world.wait(30);
+        leaver.hang_up(&mut world);
+    }
+    world.wait(30);
+    play_crowd(&mut world, 30, 2, "APPEND @ n", &key);
+    world.wait(3000);
+    let log = DirectClient::connect(&mut world, &key).ask(&mut world, &["GET", &key]);
+    let expected = "o".repeat(slow_clients) + &"n".repeat(30);
+    assert_eq!(log.lines().last(), Some(&*expected), "a later write has passed a left one");
+}
+
+#[test]
+fn a_crowd_does_not_pass_the_left_pipeline_that_it_has_queued_behind() {
+    assert_crowd_follows(1);
+}
+
+#[test]
+#[should_panic(expected = "a later write has passed a left one")]
+fn known_bug_a_crowd_passes_a_second_left_pipeline() {
+    assert_crowd_follows(2);
+}
+
+#[test]
+fn a_left_pipeline_is_stopped_if_its_node_has_no_room_for_its_claims() {
+    let (mut world, [board, _]) = cluster_with_a_gateway();
+    let key = format!("{board}:other");
+    let leaver = DirectClient::connect_to(&mut world, ActorId::GATEWAY);
+    let later = DirectClient::connect(&mut world, &key);
+    assert_eq!(leaver.ask(&mut world, &["SET", &key, "first"]), "+OK\r\n");
+    (0..1000).for_each(|_| _ = DirectClient::connect(&mut world, &key));
+    world.wait(50);
+    send(&mut world, leaver, &format!("{}; SET $value old", steps(30)), &board, &key);
+    world.wait(30);
+    leaver.hang_up(&mut world);
+    world.wait(50);
+    assert_eq!(later.ask(&mut world, &["SET", &key, "new"]), "+OK\r\n");
+    world.wait(2000);
+    assert_eq!(later.ask(&mut world, &["GET", &key]), "$3\r\nnew\r\n");
+}
+
+#[test]
+fn a_left_flush_is_stopped_once_a_node_that_it_has_claimed_has_failed() {
+    let (mut world, [board, _]) = cluster_with_a_gateway();
+    let far_key = world.key_at(1);
+    let leaver = DirectClient::connect_to(&mut world, ActorId::GATEWAY);
+    let reads = format!("MULTI\r\nGET {board}:none\r\nEXEC\r\n").repeat(1500);
+    send_all(&mut world, leaver, &format!("{reads}FLUSHALL\r\n"));
+    world.wait(30);
+    leaver.hang_up(&mut world);
+    world.wait(600);
+    assert_eq!(call(&mut world, &far_key, &format!("SET {far_key} new")), "+OK");
+    world.kill(&[1]);
+    world.wait(8000);
+    assert_eq!(call(&mut world, &far_key, &format!("EXISTS {far_key}")), ":1");
+}
+
 /// Leaves a slow pipeline that ends with `last`, and has a stranger set a key of another node meanwhile. In `last`,
 /// `$value` is that key. Returns the world once the pipeline has ended, and the key.
 fn pass_claim_on_all_keys(last: &str) -> (World, String) {
