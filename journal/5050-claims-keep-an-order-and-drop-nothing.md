@@ -11,7 +11,7 @@ A closed client's writes are stopped only by a fault or a move. Claims are cheap
 1. **A pipeline's clock starts when it is first sent to a node.** A wait for a login, or for others' claims, is before that.
 2. **A client that has hung up claims once that clock shows 10 ms.** It decides once, and makes no claims if over 512 clients have hung up and have requests left.
 3. **A claim costs a round trip or two.** Its link is a spare one, and `RELEASE` gives it back. The node's reply names its map, which is read only if it differs.
-4. **A crowd on one key does not take turns.** Once 17 agents are in a key's line, agents pass each other there, but for [the first](5062-a-crowd-passed-the-pipeline-it-waited-for.md), until that line is empty. Every other write still waits for them all, so no write of a client that stays is undone.
+4. **A crowd on one key does not take turns.** Once 17 agents are in a key's line, those whose clients [can read no reply](5062-a-crowd-passed-the-pipeline-it-waited-for.md) pass the others there, but for the first, until that line is empty. Every other write still waits for them all, so no write of a client that stays is undone.
 5. **Only a fault or a move stops a write.** A request is held up when its link has stood still for 0.2 s, and not when it has taken that long. A node that has no room for an agent's link counts as a fault ([5061](5061-a-full-node-let-a-left-write-run-late.md)).
 
 That deleted the four stages of a pipeline, the listing's number, the second bound of 32, the exemption of long waits from the bound, the delay of 0.2 s for clients that had not waited, and the exception for logins.
@@ -35,7 +35,7 @@ That deleted the four stages of a pipeline, the listing's number, the second bou
 
 ## Cost
 
-- In a crowd on one key, the writes of closed clients keep no order among themselves. That includes a half-closed client, which reads its replies.
+- In a crowd on one key, the writes of closed clients that have reset their connections keep no order among themselves.
 - A crowd whose pipelines each take about 10 ms on one key can go on claiming for as long as it lasts. With 1,000 clients a second and four transactions each, about 50 were waiting at any time.
 - Beyond 512 leavers, pipelines that wait for a long request get no claims either, where 0.4.0 had no bound. Each one's first write still keeps its place at its node.
 - A library that times out on a slow wave that advances, and sends it again, has it run twice, as in Redis.

@@ -1,8 +1,8 @@
 # 5062 A crowd passed the pipeline that it waited for
 
-Subject: clients. Kind: bug. State: open.
+Subject: clients. Kind: bug. State: current.
 
-A crowd of agents no longer passes the first agent of its line. It can still pass a second slow one.
+Only a client that can read no reply passes a crowd of agents, and never the first of them.
 
 **Found by** hangups10-3, in 2ce2ab4d.
 
@@ -10,8 +10,13 @@ A crowd of agents no longer passes the first agent of its line. It can still pas
 
 **Cause.** In [a crowd](5050-claims-keep-an-order-and-drop-nothing.md), agents passed all agents.
 
-**Fix.** The agent that was first in line is what the crowd has queued behind, and is never passed. **Cost.** None.
+**A first fix** only spared the agent that was first in line. That passed the case, but not one with two slow pipelines.
 
-**What is left.** No server can tell a half-closed client from a closed one before it has replied. To make every agent take its turn brings back [the lost writes](5052-a-crowd-behind-one-claim-lost-writes.md). It has not been tried to spare the agents of clients that have waited, which needs another word on the link.
+**Fix.** A write that passes another must never be confirmed. A closed socket answers a reply with a reset, and a half-closed one does not. So a gateway asks the kernel about a client that has claims and has had a reply, and tells the nodes `UNHEARD`. Only such a client passes.
+A lone write has had no reply, and so cannot pass. I expected a crowd of those to move in batches of 10 ms, but in the simulator a write took longer than that, and the line grew. So beyond 8 leavers, a client that has closed at once on a write of one key makes no claim while that waits for another. It is in its node's line, and runs in its turn.
 
-**Tests.** `a_crowd_does_not_pass_the_left_pipeline_that_it_has_queued_behind` and `known_bug_a_crowd_passes_a_second_left_pipeline`.
+A crowd of lone scripts then ran 11 a second. A claim that ended called only the first in its line, which was the next agent, and that agent's write waited for its timer. The first waiter is now called.
+
+**Cost.** A system call every 10 ms for such a client. A crowd of half-closed pipelines on one key takes turns, and so does one behind a balancer that passes no reset on.
+
+**Tests.** `a_crowd_does_not_pass_the_left_pipeline_that_it_has_queued_behind` and `a_crowd_that_may_read_its_replies_passes_no_left_pipeline`.

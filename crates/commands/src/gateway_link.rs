@@ -28,6 +28,7 @@
 //! - `CLAIM` makes the link the [agent](crate::key_locks) of a client that has hung up, and claims some keys until
 //!   `RELEASE`, or the link's end. It gives the client's rank, and the reply is the agent's ticket. `FOR` says that a link's next requests
 //!   are that client's.
+//! - `UNHEARD` says that an agent's client reads no reply.
 //! - `OWED` asks which nodes have yet to get a message that this one has answered. `GAP` has such nodes close their
 //!   subscribers to the user's channels, before they get any later message of this one (journal/2250).
 //! - `STAMP` gives the [`PublisherStamp`] of the messages that the next request publishes. After the word `QUIET`, that

@@ -11,7 +11,8 @@
 //! A gateway's client leaves its writes at the gateway, which claims their keys at each node on a link that does nothing
 //! else. That link is the client's *agent*. The writes then come on other links, and take the agent's place in line
 //! (journal/2801). Such clients take turns at the pace of their gateway's round trips, which a crowd would outrun. So
-//! those of a crowd on one key do not wait for each other, and all other writes still wait for them all (journal/5050).
+//! those of a crowd on one key do not wait for each other if they can read no reply. All other writes still wait for
+//! them all, so none that is confirmed is undone (journal/5050 and journal/5062).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,9 +22,8 @@ use probes::{Rule, follows_rule};
 use rustc_hash::FxHashSet;
 
 use crate::client_id::ClientId;
-use crate::left_keys::LeftKeys;
 use crate::watch::WatchTable;
-use crate::wide_claims::{GIVE_WAY_TIME, PassingWrites, WideClaim, WriteReach};
+use crate::wide_claims::{GIVE_WAY_TIME, PassingWrites, Ticket, WideClaim, WriteReach};
 
 /// How often a request that waits for a lock looks whether that is free.
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(4);
@@ -41,9 +41,6 @@ const LISTED_KEY_BYTES: usize = 56;
 const UNLISTED_KEY_BYTES: usize = 10;
 /// No rank can bring the tickets near their end.
 const MAX_RANK: Ticket = 1 << 62;
-
-/// Requests are numbered as they begin to wait, or take their locks.
-pub(crate) type Ticket = u64;
 
 /// Invariant: each key is held by one request at most, which took all its keys at once. A request waits only for
 /// holders and for earlier tickets. So none can deadlock. An agent's client may wait at another node, but never for an
@@ -99,11 +96,11 @@ struct Place {
     /// They wait only for the claims with lower tickets than this.
     ticket: Ticket,
     /// Whether they may pass a crowd of agents.
-    has_agent: bool,
+    passes_crowds: bool,
 }
 
 impl Place {
-    const LAST: Self = Self { ticket: Ticket::MAX, has_agent: false };
+    const LAST: Self = Self { ticket: Ticket::MAX, passes_crowds: false };
 }
 
 struct LockHolder {
@@ -127,6 +124,8 @@ struct Claimant {
     /// Since when the claims have been for all the remaining requests of a client that has hung up.
     left_at: Option<MonoTime>,
     is_agent: bool,
+    /// Whether it is the agent of a client that reads no reply.
+    is_unheard: bool,
 }
 
 impl KeyLocks {
@@ -214,7 +213,7 @@ impl KeyLocks {
         let Some((name, agent)) =
             self.senders.get(&client).and_then(|name| self.agents.get_key_value(name))
         else {
-            return Place { ticket: own, has_agent: false };
+            return Place { ticket: own, passes_crowds: false };
         };
         // Two clients that left at once may have come to two nodes in different orders. [agents-have-one-order]
         let is_not_ahead = |(other_name, other): &(&GatewayClient, &Agent)| {
@@ -223,14 +222,17 @@ impl KeyLocks {
                     && ((other.rank, *other_name) > (agent.rank, name)))
         };
         let tickets = self.agents.iter().filter(is_not_ahead).map(|(_, it)| it.ticket);
-        Place { ticket: tickets.fold(own, Ticket::min), has_agent: true }
+        Place {
+            ticket: tickets.fold(own, Ticket::min),
+            passes_crowds: self.claimants[&agent.link].is_unheard,
+        }
     }
 
     /// Some claimant of `key` that a request at `place` must wait for.
     fn claimant_before(&self, key: u64, place: Place) -> Option<ClientId> {
         let bulk = self.bulk_claimants.range(..place.ticket).map(|(_, client)| client);
         let unlisted = bulk.filter(|client| self.claimants[client].unlisted_keys.contains(&key));
-        let head = self.crowded_keys.get(&key).filter(|_| place.has_agent);
+        let head = self.crowded_keys.get(&key).filter(|_| place.passes_crowds);
         let is_passed = |client: &ClientId| {
             let Claimant { is_agent, ticket, .. } = &self.claimants[client];
             *is_agent && head.is_some_and(|head| ticket > head)
@@ -261,7 +263,7 @@ impl KeyLocks {
         client: ClientId,
         now: MonoTime,
     ) -> Option<LockRefusal> {
-        let place = Place { has_agent: false, ..self.place_of(client) };
+        let place = Place { passes_crowds: false, ..self.place_of(client) };
         let has_unread = self.unread_claimants.range(..place.ticket).next().is_some();
         let mut claims = WideClaim::overlapping(reach).into_iter();
         claims.find(|&it| has_unread || self.has_earlier_claim(it, place, now)).map(LockRefusal)
@@ -273,15 +275,17 @@ impl KeyLocks {
         self.add_claim(client, key);
     }
 
-    /// Keeps later requests from `keys`, which a client that has hung up has yet to write.
-    pub(crate) fn claim_left_keys(&mut self, client: ClientId, keys: LeftKeys, now: MonoTime) {
+    /// Keeps later requests from `keys`, which a client that has hung up has yet to write. A claim on all keys must come
+    /// first. It is always listed, so that it can give way.
+    pub fn claim_left_keys(&mut self, client: ClientId, mut keys: &[u64], now: MonoTime) {
         let claimant = self.claimant(client, now);
         claimant.left_at.get_or_insert(now);
         let room = MAX_LISTED_KEYS.saturating_sub(claimant.keys.len());
-        if keys.has_all_keys() {
-            self.add_claim(client, WideClaim::ALL_KEYS.hash());
+        let all_keys = WideClaim::ALL_KEYS.hash();
+        if let Some(named) = keys.strip_prefix(&[all_keys]) {
+            self.add_claim(client, all_keys);
+            keys = named;
         }
-        let keys = keys.into_hashes();
         let (listed, unlisted) = keys.split_at(room.min(keys.len()));
         listed.iter().for_each(|&key| self.add_claim(client, key));
         let claimant = self.claimants.get_mut(&client).expect("it has a ticket");
@@ -323,6 +327,13 @@ impl KeyLocks {
         self.agents.retain(|_, agent| agent.link != link);
         self.agents.insert(name, Agent { link, ticket, rank });
         ticket
+    }
+
+    /// The client whose agent is `link` reads no reply.
+    pub fn handle_unheard(&mut self, link: ClientId) {
+        if let Some(claimant) = self.claimants.get_mut(&link) {
+            claimant.is_unheard = true;
+        }
     }
 
     /// The next requests of `link` are those of a gateway's client. With none, the link has ended.
@@ -379,12 +390,13 @@ impl KeyLocks {
         !self.called.is_empty()
     }
 
+    /// An agent runs nothing itself. Its client's write is usually the first waiter behind it.
     fn call_first_claimant(&mut self, key: u64) {
-        let first = self.claims.range((key, 0)..=(key, Ticket::MAX)).next();
-        match first {
-            Some((&(_, ticket), &client)) => _ = self.called.insert(ticket, client),
-            None => _ = self.crowded_keys.remove(&key),
+        if self.line_of(key, Ticket::MAX).next().is_none() {
+            self.crowded_keys.remove(&key);
         }
+        let first = self.line_of(key, Ticket::MAX).find(|it| !self.claimants[it].is_agent).copied();
+        self.called.extend(first.map(|client| (self.claimants[&client].ticket, client)));
     }
 
     /// The client's request has been answered, or has blocked.

@@ -127,7 +127,7 @@ impl CommandEngine {
                 add_keys(command, args);
             }
         }
-        long.locks.claim_left_keys(client, keys, now);
+        long.locks.claim_left_keys(client, &keys.into_hashes(), now);
         let has_unread = has_more || (used >= MAX_CLAIMED_BYTES_PER_CALL);
         long.locks.set_has_unread_input(client, has_unread);
         ClaimedInput { bytes: used, has_write, has_unread }

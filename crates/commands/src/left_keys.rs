@@ -54,14 +54,13 @@ impl LeftKeys {
         }
     }
 
-    pub fn has_all_keys(&self) -> bool {
-        self.has_all_keys
-    }
-
     pub fn into_hashes(mut self) -> Vec<u64> {
         let everything = (!self.slots.is_empty()).then_some(WriteReach::Everything);
         let touched = self.slots.into_iter().map(WriteReach::Slot).chain(everything);
         self.hashes.extend(touched.map(|reach| WideClaim::SomeOf(reach).hash()));
+        if self.has_all_keys {
+            self.hashes.insert(0, WideClaim::ALL_KEYS.hash());
+        }
         self.hashes
     }
 }

@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use cluster::HashSlot;
 
-use crate::key_locks::Ticket;
+/// Requests are numbered as they begin to wait, or take their locks.
+pub(crate) type Ticket = u64;
 
 /// How long a claim on all keys holds up other writes.
 pub const GIVE_WAY_TIME: Duration = Duration::from_millis(500);

@@ -20,7 +20,7 @@ use crate::budget::{Account, Holding};
 use crate::deliveries::AnsweredMessages;
 use crate::frames;
 use crate::hangup::{ClientStatus, MIN_WAIT, Presence};
-use crate::left_writes::{Claims, LeftClaims};
+use crate::left_writes::{Claims, LeftClaims, is_lone_write};
 use crate::link::{Link, LinkFailure, LinkUse, PendingReplies, Replies};
 use crate::nodes::{Address, LinkPool, Nodes};
 use crate::pacing::{Pace, choose_parts};
@@ -523,6 +523,11 @@ impl Caller {
         context: &mut Context<'_>,
         must_stop: impl FnOnce() -> bool,
     ) -> Poll<Option<Replies>> {
+        if self.status.is_unheard.get()
+            && let Claims::Made(claims) = &mut *self.status.claims.borrow_mut()
+        {
+            claims.declare_unheard();
+        }
         match pending.advanced_at() {
             _ if self.status.awaits_long_request.get() => {
                 self.status.excused_at.set(self.nodes.clock.now())
@@ -573,7 +578,10 @@ impl Caller {
     /// The client has hung up. Claims the keys of the open `parts`, and those of all its input.
     pub async fn claim_left_writes(&self, parts: &[Part]) {
         let (has_waited, now) = (self.status.has_waited.get(), self.nodes.clock.now());
-        if !self.nodes.gateway.long_waiters.has_room_for_claims(has_waited, now)
+        let is_in_line = self.status.awaits_long_request.get()
+            && (self.status.socket.unconsumed().1 == 0)
+            && is_lone_write(parts);
+        if !self.nodes.gateway.long_waiters.has_room_for_claims(has_waited, is_in_line, now)
             || !follows_rule(Rule::GatewayClaimsLeftKeys)
         {
             self.status.claims.replace(Claims::Forgone);

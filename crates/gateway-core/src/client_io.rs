@@ -16,7 +16,7 @@ use crate::budget::{Account, Holding};
 use crate::client_path::{ClientPath, ClientSocket, HangupTimes, PeerState};
 use crate::clock::{Clock, Sleep};
 use crate::hangup::{ClientStatus, Hangup, MIN_WAIT, Presence};
-use crate::left_writes::{Claims, Leaver, LongWaiters, WaiterListing};
+use crate::left_writes::{Claims, Leaver, LongWaiters, SLOW_TIME, WaiterListing};
 use crate::nodes::Nodes;
 use crate::process::Pauses;
 use crate::resends::ForwardedWrites;
@@ -289,6 +289,10 @@ impl ClientIo {
         let deadline = match presence {
             Presence::Present if is_backed_up && !self.must_read_on() => self.hangup.read_on_at(),
             Presence::HungUpLate => self.hangup.held_up_at(&self.status),
+            // Once its input has ended, a reset wakes nobody.
+            Presence::HungUp if self.may_be_unheard() && self.hangup.is_working() => {
+                Some(self.clock.now() + SLOW_TIME)
+            }
             _ => None,
         };
         let mut alarm = deadline.map(|deadline| self.clock.sleep_until(deadline));
@@ -306,6 +310,14 @@ impl ClientIo {
             self.give_up();
         }
         Ok(())
+    }
+
+    /// Whether the client has claims or may make them, and may have answered some reply with a reset.
+    #[inline]
+    fn may_be_unheard(&self) -> bool {
+        (self.status.has_claims() || self.status.may_claim())
+            && !self.status.is_unheard.get()
+            && (self.socket.end_bytes() > 0)
     }
 
     /// The client has hung up on requests that a fault has held up.
@@ -525,6 +537,11 @@ impl ClientIo {
     ) -> Poll<Result<(), Dropped>> {
         self.watch_path(context, reading);
         self.update_listing();
+        if self.status.has_claims() && self.may_be_unheard() && self.path.is_reset() {
+            self.status.is_unheard.set(true);
+            // The running call tells the nodes.
+            context.waker().wake_by_ref();
+        }
         self.socket.flush();
         let written_bytes = self.socket.written_bytes();
         let has_written = std::mem::replace(&mut self.written_bytes, written_bytes) < written_bytes;

@@ -32,6 +32,9 @@ pub trait ClientPath {
     /// The client's hangup, if the kernel has it. The driver may have yet to read the input before it.
     fn hangup(&self) -> Option<HangupTimes>;
 
+    /// Whether the connection has been reset, as a closed socket does at a reply, and a half-closed one does not.
+    fn is_reset(&self) -> bool;
+
     /// There will be no further look, so the path need not be tested any more.
     fn end_looks(&mut self);
 

@@ -53,6 +53,8 @@ pub struct ClientStatus {
     pub sent_at: Cell<Option<MonoTime>>,
     /// Whether it has hung up only once its pipeline was slow, as a client does that times out.
     pub has_waited: Cell<bool>,
+    /// Whether it has claims, and is known to read no reply.
+    pub is_unheard: Cell<bool>,
     pub claims: RefCell<Claims>,
     /// Its socket. During a call, the input has just the requests behind that call.
     pub socket: Rc<SocketState>,
@@ -62,7 +64,16 @@ impl ClientStatus {
     pub fn new(socket: Rc<SocketState>) -> Self {
         let (presence, awaits_long_request, excused_at, sent_at, has_waited, claims) =
             Default::default();
-        Self { presence, awaits_long_request, excused_at, sent_at, has_waited, claims, socket }
+        Self {
+            presence,
+            awaits_long_request,
+            excused_at,
+            sent_at,
+            has_waited,
+            is_unheard: Cell::default(),
+            claims,
+            socket,
+        }
     }
 
     #[inline]
@@ -191,6 +202,10 @@ impl Hangup {
     /// Input has come at `time`, while [all was calm](Self::is_calm).
     pub fn handle_calm_input(&mut self, time: MonoTime) {
         self.heard_at = time;
+    }
+
+    pub fn is_working(&self) -> bool {
+        self.working_since.is_some()
     }
 
     /// Whether the running requests have taken long, for whatever reason.

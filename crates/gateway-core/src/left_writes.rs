@@ -24,7 +24,7 @@ use crate::clock::Clock;
 use crate::frames;
 use crate::link::{Link, Replies};
 use crate::nodes::{ASK_VERSION, Address, LinkPool, Nodes};
-use crate::part::{LIMITS, NextTry, Part};
+use crate::part::{LIMITS, NextTry, Part, PartKind};
 use crate::socket::SocketState;
 use crate::tasks::OwnedTask;
 
@@ -45,9 +45,9 @@ const MAX_LISTED_PIPELINES: usize = 256;
 /// Claims take connections at the nodes, and send every other writer of their keys to a link of its own. A larger crowd
 /// could run out of those. So a client makes no claims while more than so many have hung up and have requests left.
 const MAX_LEAVERS: usize = 512;
-/// At a node of release 0.4.0 a crowd on one key takes turns, and would outrun its own line. So for a while after meeting
-/// one, this is the bound for clients that have closed without waiting.
-const MAX_LEAVERS_BESIDE_OLD_NODE: usize = 8;
+/// A crowd on one key would outrun its own line if it took turns. It would have to at a node of release 0.4.0, and so
+/// would lone writes, which keep their places in that line anyway. This is the bound for those, if they have not waited.
+const MAX_LEAVERS_IN_TURN: usize = 8;
 const OLD_NODE_MEMORY: Duration = Duration::from_secs(60);
 /// How often a new connection looks whether a closed one has its claims.
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
@@ -72,6 +72,7 @@ pub struct LeftClaims {
     owners: FxHashMap<HashSlot, Option<Address>>,
     /// If all keys are claimed, how many moves the thread had seen by then.
     all_keys_since: Option<u64>,
+    is_unheard: bool,
     /// Each has a task that renews its claims.
     agents: BTreeMap<Address, (Rc<Agent>, OwnedTask)>,
 }
@@ -104,6 +105,7 @@ impl LeftClaims {
             pool,
             owners: FxHashMap::default(),
             all_keys_since: None,
+            is_unheard: false,
             agents: BTreeMap::new(),
         }
     }
@@ -136,6 +138,16 @@ impl LeftClaims {
         agents().for_each(|agent| agent.rank.set(rank));
         let outranked = agents().filter(|agent| agent.ticket.get().is_some_and(|it| it < rank));
         join_all(outranked.map(|agent| agent.renew())).await;
+    }
+
+    /// Tells the nodes, once, that the client reads no reply. Its writes may then pass a crowd, since none is confirmed.
+    pub fn declare_unheard(&mut self) {
+        if !std::mem::replace(&mut self.is_unheard, true) {
+            let request = frames::gateway_request("UNHEARD", &[]);
+            for (agent, _) in self.agents.values() {
+                drop(agent.link.send(|out| out.extend(&request), 1, None));
+            }
+        }
     }
 
     /// Whether all keys are claimed, and some have moved since. Their new owner does not know which writes have passed.
@@ -316,6 +328,14 @@ impl Agent {
     }
 }
 
+/// Whether `parts` are just one plain write of one key.
+pub fn is_lone_write(parts: &[Part]) -> bool {
+    let has_one_key =
+        |args: RequestArgs<'_>| written_keys(args).is_some_and(|(keys, _)| keys.count() == 1);
+    matches!(parts, [Part { kind: PartKind::Plain, slot: Some(_), request, .. }]
+        if frames::with_args(request, has_one_key))
+}
+
 /// The clients, of all threads, that wait for a long request or a slow pipeline, and have no claims.
 ///
 /// A client's next connection may come to another thread, and be read before the close of its last one.
@@ -360,10 +380,11 @@ impl LongWaiters {
         self.lock().old_node_until = now + OLD_NODE_MEMORY;
     }
 
-    /// Whether a client may make claims. It `has_waited` if it stayed until its requests were slow.
-    pub fn has_room_for_claims(&self, has_waited: bool, now: MonoTime) -> bool {
-        let is_strict = !has_waited && (now < self.lock().old_node_until);
-        let most = if is_strict { MAX_LEAVERS_BESIDE_OLD_NODE } else { MAX_LEAVERS };
+    /// Whether a client may make claims. It `has_waited` if it stayed until its requests were slow. It `is_in_line` if
+    /// all that it has left is a write of one key, which waits at its node.
+    pub fn has_room_for_claims(&self, has_waited: bool, is_in_line: bool, now: MonoTime) -> bool {
+        let is_strict = !has_waited && (is_in_line || (now < self.lock().old_node_until));
+        let most = if is_strict { MAX_LEAVERS_IN_TURN } else { MAX_LEAVERS };
         Arc::strong_count(&self.leavers) <= most
     }
 
@@ -416,9 +437,12 @@ mod tests {
     fn a_crowd_that_has_not_waited_makes_no_claims_beside_an_old_node() {
         let (waiters, now) = (LongWaiters::default(), MonoTime(0));
         let _crowd = Vec::from_iter((0..20).map(|_| waiters.add_leaver()));
-        assert!(waiters.has_room_for_claims(false, now));
+        assert!(waiters.has_room_for_claims(false, false, now));
         waiters.handle_old_node(now);
-        assert!(!waiters.has_room_for_claims(false, now) && waiters.has_room_for_claims(true, now));
-        assert!(waiters.has_room_for_claims(false, now + OLD_NODE_MEMORY));
+        assert!(
+            !waiters.has_room_for_claims(false, false, now)
+                && waiters.has_room_for_claims(true, false, now)
+        );
+        assert!(waiters.has_room_for_claims(false, false, now + OLD_NODE_MEMORY));
     }
 }

@@ -77,6 +77,10 @@ impl ClientPath for KernelPath {
         })
     }
 
+    fn is_reset(&self) -> bool {
+        self.with_socket(|it| tcp_info(&it)).is_ok_and(|info| info.tcpi_state == TCP_CLOSE)
+    }
+
     fn end_looks(&mut self) {
         if self.stage != PathStage::New {
             _ = self.with_socket(|it| client_path::relax_keepalives(it, auth::KEEPALIVE_TIME));

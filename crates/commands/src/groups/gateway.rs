@@ -119,6 +119,9 @@ pub fn gateway(context: &mut RequestContext, args: RequestArgs) -> CommandResult
             return claim(context, args);
         }
         (Some(link), 4) if verb.is_keyword("widen") && !link.is_shared => widen(context, &args[3])?,
+        (Some(_), 3) if verb.is_keyword("unheard") => {
+            context.shared.observers.long.locks.handle_unheard(client)
+        }
         (Some(_), 3) if verb.is_keyword("release") => {
             context.shared.observers.long.locks.drop_claims(client)
         }
@@ -177,7 +180,7 @@ fn claim(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
             keys.add_key(key, watches);
         }
     }
-    long.locks.claim_left_keys(link, keys, now);
+    long.locks.claim_left_keys(link, &keys.into_hashes(), now);
     context.reply.integer(long.locks.appoint_agent(link, name, rank).cast_signed());
     Ok(())
 }
@@ -192,7 +195,7 @@ fn widen(context: &mut RequestContext, word: &[u8]) -> CommandResult {
     };
     let (link, now, mut keys) = (context.client, context.host.now(), LeftKeys::default());
     keys.add_reach(reach, context.session().user.as_deref().ok_or(SYNTAX)?, &COMMAND_TABLE);
-    context.shared.observers.long.locks.claim_left_keys(link, keys, now);
+    context.shared.observers.long.locks.claim_left_keys(link, &keys.into_hashes(), now);
     Ok(())
 }
 

@@ -171,6 +171,11 @@ impl ClientPath for UnseenPath {
         None
     }
 
+    /// This is asked only after a hangup and a reply, and no simulated client shuts down only its sending side.
+    fn is_reset(&self) -> bool {
+        true
+    }
+
     fn end_looks(&mut self) {}
 
     fn delay_of_handshake(&self) -> Option<Duration> {

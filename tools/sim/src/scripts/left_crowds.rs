@@ -78,6 +78,23 @@ fn a_crowd_that_leaves_writes_of_one_key_behind_a_claim_has_them_all_run_soon() 
     }
 }
 
+/// A simulated node takes a thousand connections.
+#[test]
+#[should_panic(expected = "some writes were dropped")]
+fn known_bug_a_crowd_behind_a_claim_loses_writes_once_its_node_has_no_room_for_links() {
+    let (mut world, [board, _]) = cluster_with_a_gateway();
+    let key = format!("{board}:count");
+    let stranger = DirectClient::connect_to(&mut world, ActorId::GATEWAY);
+    send(&mut world, stranger, &format!("{}; INCRBY $value 0", steps(200)), &board, &key);
+    stranger.hang_up(&mut world);
+    world.wait(50);
+    play_crowd(&mut world, 1300, 1, "INCR @", &key);
+    world.wait(8000);
+    let count = increment_within(&mut world, &key, 2000);
+    assert!(count.starts_with(':'), "the key is not served: {count}");
+    assert_eq!(count, ":1301\r\n", "some writes were dropped");
+}
+
 /// The write is in its node's line, so it keeps its place even if its gateway has no room for more claims.
 #[test]
 fn a_write_that_waits_for_a_claim_on_its_slot_is_ahead_of_later_ones() {
@@ -113,7 +130,7 @@ fn a_write_that_is_left_behind_a_stranger_s_unanswered_claim_undoes_nothing() {
 }
 
 /// So many clients leave slow pipelines that end by appending to a key. A crowd then appends to it too.
-fn assert_crowd_follows(slow_clients: usize) {
+fn assert_crowd_follows(slow_clients: usize, crowds_requests: &str) {
     let (mut world, [board, _]) = cluster_with_a_gateway();
     let key = format!("{board}:log");
     for number in 1..=slow_clients {
@@ -124,7 +141,7 @@ fn assert_crowd_follows(slow_clients: usize) {
         leaver.hang_up(&mut world);
     }
     world.wait(30);
-    play_crowd(&mut world, 30, 2, "APPEND @ n", &key);
+    play_crowd(&mut world, 30, 2, crowds_requests, &key);
     world.wait(3000);
     let log = DirectClient::connect(&mut world, &key).ask(&mut world, &["GET", &key]);
     let expected = "o".repeat(slow_clients) + &"n".repeat(30);
@@ -133,13 +150,13 @@ fn assert_crowd_follows(slow_clients: usize) {
 
 #[test]
 fn a_crowd_does_not_pass_the_left_pipeline_that_it_has_queued_behind() {
-    assert_crowd_follows(1);
+    assert_crowd_follows(1, "MULTI; APPEND @ n; EXEC");
 }
 
+/// These clients have had no reply to answer with a reset, so each may only have shut down its sending side.
 #[test]
-#[should_panic(expected = "a later write has passed a left one")]
-fn known_bug_a_crowd_passes_a_second_left_pipeline() {
-    assert_crowd_follows(2);
+fn a_crowd_that_may_read_its_replies_passes_no_left_pipeline() {
+    assert_crowd_follows(2, "EVAL return(redis.call('append',KEYS[1],'n')) 1 @");
 }
 
 #[test]
