@@ -15,7 +15,7 @@ Only a client that can read no reply passes a crowd of agents, and never the fir
 **Fix.** A write that passes another must never be confirmed. A closed socket answers a reply with a reset, and a half-closed one does not. So a gateway asks the kernel about a client that has claims and has had a reply, and tells the nodes `UNHEARD`. Only such a client passes.
 A lone write has had no reply, and so cannot pass. I expected a crowd of those to move in batches of 10 ms, but in the simulator a write took longer than that, and the line grew. So beyond 8 leavers, a client that has closed at once on a write of one key makes no claim while that waits for another. It is in its node's line, and runs in its turn.
 
-A crowd of lone scripts then ran 11 a second. A claim that ended called only the first in its line, which was the next agent, and that agent's write waited for its timer. The first waiter is now called.
+A crowd of lone scripts then ran 11 a second. A claim that ended called only the first in its line, which was the next agent, and that agent's write waited for its timer. To call the first waiter instead gave 13 a second, since writes and agents arrive in different orders. The agent's own write is now called.
 
 **Cost.** A system call every 10 ms for such a client. A crowd of half-closed pipelines on one key takes turns, and so does one behind a balancer that passes no reset on.
 

@@ -64,6 +64,8 @@ pub struct KeyLocks {
     crowded_keys: BTreeMap<u64, Ticket>,
     /// Whose requests each link has said that it carries.
     senders: BTreeMap<ClientId, GatewayClient>,
+    /// The latest of those links for each client.
+    latest_links: BTreeMap<GatewayClient, ClientId>,
     /// It is kept while some claim has given way.
     passing_writes: Option<PassingWrites>,
     /// What the keys of the clients that have hung up take.
@@ -123,7 +125,8 @@ struct Claimant {
     ran_at: MonoTime,
     /// Since when the claims have been for all the remaining requests of a client that has hung up.
     left_at: Option<MonoTime>,
-    is_agent: bool,
+    /// Whose agent it is, if it is one.
+    agent_of: Option<GatewayClient>,
     /// Whether it is the agent of a client that reads no reply.
     is_unheard: bool,
 }
@@ -234,8 +237,8 @@ impl KeyLocks {
         let unlisted = bulk.filter(|client| self.claimants[client].unlisted_keys.contains(&key));
         let head = self.crowded_keys.get(&key).filter(|_| place.passes_crowds);
         let is_passed = |client: &ClientId| {
-            let Claimant { is_agent, ticket, .. } = &self.claimants[client];
-            *is_agent && head.is_some_and(|head| ticket > head)
+            let Claimant { agent_of, ticket, .. } = &self.claimants[client];
+            agent_of.is_some() && head.is_some_and(|head| ticket > head)
         };
         let mut earlier = self.line_of(key, place.ticket).chain(unlisted);
         earlier.find(|it| head.is_none() || !is_passed(it)).copied()
@@ -312,10 +315,12 @@ impl KeyLocks {
     /// Makes `link`, which has claimed left keys, the agent of a gateway's client. Returns its ticket.
     pub fn appoint_agent(&mut self, link: ClientId, name: GatewayClient, rank: u64) -> u64 {
         let claimant = self.claimants.get_mut(&link).expect("it has claimed keys");
-        claimant.is_agent = true;
+        claimant.agent_of = Some(name);
         let ticket = claimant.ticket;
         for &key in &self.claimants[&link].keys {
-            let agents = || self.line_of(key, Ticket::MAX).filter(|it| self.claimants[it].is_agent);
+            let agents = || {
+                self.line_of(key, Ticket::MAX).filter(|it| self.claimants[it].agent_of.is_some())
+            };
             if !self.crowded_keys.contains_key(&key) && agents().nth(MAX_AGENTS_IN_TURN).is_some() {
                 let head = self.claimants[agents().next().expect("there are many")].ticket;
                 self.crowded_keys.insert(key, head);
@@ -338,10 +343,15 @@ impl KeyLocks {
 
     /// The next requests of `link` are those of a gateway's client. With none, the link has ended.
     pub fn set_sender(&mut self, link: ClientId, name: Option<GatewayClient>) {
-        match name {
-            Some(name) => self.senders.insert(link, name),
-            None => self.senders.remove(&link),
-        };
+        if let Some(former) = self.senders.remove(&link)
+            && (self.latest_links.get(&former) == Some(&link))
+        {
+            self.latest_links.remove(&former);
+        }
+        if let Some(name) = name {
+            self.senders.insert(link, name);
+            self.latest_links.insert(name, link);
+        }
     }
 
     /// What the claims of the clients that have hung up take.
@@ -390,13 +400,15 @@ impl KeyLocks {
         !self.called.is_empty()
     }
 
-    /// An agent runs nothing itself. Its client's write is usually the first waiter behind it.
+    /// An agent runs nothing itself, so its client's write is called in its place.
     fn call_first_claimant(&mut self, key: u64) {
-        if self.line_of(key, Ticket::MAX).next().is_none() {
+        let Some(&first) = self.line_of(key, Ticket::MAX).next() else {
             self.crowded_keys.remove(&key);
-        }
-        let first = self.line_of(key, Ticket::MAX).find(|it| !self.claimants[it].is_agent).copied();
-        self.called.extend(first.map(|client| (self.claimants[&client].ticket, client)));
+            return;
+        };
+        let link = self.claimants[&first].agent_of.and_then(|name| self.latest_links.get(&name));
+        let client = link.copied().unwrap_or(first);
+        self.called.extend(self.claimants.get(&client).map(|it| (it.ticket, client)));
     }
 
     /// The client's request has been answered, or has blocked.

@@ -78,21 +78,25 @@ fn a_crowd_that_leaves_writes_of_one_key_behind_a_claim_has_them_all_run_soon() 
     }
 }
 
-/// A simulated node takes a thousand connections.
+/// A simulated node takes a thousand connections, and idle clients have most of those.
 #[test]
 #[should_panic(expected = "some writes were dropped")]
 fn known_bug_a_crowd_behind_a_claim_loses_writes_once_its_node_has_no_room_for_links() {
     let (mut world, [board, _]) = cluster_with_a_gateway();
     let key = format!("{board}:count");
-    let stranger = DirectClient::connect_to(&mut world, ActorId::GATEWAY);
-    send(&mut world, stranger, &format!("{}; INCRBY $value 0", steps(200)), &board, &key);
+    let [stranger, reader] = [(); 2].map(|()| DirectClient::connect(&mut world, &key));
+    (0..960).for_each(|_| _ = DirectClient::connect(&mut world, &key));
+    let (from, to) = (vec![world.holder(4)], vec![world.holder(0)]);
+    world.inject(Fault::Delay(from, to, millis(60), millis(9000)));
+    send_all(&mut world, stranger, &format!("INCRBY {key} 0\r\n").repeat(5_000));
+    world.wait(70);
     stranger.hang_up(&mut world);
-    world.wait(50);
-    play_crowd(&mut world, 1300, 1, "INCR @", &key);
-    world.wait(8000);
-    let count = increment_within(&mut world, &key, 2000);
+    world.wait(10);
+    play_crowd(&mut world, 100, 1, "INCR @", &key);
+    world.wait(6000);
+    let count = reader.ask(&mut world, &["INCR", &key]);
     assert!(count.starts_with(':'), "the key is not served: {count}");
-    assert_eq!(count, ":1301\r\n", "some writes were dropped");
+    assert_eq!(count, ":101\r\n", "some writes were dropped");
 }
 
 /// The write is in its node's line, so it keeps its place even if its gateway has no room for more claims.
@@ -218,6 +222,13 @@ fn a_left_script_with_no_key_soon_lets_other_writes_pass_and_still_runs() {
     let (mut world, key) =
         pass_claim_on_all_keys("EVAL return(redis.call('set','$value:2','ran')) 0");
     assert_eq!(call(&mut world, &key, &format!("EXISTS {key} {key}:2")), ":2");
+}
+
+#[test]
+#[should_panic(expected = "the flush has not run")]
+fn known_bug_a_left_flush_does_not_run_once_a_write_has_passed_it() {
+    let (mut world, key) = pass_claim_on_all_keys("SET $value:2 old; FLUSHALL");
+    assert_eq!(call(&mut world, &key, &format!("EXISTS {key}:2")), ":0", "the flush has not run");
 }
 
 #[test]
