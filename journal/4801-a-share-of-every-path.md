@@ -72,14 +72,14 @@ The tunnels are 50% busy with packets and 27% with bytes, and stopped for 12%. S
 
 |build|one death, s|late or refused|read p99, ms|two deaths: slack after, s|
 |---|---|---|---|---|
-|0.4.0, on steady machines|30.6|2.0M|130|20 to 26 for 33 stripes, 35 to 48 with a probation|
 |a draft with targets as they were|21.2|1.7M|152|44 for 65|
 |the same with targets half as long again, and no reserved hosts|18.5|1.5M|236|44 for 38, which came last|
-|**as landed**|21.3|1.9M|740|33 for 67|
+|**as landed**, three runs|21.3, 20.6, 16.7|1.9M, 1.7M, 1.4M|742, 535, 310|33, 24, 26|
+|0.4.0, in turn with those|30.6, 41.7, 34.6|2.0M, 2.4M, 2.0M|130, 302, 198|48, 41, 47|
 
 ## What stands in the way
 
-- **Twice the limit is missed**: 21.3 s, where packets allow 6.7. Plain TCP beside the same load carries only 155 MB/s a host, and the hosts that are in two struck groups must send 2.5 to 2.9 GB. That is 17 s. Only wider groups would spread it.
+- **Twice the limit is missed**: 17 to 21 s, where packets allow 6.9. Plain TCP beside the same load carries only 155 MB/s a host, and the hosts that are in two struck groups must send 2.5 to 2.9 GB. That is 17 s. Only wider groups would spread it.
 - **Half the late requests is missed.** Plain TCP makes 1.1 million requests late for the same bytes, at any rate. The slowest hosts' reads are later than before, since their heirs get an even share of the lanes.
 - **30 s on full links is missed.** TCP lets a connection keep about two packets in its host's queue of 0.2 s, which is 0.5 MB/s of pages for an heir. Its dials take 6 to 8 s. More connections to a source would need a new message.
 - **The read p99 on a quiet machine was not worked on.**
