@@ -14,6 +14,6 @@ Subject: memory. Kind: bug. State: current.
 
 **Fix.** A node has one aim for each further loss that a spare host could repair, and its request names what it lacks for each. A lane estimates its covered bytes from its first 40 candidates, and evicts for the highest aim that those can meet. If there is none, it declines for a while. A denied write still goes first.
 
-**Cost.** A field in `RoomRequest`. Where the keys that must stay are just over an aim, the lanes that happen to have most pages still give those up.
+**Cost.** A field in `RoomRequest`. Where the keys that must stay are just over an aim, the lanes that happen to have most pages still give those up. The simulator's lanes of a few KiB keep two thirds of their pages where the aim is five sixths. I take that for their fixed costs, and did not trace it.
 
 **Tests.** `a_cache_is_not_emptied_for_room_that_the_other_keys_take_anyway` and `a_cache_with_one_spare_host_makes_room_for_one_rebuild`. A count of the pages that stay there depended on the schedule, so `a_pod_keeps_room_only_for_the_losses_that_its_spare_hosts_could_repair` checks the aims themselves.

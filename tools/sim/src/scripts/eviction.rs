@@ -281,6 +281,26 @@ fn known_bug_a_full_cache_refuses_a_very_large_value() {
 }
 
 #[test]
+#[should_panic(expected = "the full cache refuses it")]
+fn known_bug_a_long_script_gets_no_room_if_only_its_own_slot_has_pages_to_evict() {
+    let mut world = small_cluster(256 << 10, 14, false);
+    world.stop_clients().unwrap();
+    set_policy(&mut world, "volatile-lru", "page:");
+    super::long_scripts::stop_stalling(&mut world);
+    let tag = tag_of_first_lane(&world);
+    write_pages(&mut world, 0..1000, &tag);
+    // It takes more memory than a turn allows.
+    let script = "local ballast = ('-'):rep(300000)
+        for i = 1, 40 do redis.call('set', KEYS[1] .. i, ARGV[1]) end return 1";
+    let (key, value) = (format!("{tag}result"), letters(&mut SimRng::new(1), 200));
+    let client = DirectClient::connect(&mut world, &key);
+    client.send_and_forget(&mut world, &["EVAL", script, "1", &key, &value]);
+    let reply = super::long_requests::await_reply(&mut world, client);
+    assert!(!reply.starts_with("-OOM"), "the full cache refuses it");
+    assert_eq!(reply, ":1");
+}
+
+#[test]
 fn a_burst_under_one_tag_evicts_the_idle_pages_of_other_lanes_before_its_own() {
     let mut world = small_cluster(256 << 10, 14, false);
     world.stop_clients().unwrap();
