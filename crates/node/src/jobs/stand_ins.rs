@@ -97,13 +97,17 @@ impl StandInCaches {
         if std::mem::replace(&mut self.read_pages, read_pages) < read_pages {
             self.idle_ticks = 0;
         }
-        let share_bytes = table.limits().stand_in_cache_bytes;
+        let share_bytes = usual_share_bytes(table);
         if bytes <= share_bytes {
             return;
         }
         let CacheAllowance { most_bytes, spares_files } = self.renew_allowance(table);
         // Private memory is scarce, so the caches outgrow the files only for a large read.
-        let has_room = bytes <= most_bytes && (!spares_files || self.waiting.is_some());
+        let withheld_bytes = table.limits().stand_in_cache_bytes - share_bytes;
+        let has_room = match self.waiting {
+            Some(_) => bytes <= most_bytes,
+            None => !spares_files && (bytes + withheld_bytes <= most_bytes),
+        };
         if self.idle_ticks < IDLE_TICKS && has_room {
             return;
         }
@@ -148,11 +152,12 @@ impl StandInCaches {
         let read_bytes = unreached.map_or(u64::MAX, |read| read.bytes / 4 * 3);
         let for_reads =
             CacheAllowance { most_bytes: allowance.most_bytes.min(read_bytes), ..allowance };
+        let large_bytes = usual_share_bytes(table) / 2;
         for &lane in &self.lanes {
             let Some((data, _)) = table.data_mut(lane) else { continue };
             let bytes = data.owner_mut().renew_cache_allowance(for_reads);
             // A small read finishes between two trims, and would only keep others' pages from being dropped.
-            if bytes >= self.waiting.map_or(share_bytes / 2, |read| read.bytes) {
+            if bytes >= self.waiting.map_or(large_bytes, |read| read.bytes) {
                 self.waiting = Some(LargeRead { lane, bytes, ticks: 0 });
             }
         }
@@ -163,6 +168,11 @@ impl StandInCaches {
         let caches = self.lanes.iter().filter_map(|&id| table.data(id));
         caches.map(|it| it.owner().on_demand_read_pages()).sum()
     }
+}
+
+/// A node that is near its `--memory` keeps half of the caches' share for a large read (`journal/5160`).
+fn usual_share_bytes(table: &JobTable<'_>) -> u64 {
+    table.limits().stand_in_cache_bytes / if table.budget().is_nearly_full { 2 } else { 1 }
 }
 
 fn cached_bytes(table: &LaneTable, id: LaneId) -> u64 {

@@ -71,6 +71,8 @@ pub struct MemoryBudget {
     pub bound_bytes: u64,
     /// A node that takes more than this could pass its bound, or its `--memory`, in one burst.
     pub nearly_bound_bytes: u64,
+    /// Whether it is that near to its `--memory` now.
+    pub is_nearly_full: bool,
     /// With more than this unsaved in all, a lane takes no write until its last is saved. With twice as much,
     /// it takes only short ones.
     pub unsaved_bytes: usize,
@@ -167,6 +169,7 @@ impl MemoryBudget {
         Self {
             bound_bytes,
             nearly_bound_bytes,
+            is_nearly_full: account.resident_bytes > nearly_full_bytes,
             unsaved_bytes,
             backlog_bytes: links / LINK_BYTES_PER_BACKLOG_BYTE,
             granted_bytes: links / 2,
@@ -272,6 +275,7 @@ mod tests {
             assert!(near.bound_bytes > 136 * MIB && near.nearly_bound_bytes == 120 * MIB);
             assert!(clear.log_bytes > 2 * clear.unsaved_bytes);
             assert_eq!(near.log_bytes, near.unsaved_bytes);
+            assert!(near.is_nearly_full && !clear.is_nearly_full);
         }
     }
 
