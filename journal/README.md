@@ -114,18 +114,18 @@ What was decided.
 |subject|decisions|bugs|
 |---|---|---|
 |The idea, and the stripe's protocol|[13](subjects/protocol.md)|[20](bugs/protocol.md)|
-|Nodes that fail, pause and come back|[44](subjects/failures.md)|[47](bugs/failures.md)|
+|Nodes that fail, pause and come back|[44](subjects/failures.md)|[52](bugs/failures.md)|
 |State directories|[3](subjects/files.md)|[24](bugs/files.md)|
-|Rebuilding|[29](subjects/rebuilding.md)|[14](bugs/rebuilding.md)|
-|The map and placement|[43](subjects/map.md)|[40](bugs/map.md)|
-|Memory|[28](subjects/memory.md)|[58](bugs/memory.md)|
+|Rebuilding|[30](subjects/rebuilding.md)|[16](bugs/rebuilding.md)|
+|The map and placement|[43](subjects/map.md)|[41](bugs/map.md)|
+|Memory|[28](subjects/memory.md)|[59](bugs/memory.md)|
 |Speed|[56](subjects/speed.md)|[2](bugs/speed.md)|
-|Overload|[21](subjects/overload.md)|[17](bugs/overload.md)|
-|Commands and clients|[82](subjects/clients.md)|[293](bugs/clients.md)|
+|Overload|[21](subjects/overload.md)|[18](bugs/overload.md)|
+|Commands and clients|[83](subjects/clients.md)|[303](bugs/clients.md)|
 |Credentials and hostile input|[8](subjects/security.md)|[23](bugs/security.md)|
 |Backups, and moving in|[23](subjects/backups.md)|[106](bugs/backups.md)|
 |Stored formats and upgrades|[4](subjects/formats.md)|[10](bugs/formats.md)|
 |Operating|[12](subjects/operating.md)|[70](bugs/operating.md)|
-|Testing and measuring|[48](subjects/testing.md)|[40](bugs/testing.md)|
+|Testing and measuring|[49](subjects/testing.md)|[40](bugs/testing.md)|
 |Runs on separate machines|[19](subjects/machines.md)||
 |The code and its documents|[10](subjects/code.md)|[1](bugs/code.md)|

@@ -272,13 +272,19 @@
 - [4701 Crowds that write and close at a gateway](../4701-crowds-that-write-and-close-at-a-gateway.md). Since [4020](../4020-one-rule-at-every-hangup.md), a gateway drops unconfirmed writes of such crowds with no fault. Release 0.4.0 passes both loads.
 - [4901 The storm of subscribers](../4901-the-storm-of-subscribers.md). A stalled node no longer closes subscribers that have missed nothing, and no closing or stall starts a round of questions that finds the next stall.
 - [4902 Two owners' messages crossed](../4902-two-owners-messages-crossed.md). A subscriber is closed in place of getting a former owner's message behind one of the next owner's.
-- [4903 A burst closed subscribers that read](../4903-a-burst-closed-subscribers-that-read.md). A burst slows its publishers down for as long as its subscribers keep reading, up to 30 s, unless that holds up a quicker subscriber.
+- [4903 A burst closed subscribers that read](../4903-a-burst-closed-subscribers-that-read.md). A burst now waits for a node that it has stalled. To wait longer for a slow subscriber was tried and undone, so that one is still closed after 2 s. *Open.*
+- [4905 A gateway's client publishes past a silent node](../4905-a-gateway-s-client-publishes-past-a-silent-node.md). A subscription that is made while a node is called silent can miss that node's messages, and get a later one of the same client from another node. *Open.*
+- [4906 A node that was called dead left a subscriber out](../4906-a-node-that-was-called-dead-left-a-subscriber-out.md). A subscriber that a dead member never heard of is closed when that member leaves the map.
 - [5051 A crowd that closed held up itself](../5051-a-crowd-that-closed-held-up-itself.md). A wait for other clients' claims no longer makes a pipeline slow.
 - [5052 A crowd behind one claim lost writes](../5052-a-crowd-behind-one-claim-lost-writes.md). A crowd that waits for one key's claim is no overload, and its writes all run.
 - [5053 A claim on all keys gives way](../5053-a-claim-on-all-keys-gives-way.md). A left flush or script with no key holds up other writes for 0.5 s at most, and is then refused only if it would undo one.
 - [5054 Slowness was taken for a fault](../5054-slowness-was-taken-for-a-fault.md). A pipeline that advances is no fault, at a node or a gateway.
 - [5056 Withdrawn passwords delayed a failover](../5056-withdrawn-passwords-delayed-a-failover.md). A gateway reads the map with the login that last did so. If that is refused, it tries all the others at once.
 - [5057 A refused `WATCH` stayed in force](../5057-a-refused-watch-stayed-in-force.md). A connection's only `WATCH` ends if its reply turns into an error.
+- [5060 A left write waited for a stranger's claim](../5060-a-left-write-waited-for-a-stranger-s-claim.md). A client that has hung up waits only 10 ms for other clients' claims.
+- [5061 A full node let a left write run late](../5061-a-full-node-let-a-left-write-run-late.md). A claim that fails stops its client's writes, whatever the reason.
+- [5062 A crowd passed the pipeline that it waited for](../5062-a-crowd-passed-the-pipeline-it-waited-for.md). Only a client that can read no reply passes a crowd of agents, and never the first of them.
+- [5063 A left flush outlived its claims](../5063-a-left-flush-outlived-its-claims.md). A gateway stops a left flush or script with no key once any slot has moved, or any of its claims has ended.
 - [5101 Writes that were left unread at a front did not run](../5101-unread-writes-at-a-front.md). A client that wrote and closed, or had its replies off, lost its writes while others read a key of their slot.
 - [5102 A round over all masters found a hot key twice](../5102-a-round-found-a-hot-key-twice.md). `KEYS` for a hot slot's tag, at every master, gave each key once for each front and once for the owner.
 - [5103 A subscriber at a front heard no events](../5103-no-events-at-a-front.md). A client that subscribed where its map showed a key heard 0 of that key's 10 events, and `SPUBLISH` did not count it.
@@ -294,4 +300,8 @@
 - [5119 One node of a host could not hand over](../5119-one-node-of-a-host-could-not-hand-over.md). A stopping node's heir is now the best node of another host.
 - [5120 A lane's next owner held requests while a watch kept the lane](../5120-a-next-owner-held-requests-for-a-watch.md). It now holds a request for 0.5 s at most, and then redirects it.
 - [5121 valkey-go's second map kept a closed node](../5121-valkey-go-kept-a-closed-node.md). A pipeline's message was uncertain, and never sent, long after a drain.
+- [5123 A divided write grew old behind a pop](../5123-a-divided-write-grew-old-behind-a-pop.md). A write that no stand-in can settle is now numbered and sent once the pop before it has ended.
+- [5124 A held call of ioredis lost patience behind a pop](../5124-a-held-call-lost-patience-behind-a-pop.md). A call now has as much time as the calls that it is held behind.
+- [5125 One ticket ends the guard of its connection](../5125-one-ticket-ends-the-guard-of-its-connection.md). After one `ONCE`, a late write with no ticket on that connection runs, and can undo a later one. *Open.*
 - [5158 Strangers took all of a gateway's files](../5158-strangers-took-a-gateways-files.md). **Found by** fronts8-14. With a limit of 4,096 files and 4,200 silent connections, nobody could log in, and clients that had done so got `CLUSTERDOWN`.
+- [5159 A pop that was refused for its closed connection left a receipt](../5159-a-refused-pop-left-a-receipt.md). **Found by** seed 7700057, in which a living worker got `ERR nothing was popped, since this connection was closed`.

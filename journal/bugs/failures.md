@@ -46,6 +46,11 @@
 - [4304 A slow recorder is better than none](../4304-a-slow-recorder-is-better-than-none.md). Slow and draining nodes record as a last resort, by the same search that finds heirs.
 - [4305 A damaged recorder costs one place](../4305-one-source-for-each-host.md). A return takes at most one place's pages from each host.
 - [4306 Recorders go on after a hiccup](../4306-recorders-go-on.md). Two recorders that are back go on with their last recording, so a pause or a restart adds no layer.
-- [5000 A recording is copied again](../5000-a-recording-is-copied-again.md). When a recorder has been away for 3 s, what it had recorded is copied from its twin to another node.
+- [4951 A death in a busy pod took ten seconds to notice](../4951-a-death-in-a-busy-pod.md). **Found by** the runs on real servers (k89: [3200](../3200-one-pod-beside-valkey.md), [3651](../3651-a-pod-of-24-servers.md), and 240 servers, whose pods were congested for 98% of the traffic).
+- [4952 A burst passed for a hot host](../4952-a-burst-passed-for-a-hot-host.md). **Found by** the run on 240 servers. With even keys, 16 hosts were said to carry "far more than their share", and the log has room for one in 20 s. Such a host is waited for longer, and is never called slow.
+- [4955 A canvass halted stripes](../4955-a-canvass-halted-stripes.md). **Found by** zones10-1, as new with [4951](../4951-a-death-in-a-busy-pod.md). In a congested pod of 12, three living hosts lost 70% of their packets for 7 s. All three were called silent, and 11 or 12 stripes halted. Three that were paused together halted 9.
+- [5000 A recording is copied again](../5000-a-recording-is-copied-again.md). When a recorder has been away for 3 s, what it had recorded is copied from its twin to another node. *Open.*
 - [5001 Wide recordings](../5001-wide-recordings.md). A recording that keeps an heir off the only free host gets copies on m+1 hosts, and the heir is then chosen.
 - [5002 An exposed map of 0.4.0 is mended](../5002-an-exposed-map-is-mended.md). A lane that shares a host with too many recordings is moved, even while its stripe has a stand-in.
+- [5010 A recording is wide by its hosts](../5010-wide-goes-by-hosts.md). The planner counts a recording's hosts, as the map's rule does, and not its copies.
+- [5011 An original outlasts its twin's copies](../5011-originals-outlast-copies.md). The two oldest copies of a recording stay in the map for as long as their pages may exist.

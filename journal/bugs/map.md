@@ -42,3 +42,4 @@
 - [3604 A closed batch that lacked room](../3604-a-closed-batch-that-lacked-room.md). A reshape's target now waits only half a second for memory once its source is closed.
 - [4313 A finished restore barred successors](../4313-a-finished-restore-barred-successors.md). Only a restore or a flush that has closed lanes keeps the nodes from admitting a restarted one.
 - [4508 An emptied etcd had no users](../4508-an-emptied-etcd-had-no-users.md). A controller with a login goes on with none if etcd says that authentication is off.
+- [4950 Trouble raised the cost of reporting it](../4950-trouble-raised-the-cost-of-reporting-it.md). **Found by** the run on 240 servers (full-3), and earlier with 4,000 nodes (k60, [3202](../3202-four-thousand-real-nodes.md)).

@@ -60,3 +60,4 @@
 - [5155 A gateway did not charge for the parts of its requests](../5155-parts-were-not-charged.md). **Found by** fronts8-8. 300 `MGET`s of 5,000 slots took a gateway with `--buffers 64MiB` to over 500 MiB.
 - [5156 A gateway's idle clients kept their buffers](../5156-idle-clients-kept-buffers.md). **Found by** fronts8-13. 6,000 clients that had each run one watched transaction took 275 MiB, of which 46 were counted.
 - [5157 A crowd of `CLIENT LIST`s bloated a gateway](../5157-lists-of-clients-bloated-a-gateway.md). **Found by** rights8-7. With 1,000 of them at once among 5,000 clients, a gateway with `--buffers 64MiB` grew by 330 MiB.
+- [5160 Stand-ins' caches took a full node's last slack](../5160-caches-took-a-full-nodes-last-slack.md). **Found by** `the_keys_of_a_dead_node_are_read_though_no_node_has_room_for_their_lanes`, which is k144. In one run of the suite, a node and its files took 98,464 KiB of their 98,304.

@@ -17,5 +17,6 @@
 - [1934 A starved node ran each costly script four times](../1934-a-starved-node-ran-each-costly-script-four-times.md). A request that runs out of time is tried again only if a stall has been counted as its CPU time.
 - [1943 A client's last link did not spare it the crowd](../1943-a-clients-last-link-did-not-spare-it-the-crowd.md). To give a client the spare link that it had used last did not get its cheap scripts past a costly crowd, and was left out. *Open.*
 - [3401 A cut-off node called itself overloaded](../3401-a-cut-off-node-called-itself-overloaded.md). While a peer is out of reach and the map still calls it up, no wait for a lease or a save counts as a queue.
+- [4953 A stuck lane passed for a hot slot](../4953-a-stuck-lane-passed-for-a-hot-slot.md). **Found by** the run on 240 servers. With even keys, `status` said in 37 of 40 samples that one slot "gets over a third of the requests", and advised caching its keys.
 - [5058 One short way for every refusal](../5058-one-short-way-for-every-refusal.md). Nodes and gateways find what they can refuse with one function, which knows tickets, scripts, several keys and whole transactions.
 - [5059 A busy node passed for a failed one](../5059-a-busy-node-passed-for-a-failed-one.md). A gateway asks a node whose shared link is silent whether it is only busy.

@@ -16,3 +16,5 @@
 - [1414 A floor behind the clients' queue](../1414-a-floor-behind-the-clients-queue.md). A repair keeps its floor however long others make the network's queues, and limits only what it adds to them.
 - [3153 Descriptors for the links](../3153-descriptors-for-the-links.md). A node holds up to 96 descriptors back for its links, and gives up its bulk connections when it runs out.
 - [4309 A slow host's room serves repairs](../4309-a-slow-hosts-room.md). Lanes may be moved onto a slow or draining host to make room for an heir, and no lane leaves a slow host while an heir lacks room.
+- [4802 Full links closed the bulk connections](../4802-full-links-closed-the-bulk-connections.md). Stripes with no slack were not repaired while clients filled the links.
+- [4803 A rebuild fetched the pages that it had](../4803-a-rebuild-fetched-pages-twice.md). A rebuild asked for whole spans, though clients' decodes had brought some of their pages.

@@ -82,5 +82,6 @@
 - [4401 A stand-in settles a write that a fence or a repeat cannot](../4401-a-stand-in-settles-a-write.md). A package can learn whether a write has run, and shut it out if it has not, by sending a failing script under the write's ticket.
 - [4402 ioredis and Lettuce keep a queue for each tag, and wake only what waits](../4402-ioredis-and-lettuce-keep-a-queue-for-each-tag.md). Both senders had one backlog, which they sorted and visited whenever anything ended. That was quadratic, and ioredis's knew nothing of tries in flight.
 - [4900 A subscription does not wait for every node](../4900-a-subscription-does-not-wait-for-every-node.md). The node that publishes matches the patterns itself. So a node that is out of reach can leave a new subscriber out only of its own messages, and can say afterwards whether it has.
-- [5050 Claims keep an order, and drop nothing](../5050-claims-keep-an-order-and-drop-nothing.md). A closed client's writes are stopped only by a fault or a move. Claims are cheap, no wait for them begets more of them, and whoever gets none runs anyway.
+- [5050 Claims keep an order, and drop nothing](../5050-claims-keep-an-order-and-drop-nothing.md). A closed client's writes are stopped only by a fault or a move. Claims are cheap, no wait for them begets more of them, and whoever makes none in a crowd runs anyway.
 - [5117 No pop is refused to keep its reply](../5117-no-pop-is-refused-for-its-reply.md). A pop's element is gone if its reply is lost and then dropped from [the budget](../2202-one-budget-for-a-node-s-receipts.md) (k13). To refuse pops instead would make healthy queues fail, so the bug stays. *Open.*
+- [5122 The packages in deep pipelines](../5122-the-packages-in-deep-pipelines.md). asyncio and the Java packages are now within about twice the library's time. redis-py and ioredis take 2.4 to 2.5 times as long, and miss the aim. *Open.*

@@ -20,14 +20,15 @@
 - [913 A shorter rest for a busy host](../913-a-shorter-rest-for-a-busy-host.md). A paced rebuild rests for 6 ms at most, and not 40, since waits for a core held it at its floor; it is still slower on shared cores than before pacing. *Replaced by [960](../960-a-span-is-its-own-probe.md).*
 - [960 A span is its own probe](../960-a-span-is-its-own-probe.md). A node that needs only one span in flight sets its rate by the time that its own spans take, which cuts what a silent host costs to about a third, and brings protection back 10% to 30% later.
 - [1060 A rebuild on shared cores](../1060-a-rebuild-on-shared-cores.md). A node that waits for cores takes no rests, and one whose cuts bring no relief starts again at full speed, so a crowded machine is protected about as soon as under 0.1.0. *Open.*
-- [1403 A floor under every rebuild](../1403-a-floor-under-every-rebuild.md). A node checks by experiment that its rests are needed, and a repair yields to clients only down to the rate that ends it in five minutes.
+- [1403 A floor under every rebuild](../1403-a-floor-under-every-rebuild.md). A node checks by experiment that its rests are needed, and a repair yields to clients only down to the rate that ends it in five minutes. *Replaced by [4801](../4801-a-share-of-every-path.md) and [4801](../4801-a-share-of-every-path.md).*
 - [1729 What quicker rebuilds cost clients](../1729-what-quicker-rebuilds-cost-clients.md). A rebuild under load now takes under half as long as in 0.2.0, and in two runs of three its reads' p99 was nearly three times as high.
 - [2500 Pages on connections of their own](../2500-pages-on-connections-of-their-own.md). The bytes of rebuilds, fills, moves and scrubs are encrypted, sent, received and added up by two other threads. A source's own thread only copies them, so no other thread ever looks at a lane.
-- [2501 One rule for the window](../2501-one-rule-for-the-window.md). The window of background pages follows one rule, and is asked for in batches. The pacer of spans, its audit, the floor's own window and the rising targets of each path are gone.
+- [2501 One rule for the window](../2501-one-rule-for-the-window.md). The window of background pages follows one rule, and is asked for in batches. The pacer of spans, its audit, the floor's own window and the rising targets of each path are gone. *Replaced in part by [4801](../4801-a-share-of-every-path.md).*
 - [2551 How even a dead host's sources can be](../2551-how-even-a-dead-hosts-sources-can-be.md). A new pod's groups are shuffled until their hosts overlap about as little as they can, which at 24 hosts still leaves the busiest source with 1.5 times the mean.
 - [2900 A survey in the order of the heap](../2900-a-survey-in-the-order-of-the-heap.md). A new owner lists where its records end, and then reads them once, in the order of the heap, for both the free map and the times of expiry. With small keys, a restart takes under a quarter of the CPU that it did.
 - [3151 Cold reads in rounds](../3151-cold-reads-in-rounds.md). A request that waits for a page sleeps until that page has come, and a lane's decodes for clients share packets.
-- [3152 An aim above the floor](../3152-an-aim-above-the-floor.md). A repair aims to end in 30 s, and to move three pages for each that is decoded for a client. Up to that rate its window goes by the median path, and not by the worst.
+- [3152 An aim above the floor](../3152-an-aim-above-the-floor.md). A repair aims to end in 30 s, and to move three pages for each that is decoded for a client. Up to that rate its window goes by the median path, and not by the worst. *Replaced by [4801](../4801-a-share-of-every-path.md) and [4801](../4801-a-share-of-every-path.md).*
 - [3154 Rebuilds at a real size, and shorter batches](../3154-rebuilds-at-a-real-size.md). With nodes of 3 GB, a dead node is rebuilt in 5.3 s, and its busiest source meets the goal of 580 MB/s. Reads were three to nine times slower meanwhile. Batches of two spans halve their p99, and are now used on quick networks. *Open.*
-- [3650 The slowest source paced the rebuild](../3650-the-slowest-source-paced-the-rebuild.md). A node whose clients needed room sent its pages at the floor of five minutes, and every gather that read from it waited. Such a node now aims for one minute, and gathers pass over a source that keeps them waiting.
+- [3650 The slowest source paced the rebuild](../3650-the-slowest-source-paced-the-rebuild.md). A node whose clients needed room sent its pages at the floor of five minutes, and every gather that read from it waited. Such a node now aims for one minute, and gathers pass over a source that keeps them waiting. *Replaced by [4801](../4801-a-share-of-every-path.md) and [4801](../4801-a-share-of-every-path.md).*
 - [4800 Where a rebuild's time goes, before the redesign](../4800-where-a-rebuilds-time-goes.md). On a quiet network a rebuild is near its limit. Beside overloaded sources, on links that are short of packets and on full links, it is 2.5 to over 20 times off, and its machines mostly wait.
+- [4801 A share of every path](../4801-a-share-of-every-path.md). A repair keeps a share of every path and of every source's thread, and its gathers pass over busy sources. The floors, the aims and the count of clients' decodes are gone.
