@@ -88,6 +88,9 @@ class Link:
                 transport.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         if writer:
             writer.transport.abort()
+        elif transport is not None:
+            # The library would shut the socket down first, which looks like a client that waits for its replies.
+            transport.close()
         try:
             await outcome(self.connection.disconnect(nowait=True))
         finally:
