@@ -121,11 +121,11 @@ What was decided.
 |Memory|[28](subjects/memory.md)|[59](bugs/memory.md)|
 |Speed|[56](subjects/speed.md)|[2](bugs/speed.md)|
 |Overload|[21](subjects/overload.md)|[18](bugs/overload.md)|
-|Commands and clients|[83](subjects/clients.md)|[303](bugs/clients.md)|
+|Commands and clients|[83](subjects/clients.md)|[304](bugs/clients.md)|
 |Credentials and hostile input|[8](subjects/security.md)|[23](bugs/security.md)|
 |Backups, and moving in|[23](subjects/backups.md)|[106](bugs/backups.md)|
 |Stored formats and upgrades|[4](subjects/formats.md)|[10](bugs/formats.md)|
 |Operating|[12](subjects/operating.md)|[70](bugs/operating.md)|
-|Testing and measuring|[49](subjects/testing.md)|[40](bugs/testing.md)|
-|Runs on separate machines|[19](subjects/machines.md)||
+|Testing and measuring|[50](subjects/testing.md)|[40](bugs/testing.md)|
+|Runs on separate machines|[20](subjects/machines.md)||
 |The code and its documents|[10](subjects/code.md)|[1](bugs/code.md)|

@@ -305,3 +305,4 @@
 - [5125 One ticket ends the guard of its connection](../5125-one-ticket-ends-the-guard-of-its-connection.md). After one `ONCE`, a late write with no ticket on that connection runs, and can undo a later one. *Open.*
 - [5158 Strangers took all of a gateway's files](../5158-strangers-took-a-gateways-files.md). **Found by** fronts8-14. With a limit of 4,096 files and 4,200 silent connections, nobody could log in, and clients that had done so got `CLUSTERDOWN`.
 - [5159 A pop that was refused for its closed connection left a receipt](../5159-a-refused-pop-left-a-receipt.md). **Found by** seed 7700057, in which a living worker got `ERR nothing was popped, since this connection was closed`.
+- [5161 redis-py shut its socket down before the reset](../5161-redis-py-shut-down-before-its-reset.md). **Found by** the scene `a_silent_connection_is_reset`, once, in a full run of CI.

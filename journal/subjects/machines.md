@@ -21,3 +21,4 @@
 - [3651 A pod of 24 servers](../3651-a-pod-of-24-servers.md). **The pod has not passed, so 240 servers were not started.** No answer was wrong. A dead server of 12 GiB was rebuilt in 87 s, where the build before took 129 s, and two took about 155 s with either. Even at a quarter of Kestrel's load, 8% to 25% of requests took over 20 ms in calm. *Open.*
 - [4850 One pod rebuilds under load](../4850-one-pod-rebuilds-under-load.md). **At half of Kestrel's load, one pod now rebuilds a dead server in 17 to 21 s, where 0.4.0 took 31 to 42, and the limit is 7.** Clients pay only a little less in all, and their slowest reads are slower. *Open.*
 - [4851 Release 0.4.0 on 240 servers](../4851-release-0.4.0-on-240-servers.md). **b1045864 gave no wrong answer in 1.47 billion, and did not collapse. But it finished no rebuild while clients ran**, and 192 subscribers kept a storm going beside every fault. This is a single run, on virtual machines that are joined by tunnels, and whose processors differ by up to a factor of two. A real network would be faster in every figure. *Open.*
+- [4852 The quiet machine after the fixes](../4852-the-quiet-machine-after-the-fixes.md). **Beside 0.4.0, a calm request takes up to 5% more CPU at a set rate, and perhaps a tenth more at the peak of busy cores. A quiet rebuild is a little shorter, and its reads are slower.** *Open.*

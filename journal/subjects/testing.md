@@ -51,3 +51,4 @@
 - [4600 A dropped reply does not compile](../4600-a-dropped-reply-does-not-compile.md). A test can no longer drop a reply by accident. It looks at the reply, requires that it is no error, or names the errors that it allows.
 - [4700 What the fixes of 0.4.0 leave open](../4700-what-the-fixes-of-0-4-0-leave-open.md). The recorded check after entries 3970 to 4610, and the leads that have no test yet. [The known issues](../../docs/known-issues.md) have the bugs that were shown. *Open.*
 - [4954 What the rare seeds show](../4954-what-the-rare-seeds-show.md). Some failures of [4700](../4700-what-the-fixes-of-0-4-0-leave-open.md), and k142, were traced. None is mended, and none lost a write. *Open.*
+- [5162 What entries 4800 to 5161 leave open](../5162-what-the-second-fixes-leave-open.md). The leads that have no test yet. [The known issues](../../docs/known-issues.md) have the bugs that were shown, and [4700](../4700-what-the-fixes-of-0-4-0-leave-open.md) the earlier leads. *Open.*
