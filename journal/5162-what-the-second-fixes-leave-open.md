@@ -4,6 +4,14 @@ Subject: testing. State: open.
 
 The leads that have no test yet. [The known issues](../docs/known-issues.md) have the bugs that were shown, and [4700](4700-what-the-fixes-of-0-4-0-leave-open.md) the earlier leads.
 
+## The recorded check
+
+An independent recorder played four short episodes on a release build of c5bf1635, with 78 faults and operator's actions. Three were clean.
+
+In episode 911, a pipeline with no ticket timed out at a gateway as a cut of 7 s began, and its client closed. It ran 26 s later, and undid that client's confirmed writes. That delay fits the seventh resend of a closed socket. Why the gateway let it run is **not traced**, so it may be a known late write or a new one from [5050](5050-claims-keep-an-order-and-drop-nothing.md). One more run of that episode was clean, and so was one with 0.4.0.
+
+The case of zones8-2 could not set itself up in one run of four, and passed the others.
+
 ## Seen, and not traced
 
 |area|what|
